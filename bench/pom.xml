@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.spinecut</groupId>
+    <artifactId>spinecut</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>spinecut-bench</artifactId>
+  <description>Load drivers, peers and the designs that lost a comparison.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-cli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

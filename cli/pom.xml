@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.spinecut</groupId>
+    <artifactId>spinecut</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>spinecut-cli</artifactId>
+  <description>The command line and the local launcher.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-reference</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-synthetic</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The Java client of the HTTP API. */
+package io.spinecut.client;

@@ -1,0 +1,2 @@
+/** Catalog, storage, ingest, scheduler and HTTP API. */
+package io.spinecut.cluster;

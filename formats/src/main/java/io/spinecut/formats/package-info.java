@@ -1,0 +1,2 @@
+/** XML and JSON to tokens and back. */
+package io.spinecut.formats;

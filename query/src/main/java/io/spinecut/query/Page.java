@@ -1,0 +1,14 @@
+package io.spinecut.query;
+
+/** Which rows of a table to return. A scalar answer ignores it. */
+public record Page(long offset, int limit) {
+  public static final int MAX_LIMIT = 10_000;
+  public static final Page FIRST = new Page(0, 1_000);
+
+  public Page {
+    if (offset < 0 || limit < 0 || limit > MAX_LIMIT) {
+      throw io.spinecut.tree.SpinecutException.invalid(
+          "BAD_PAGE", "a page has an offset of 0 or more and at most " + MAX_LIMIT + " rows");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Query syntax, plans, kernels and the superstep driver. */
+package io.spinecut.query;

@@ -1,0 +1,2 @@
+/** Sequential evaluators that check the engine. */
+package io.spinecut.reference;

@@ -1,0 +1,2 @@
+/** Seeded documents of every shape. */
+package io.spinecut.synthetic;

@@ -1,0 +1,10 @@
+package io.spinecut.tree;
+
+/**
+ * The size of a piece or a tile, counted in nodes of the data model.
+ *
+ * @param before nodes that open before the hole; all of them if there is no hole
+ * @param after nodes that open after the hole
+ * @param levels nodes that are ancestors of the hole
+ */
+public record Extent(long before, long after, long levels) {}

@@ -1,0 +1,18 @@
+package io.spinecut.tree;
+
+/**
+ * Facts about a whole version that let a plan leave work out. Each answer errs on the side of true,
+ * as it must when a document has too many names to list.
+ */
+public interface Profile {
+  /** Whether a node may pass the test. */
+  boolean mayOccur(LabelTest test);
+
+  /**
+   * Whether a stored row that passes may have child rows, so that its string value isn't its own.
+   */
+  boolean mayHaveChildRows(LabelTest test);
+
+  /** Whether a node that passes may have a string value that is neither blank nor a number. */
+  boolean mayBeNonNumeric(LabelTest test);
+}

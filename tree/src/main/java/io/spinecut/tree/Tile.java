@@ -1,0 +1,58 @@
+package io.spinecut.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of a piece small enough for a core's cache: a forest with at most one hole, as columns
+ * over its rows in preorder. A piece is cut into tiles just as a document is cut into pieces.
+ *
+ * <p>Rows are the document node, elements, text nodes, comments, processing instructions, fragments
+ * and the hole, which is a leaf. Two kinds of node have no row until the tile is {@linkplain
+ * #expanded expanded}: attributes, and a text node that is its element's only child, which may be
+ * stored as that element's own value.
+ *
+ * <p>A <i>mask</i> holds row {@code r} in bit {@code r & 63} of word {@code r >> 6}. A method that
+ * fills one overwrites its first {@code (rows() + 63) / 64} words and leaves no bit set past the
+ * last row. Arrays passed in have room for {@code rows() + 128} rows, and a method may write
+ * anything into the spare room. A tile and its columns belong to the thread that opened them.
+ */
+public interface Tile {
+  /** The most rows that a stored tile has. An expanded one may have more. */
+  int MAX_ROWS = 1 << 16;
+
+  int rows();
+
+  /** The hole's row, or -1. */
+  int hole();
+
+  /** Writes the {@code 2 * rows()} parentheses as a mask: 1 opens a row and 0 closes one. */
+  void parentheses(long[] into);
+
+  /** Writes the mask of the rows whose label passes. */
+  void select(LabelTest test, long[] into);
+
+  /** Writes each row's index into the returned list. */
+  List<Label> labels(int[] into);
+
+  /** The values of one attribute, on the rows of its elements, or null if no row here has it. */
+  @Nullable ValueColumn attribute(String name);
+
+  /**
+   * The own values of the rows that pass, and perhaps of others, or null if none has one. A row
+   * with child rows has no own value. A childless row without one has the string value "".
+   */
+  @Nullable ValueColumn value(LabelTest test);
+
+  /**
+   * Writes for each row how many nodes of this tile come before it in document order. Attributes
+   * and text nodes count whether or not they have rows; fragments and the hole don't.
+   */
+  void ranks(long[] into);
+
+  /**
+   * The same forest with a row for every node. An element's attributes are its first child rows, in
+   * the order written, and no element has an own value. {@link #attribute} works as before.
+   */
+  Tile expanded();
+}

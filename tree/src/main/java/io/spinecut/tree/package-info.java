@@ -1,0 +1,2 @@
+/** The chunk format, the spine-cut planner and the skeleton. */
+package io.spinecut.tree;
