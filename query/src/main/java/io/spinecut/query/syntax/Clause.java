@@ -1,0 +1,22 @@
+package io.spinecut.query.syntax;
+
+import java.util.List;
+
+/** A clause of a FLWOR expression. Variables' names have no dollar sign. */
+public sealed interface Clause {
+  int position();
+
+  record For(int position, String variable, Expr source) implements Clause {}
+
+  record Let(int position, String variable, Expr value) implements Clause {}
+
+  record Where(int position, Expr condition) implements Clause {}
+
+  /** {@code group by $k := e} is parsed as {@code let $k := e group by $k}. */
+  record GroupBy(int position, List<String> variables) implements Clause {}
+
+  record OrderBy(int position, List<OrderKey> keys) implements Clause {}
+
+  /** One key of an {@code order by}. An empty key is least unless the query says otherwise. */
+  record OrderKey(Expr value, boolean descending, boolean emptyGreatest) {}
+}

@@ -1,0 +1,522 @@
+package io.spinecut.query.syntax;
+
+import io.spinecut.query.syntax.Expr.Operator;
+import io.spinecut.query.syntax.Expr.Relation;
+import io.spinecut.query.syntax.Expr.SetOperator;
+import io.spinecut.tree.SpinecutException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Recursive descent over the grammar, with one method for each level of precedence. */
+public final class Parser {
+  /** The most characters in a query. */
+  public static final int MAX_LENGTH = 16_384;
+
+  /** How deep brackets may nest. */
+  public static final int MAX_NESTING = 48;
+
+  /** How deep the syntax tree may be. Each operator or step in a row adds a level. */
+  public static final int MAX_DEPTH = 200;
+
+  /** The most digits that a number in a query has on either side of its point. */
+  public static final int MAX_DIGITS = 400;
+
+  private static final Map<String, Relation> NODE_ORDER =
+      Map.of("is", Relation.EQUAL, "<<", Relation.LESS, ">>", Relation.GREATER);
+  private static final Map<String, Operator> ADDITIVE =
+      Map.of("+", Operator.ADD, "-", Operator.SUBTRACT);
+  private static final Map<String, Operator> MULTIPLICATIVE =
+      Map.of(
+          "*", Operator.MULTIPLY,
+          "div", Operator.DIVIDE,
+          "idiv", Operator.INTEGER_DIVIDE,
+          "mod", Operator.MODULO);
+  private static final Map<String, SetOperator> UNION =
+      Map.of("|", SetOperator.UNION, "union", SetOperator.UNION);
+  private static final Map<String, SetOperator> INTERSECTION =
+      Map.of("intersect", SetOperator.INTERSECT, "except", SetOperator.EXCEPT);
+  private static final Set<String> STEP_SYMBOLS = Set.of("*", "@", ".", "..", "$", "(");
+
+  private final Source source;
+  private final Tokens tokens;
+  private int nesting;
+
+  private Parser(Source source) {
+    this.source = source;
+    this.tokens = new Tokens(source);
+  }
+
+  /**
+   * Parses a query. Whether its functions and variables exist is for the compiler to say.
+   *
+   * @throws SpinecutException with the code QUERY_SYNTAX, UNSUPPORTED, QUERY_TOO_LONG,
+   *     QUERY_TOO_DEEP or TOO_MANY_DIGITS
+   */
+  public static Program parse(String text) {
+    if (text.length() > MAX_LENGTH) {
+      throw SpinecutException.invalid(
+          "QUERY_TOO_LONG",
+          "the query has " + text.length() + " characters, and the limit is " + MAX_LENGTH);
+    }
+    return new Parser(new Source(text)).program();
+  }
+
+  private Program program() {
+    List<FunctionDeclaration> functions = new ArrayList<>();
+    while (tokens.at("declare") && tokens.peek(1).kind() == Token.Kind.NAME) {
+      FunctionDeclaration function = declaration();
+      for (FunctionDeclaration other : functions) {
+        if (other.name().equals(function.name())
+            && other.parameters().size() == function.parameters().size()) {
+          throw source.error(
+              function.position(), "QUERY_SYNTAX", function.name() + " is declared twice");
+        }
+      }
+      functions.add(function);
+    }
+    Expr body = expression();
+    if (tokens.peek().kind() != Token.Kind.END) {
+      throw tokens.expected("an operator or the end of the query");
+    }
+    functions.forEach(function -> checkDepth(function.body(), 1));
+    checkDepth(body, 1);
+    return new Program(source, List.copyOf(functions), body);
+  }
+
+  private void checkDepth(Expr expr, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw source.error(
+          expr.position(),
+          "QUERY_TOO_DEEP",
+          "more than "
+              + MAX_DEPTH
+              + " operators and steps apply to one another; for a long list, write x = (a, b, c)");
+    }
+    for (Expr operand : Exprs.operands(expr)) {
+      checkDepth(operand, depth + 1);
+    }
+  }
+
+  private FunctionDeclaration declaration() {
+    tokens.expect("declare");
+    if (!tokens.accept("function")) {
+      throw tokens.unsupported(
+          "only functions can be declared: use 'let' for a variable, and prefixes as in the file");
+    }
+    int position = tokens.position();
+    String name = tokens.name("a function's name");
+    if (!name.contains(":") || name.startsWith("fn:") || name.startsWith("xs:")) {
+      throw source.error(
+          position, "QUERY_SYNTAX", "a function of your own needs a prefix, as in local:name");
+    }
+    tokens.expect("(");
+    List<String> parameters = listUntil(")", this::typedVariable);
+    if (Set.copyOf(parameters).size() < parameters.size()) {
+      throw source.error(position, "QUERY_SYNTAX", name + " has two parameters of one name");
+    }
+    skipType();
+    tokens.expect("{");
+    Expr body = tokens.at("}") ? new Expr.Sequence(position, List.of()) : expression();
+    tokens.expect("}");
+    tokens.expect(";");
+    return new FunctionDeclaration(position, name, parameters, body);
+  }
+
+  private String typedVariable() {
+    String name = tokens.variable();
+    skipType();
+    return name;
+  }
+
+  private void skipType() {
+    if (!tokens.accept("as")) {
+      return;
+    }
+    if (NodeTests.atKindTest(tokens)) {
+      NodeTests.parse(tokens, Axis.CHILD);
+    } else {
+      tokens.name("a type");
+      tokens.accept("(", ")");
+    }
+    if (tokens.at("?") || tokens.at("*") || tokens.at("+")) {
+      tokens.take();
+    }
+  }
+
+  private <T> List<T> commaSeparated(Supplier<T> item) {
+    List<T> items = new ArrayList<>();
+    do {
+      items.add(item.get());
+    } while (tokens.accept(","));
+    return List.copyOf(items);
+  }
+
+  private <T> List<T> listUntil(String end, Supplier<T> item) {
+    List<T> items = tokens.at(end) ? List.of() : commaSeparated(item);
+    tokens.expect(end);
+    return items;
+  }
+
+  private Expr expression() {
+    int position = tokens.position();
+    List<Expr> items = commaSeparated(this::single);
+    return items.size() == 1 ? items.getFirst() : new Expr.Sequence(position, items);
+  }
+
+  private Expr single() {
+    if (++nesting > MAX_NESTING) {
+      throw tokens.error("QUERY_TOO_DEEP", "expressions nest more than " + MAX_NESTING + " deep");
+    }
+    Expr expr;
+    if (tokens.at("for", "$") || tokens.at("let", "$")) {
+      expr = flwor();
+    } else if (tokens.at("some", "$") || tokens.at("every", "$")) {
+      expr = quantified();
+    } else if (tokens.at("if", "(")) {
+      expr = conditional();
+    } else {
+      expr = or();
+    }
+    nesting--;
+    return expr;
+  }
+
+  private Expr flwor() {
+    int start = tokens.position();
+    List<Clause> clauses = new ArrayList<>();
+    while (!tokens.accept("return")) {
+      int position = tokens.position();
+      if (tokens.accept("for")) {
+        clauses.addAll(commaSeparated(this::forBinding));
+      } else if (tokens.accept("let")) {
+        clauses.addAll(commaSeparated(() -> letBinding(tokens.position(), typedVariable())));
+      } else if (tokens.accept("where")) {
+        clauses.add(new Clause.Where(position, single()));
+      } else if (tokens.accept("group", "by")) {
+        List<String> keys = commaSeparated(() -> groupKey(clauses));
+        clauses.add(new Clause.GroupBy(position, keys));
+      } else if (tokens.accept("order", "by") || tokens.accept("stable", "order", "by")) {
+        clauses.add(new Clause.OrderBy(position, commaSeparated(this::orderKey)));
+      } else {
+        throw tokens.expected("'return', 'for', 'let', 'where', 'group by' or 'order by'");
+      }
+    }
+    return new Expr.Flwor(start, List.copyOf(clauses), single());
+  }
+
+  private Clause.For forBinding() {
+    int position = tokens.position();
+    String variable = typedVariable();
+    if (tokens.at("at")) {
+      throw tokens.unsupported("'at' isn't supported: use position() in a predicate");
+    }
+    tokens.expect("in");
+    return new Clause.For(position, variable, single());
+  }
+
+  private Clause.Let letBinding(int position, String variable) {
+    tokens.expect(":=");
+    return new Clause.Let(position, variable, single());
+  }
+
+  private String groupKey(List<Clause> clauses) {
+    int position = tokens.position();
+    String variable = typedVariable();
+    if (tokens.at(":=")) {
+      clauses.add(letBinding(position, variable));
+    }
+    return variable;
+  }
+
+  private Clause.OrderKey orderKey() {
+    Expr value = single();
+    boolean descending = !tokens.accept("ascending") && tokens.accept("descending");
+    boolean greatest = !tokens.accept("empty", "least") && tokens.accept("empty", "greatest");
+    return new Clause.OrderKey(value, descending, greatest);
+  }
+
+  private Expr quantified() {
+    Token keyword = tokens.take();
+    List<Clause.For> bindings = commaSeparated(this::forBinding);
+    tokens.expect("satisfies");
+    Expr expr = single();
+    for (Clause.For binding : bindings.reversed()) {
+      expr =
+          new Expr.Quantified(
+              keyword.position(), keyword.is("every"), binding.variable(), binding.source(), expr);
+    }
+    return expr;
+  }
+
+  private Expr conditional() {
+    int position = tokens.take().position();
+    tokens.expect("(");
+    Expr condition = expression();
+    tokens.expect(")");
+    tokens.expect("then");
+    Expr then = single();
+    tokens.expect("else");
+    return new Expr.If(position, condition, then, single());
+  }
+
+  private Expr or() {
+    Expr left = and();
+    while (tokens.at("or")) {
+      left = new Expr.Or(tokens.take().position(), left, and());
+    }
+    return left;
+  }
+
+  private Expr and() {
+    Expr left = comparison();
+    while (tokens.at("and")) {
+      left = new Expr.And(tokens.take().position(), left, comparison());
+    }
+    return left;
+  }
+
+  private Expr comparison() {
+    Expr left = concatenation();
+    int position = tokens.position();
+    for (Relation relation : Relation.values()) {
+      boolean general = tokens.accept(relation.symbol());
+      if (general || tokens.accept(relation.keyword())) {
+        return new Expr.Comparison(position, relation, general, left, concatenation());
+      }
+    }
+    Relation order = operator(NODE_ORDER);
+    return order == null ? left : new Expr.NodeComparison(position, order, left, concatenation());
+  }
+
+  private Expr concatenation() {
+    List<Expr> parts = new ArrayList<>(List.of(range()));
+    int position = tokens.position();
+    while (tokens.accept("||")) {
+      parts.add(range());
+    }
+    return parts.size() == 1
+        ? parts.getFirst()
+        : new Expr.Call(position, "concat", List.copyOf(parts));
+  }
+
+  private Expr range() {
+    Expr from = additive();
+    return tokens.at("to") ? new Expr.Range(tokens.take().position(), from, additive()) : from;
+  }
+
+  private Expr additive() {
+    return leftNested(ADDITIVE, this::multiplicative, Expr.Arithmetic::new);
+  }
+
+  private Expr multiplicative() {
+    return leftNested(MULTIPLICATIVE, this::union, Expr.Arithmetic::new);
+  }
+
+  private Expr union() {
+    return leftNested(UNION, this::intersection, Expr.SetOperation::new);
+  }
+
+  private Expr intersection() {
+    return leftNested(INTERSECTION, this::cast, Expr.SetOperation::new);
+  }
+
+  private interface Binary<T> {
+    Expr make(int position, T operator, Expr left, Expr right);
+  }
+
+  private <T> Expr leftNested(Map<String, T> operators, Supplier<Expr> operand, Binary<T> binary) {
+    Expr left = operand.get();
+    while (true) {
+      int position = tokens.position();
+      T operator = operator(operators);
+      if (operator == null) {
+        return left;
+      }
+      left = binary.make(position, operator, left, operand.get());
+    }
+  }
+
+  private <T> @Nullable T operator(Map<String, T> operators) {
+    String spelling = tokens.peek().text();
+    return operators.containsKey(spelling) && tokens.accept(spelling)
+        ? operators.get(spelling)
+        : null;
+  }
+
+  private Expr cast() {
+    Expr expr = unary();
+    while (tokens.accept("=>")) {
+      int position = tokens.position();
+      String name = functionName();
+      List<Expr> arguments = new ArrayList<>(List.of(expr));
+      arguments.addAll(listUntil(")", this::single));
+      expr = new Expr.Call(position, name, List.copyOf(arguments));
+    }
+    if (tokens.accept("cast", "as")) {
+      expr = new Expr.Call(tokens.position(), tokens.name("a type"), List.of(expr));
+      tokens.accept("?");
+    }
+    if (tokens.at("castable", "as") || tokens.at("treat", "as") || tokens.at("instance", "of")) {
+      throw tokens.unsupported(
+          "type tests aren't supported: try self::text(), json-type(.) or number(.) = number(.)");
+    }
+    return expr;
+  }
+
+  private Expr unary() {
+    int position = tokens.position();
+    boolean signed = false;
+    boolean negative = false;
+    while (tokens.at("-") || tokens.at("+")) {
+      signed = true;
+      negative ^= tokens.take().is("-");
+    }
+    Expr expr = path();
+    while (tokens.at("!")) {
+      expr = new Expr.SimpleMap(tokens.take().position(), expr, path());
+    }
+    if (!signed) {
+      return expr;
+    }
+    return new Expr.Negation(position, negative ? expr : new Expr.Negation(position, expr));
+  }
+
+  private Expr path() {
+    Expr path;
+    if (tokens.at("/") || tokens.at("//")) {
+      path = new Expr.Root(tokens.position());
+      if (tokens.at("/") && !startsStep(tokens.peek(1))) {
+        tokens.take();
+        return path;
+      }
+    } else {
+      path = step();
+    }
+    while (tokens.at("/") || tokens.at("//")) {
+      Token slash = tokens.take();
+      int position = slash.position();
+      if (slash.is("//")) {
+        Expr below = new Expr.Step(position, Axis.DESCENDANT_OR_SELF, NodeTest.ANY, List.of());
+        path = new Expr.Path(position, path, below);
+      }
+      path = new Expr.Path(position, path, step());
+    }
+    return path;
+  }
+
+  private static boolean startsStep(Token token) {
+    return switch (token.kind()) {
+      case NAME, NUMBER, STRING -> true;
+      case SYMBOL -> STEP_SYMBOLS.contains(token.text());
+      case END -> false;
+    };
+  }
+
+  private Expr step() {
+    int position = tokens.position();
+    if (tokens.accept("..")) {
+      return new Expr.Step(position, Axis.PARENT, NodeTest.ANY, predicates());
+    }
+    Axis axis = axis();
+    if (axis != null) {
+      return new Expr.Step(position, axis, NodeTests.parse(tokens, axis), predicates());
+    }
+    Expr expr = primary();
+    while (tokens.at("[")) {
+      expr = new Expr.Filter(tokens.position(), expr, predicate());
+    }
+    if (tokens.at("?")) {
+      throw tokens.unsupported("lookups aren't supported: JSON is a tree, so write a/b or a/_[1]");
+    }
+    return expr;
+  }
+
+  /** Takes a step's axis, written or implied, or returns null if no axis step starts here. */
+  private @Nullable Axis axis() {
+    if (tokens.accept("@") || tokens.at("attribute", "(")) {
+      return Axis.ATTRIBUTE;
+    }
+    if (tokens.peek(1).is("::")) {
+      for (Axis axis : Axis.values()) {
+        if (tokens.accept(axis.keyword(), "::")) {
+          return axis;
+        }
+      }
+      throw tokens.at("namespace")
+          ? tokens.unsupported("there is no namespace axis: names match as written in the file")
+          : tokens.expected("an axis such as child, descendant or ancestor");
+    }
+    if (tokens.at("map", "{") || tokens.at("array", "{") || tokens.at("function", "(")) {
+      throw tokens.unsupported("maps and function items aren't supported; a row is [a, b]");
+    }
+    boolean name = tokens.peek().kind() == Token.Kind.NAME && !tokens.peek(1).is("(");
+    return name || tokens.at("*") || NodeTests.atKindTest(tokens) ? Axis.CHILD : null;
+  }
+
+  private List<Expr> predicates() {
+    List<Expr> predicates = new ArrayList<>();
+    while (tokens.at("[")) {
+      predicates.add(predicate());
+    }
+    return List.copyOf(predicates);
+  }
+
+  private Expr predicate() {
+    tokens.expect("[");
+    Expr predicate = expression();
+    tokens.expect("]");
+    return predicate;
+  }
+
+  private Expr primary() {
+    int position = tokens.position();
+    return switch (tokens.peek().kind()) {
+      case NUMBER -> new Expr.NumberLiteral(position, number());
+      case STRING -> new Expr.StringLiteral(position, tokens.take().text());
+      case NAME -> new Expr.Call(position, functionName(), listUntil(")", this::single));
+      case SYMBOL, END -> symbolic(position);
+    };
+  }
+
+  private Expr symbolic(int position) {
+    if (tokens.at("$")) {
+      return new Expr.Variable(position, tokens.variable());
+    }
+    if (tokens.accept(".")) {
+      return new Expr.ContextItem(position);
+    }
+    if (tokens.accept("[")) {
+      return new Expr.ArrayConstructor(position, listUntil("]", this::single));
+    }
+    if (!tokens.accept("(")) {
+      throw tokens.expected("an expression");
+    }
+    Expr inner = tokens.at(")") ? new Expr.Sequence(position, List.of()) : expression();
+    tokens.expect(")");
+    return inner;
+  }
+
+  private String functionName() {
+    String name = tokens.name("a function's name");
+    tokens.expect("(");
+    return name.startsWith("fn:") ? name.substring("fn:".length()) : name;
+  }
+
+  private BigDecimal number() {
+    String[] parts = tokens.peek().text().split("[eE][+-]?", -1);
+    if (parts[0].length() <= 2 * MAX_DIGITS && (parts.length == 1 || parts[1].length() <= 6)) {
+      BigDecimal value = new BigDecimal(tokens.peek().text());
+      if (value.scale() <= MAX_DIGITS && value.precision() - value.scale() <= MAX_DIGITS) {
+        tokens.take();
+        return value;
+      }
+    }
+    throw tokens.error(
+        "TOO_MANY_DIGITS", "a number has at most " + MAX_DIGITS + " digits each side of its point");
+  }
+}
