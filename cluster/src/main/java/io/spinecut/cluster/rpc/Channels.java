@@ -1,0 +1,98 @@
+package io.spinecut.cluster.rpc;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
+import io.spinecut.cluster.security.NodeIdentity;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/**
+ * One connection to each node, shared by every caller in the process. A call to a node that is down
+ * fails at once, but one to a paused node hangs: give each call a deadline. Callbacks run on
+ * virtual threads.
+ */
+public final class Channels implements AutoCloseable {
+  private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final ChannelCredentials credentials;
+  private final ConcurrentHashMap<String, Entry> entries = new ConcurrentHashMap<>();
+  private final ExecutorService callbacks =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc-reply").factory());
+
+  private static final class Entry {
+    final ManagedChannel channel;
+    volatile long reconnectedNanos = System.nanoTime();
+
+    Entry(ManagedChannel channel) {
+      this.channel = channel;
+    }
+  }
+
+  public Channels(NodeIdentity identity) {
+    try {
+      credentials =
+          NettySslContextChannelCredentials.create(
+              GrpcSslContexts.forClient()
+                  .keyManager(identity.keyManager())
+                  .trustManager(identity.trustManager())
+                  .build());
+    } catch (SSLException e) {
+      throw new IllegalStateException("cannot set up TLS", e);
+    }
+  }
+
+  /** {@code host:port}, with an IPv6 host in brackets. */
+  public static String address(String host, int port) {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+
+  /** The channel to {@code host:port}. Ask for it at each call, and don't close it. */
+  public ManagedChannel get(String address) {
+    Entry entry = entries.computeIfAbsent(address, this::open);
+    // gRPC's own backoff grows to two minutes, and would shun a restarted node for that long.
+    if (entry.channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
+      long now = System.nanoTime();
+      if (now - entry.reconnectedNanos > RECONNECT_NANOS) {
+        entry.reconnectedNanos = now;
+        entry.channel.resetConnectBackoff();
+      }
+    }
+    return entry.channel;
+  }
+
+  /** Closes the channel to an address that no node has any more. */
+  public void forget(String address) {
+    Entry entry = entries.remove(address);
+    if (entry != null) {
+      entry.channel.shutdown();
+    }
+  }
+
+  private Entry open(String address) {
+    return new Entry(
+        NettyChannelBuilder.forTarget(
+                "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
+            .executor(callbacks)
+            .proxyDetector(_ -> null)
+            .disableServiceConfigLookUp()
+            .disableRetry()
+            .idleTimeout(31, TimeUnit.DAYS)
+            .keepAliveTime(10, TimeUnit.SECONDS)
+            .keepAliveTimeout(10, TimeUnit.SECONDS)
+            .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
+            .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
+            .build());
+  }
+
+  @Override
+  public void close() {
+    entries.values().forEach(entry -> entry.channel.shutdownNow());
+  }
+}

@@ -1,0 +1,93 @@
+package io.spinecut.cluster.rpc;
+
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's port for other nodes. Only a caller with the cluster's certificate gets past the
+ * handshake. Handlers run on virtual threads, so they may block.
+ */
+public final class RpcServer implements AutoCloseable {
+  /** The largest message, either way. */
+  public static final int MAX_MESSAGE_BYTES = 256 << 20;
+
+  static final int MAX_METADATA_BYTES = 32 << 10;
+
+  private final String host;
+  private final Server server;
+  private final ExecutorService handlers;
+
+  private RpcServer(String host, Server server, ExecutorService handlers) {
+    this.host = host;
+    this.server = server;
+    this.handlers = handlers;
+  }
+
+  /** Listens on {@code host} alone. Port 0 takes any free port. */
+  public static RpcServer start(
+      String host, int port, NodeIdentity identity, List<? extends BindableService> services) {
+    ExecutorService handlers =
+        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(host, port),
+                TlsServerCredentials.newBuilder()
+                    .keyManager(identity.keyManager())
+                    .trustManager(identity.trustManager())
+                    .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                    .build())
+            .executor(handlers)
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .maxInboundMetadataSize(MAX_METADATA_BYTES)
+            .keepAliveTime(60, TimeUnit.SECONDS)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true);
+    services.forEach(builder::addService);
+    try {
+      return new RpcServer(host, builder.build().start(), handlers);
+    } catch (IOException e) {
+      handlers.shutdown();
+      throw new SpinecutException(
+          SpinecutException.Kind.INVALID,
+          "CANNOT_LISTEN",
+          "cannot listen on "
+              + host
+              + ":"
+              + port
+              + ": "
+              + (e.getCause() == null ? e : e.getCause()),
+          e);
+    }
+  }
+
+  public int port() {
+    return server.getPort();
+  }
+
+  /** What {@link Channels#get} takes to reach this server. */
+  public String address() {
+    return Channels.address(host, port());
+  }
+
+  /** Closes every connection at once, as a crash would: callers go to another node. */
+  @Override
+  public void close() {
+    server.shutdownNow();
+    try {
+      server.awaitTermination(5, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    handlers.shutdownNow();
+  }
+}

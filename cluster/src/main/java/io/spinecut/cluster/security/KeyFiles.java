@@ -1,0 +1,93 @@
+package io.spinecut.cluster.security;
+
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** Reads certificates and unencrypted PKCS #8 keys from PEM files. */
+public final class KeyFiles {
+  private KeyFiles() {}
+
+  /** Presents the chain in {@code certificate}. */
+  public static KeyManager keyManager(Path certificate, Path key) {
+    try {
+      Certificate[] chain = certificates(certificate);
+      KeyStore store = emptyStore();
+      store.setKeyEntry("key", privateKey(key, chain[0]), new char[0], chain);
+      KeyManagerFactory factory =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      factory.init(store, new char[0]);
+      return factory.getKeyManagers()[0];
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw unreadable(certificate + " and " + key, e);
+    }
+  }
+
+  /** Trusts the authorities in the file and no others. */
+  public static X509TrustManager trustManager(Path authorities) {
+    try {
+      KeyStore store = emptyStore();
+      for (Certificate authority : certificates(authorities)) {
+        store.setCertificateEntry("authority-" + store.size(), authority);
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (IOException | GeneralSecurityException e) {
+      throw unreadable(authorities.toString(), e);
+    }
+  }
+
+  static Certificate[] certificates(Path file) throws IOException, GeneralSecurityException {
+    try (InputStream in = Files.newInputStream(file)) {
+      Certificate[] chain =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(in)
+              .toArray(Certificate[]::new);
+      if (chain.length == 0) {
+        throw new IOException("no certificate in " + file);
+      }
+      return chain;
+    }
+  }
+
+  static PrivateKey privateKey(Path file, Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    byte[] encoded =
+        Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----[A-Z ]+-----", ""));
+    return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+        .generatePrivate(new PKCS8EncodedKeySpec(encoded));
+  }
+
+  /**
+   * The store lives only in memory, and JKS doesn't spend a node's start on stretching a password.
+   */
+  private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+
+  private static SpinecutException unreadable(String files, Exception cause) {
+    return new SpinecutException(
+        SpinecutException.Kind.INVALID,
+        "BAD_CERTIFICATE",
+        "cannot load " + files + " (" + cause + "); 'spinecut init' makes a cluster's certificates",
+        cause);
+  }
+}

@@ -1,0 +1,2 @@
+/** Certificates, tokens, roles and the audit log. */
+package io.spinecut.cluster.security;

@@ -1,0 +1,114 @@
+package io.spinecut.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.scheduler.proto.TaskRequest;
+import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.TasksGrpc;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.cluster.security.KeyFiles;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.tree.SpinecutException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcServerTest {
+  private final AtomicInteger served = new AtomicInteger();
+
+  private RpcServer server(NodeIdentity identity) {
+    return RpcServer.start(
+        "127.0.0.1",
+        0,
+        identity,
+        List.of(
+            new TasksGrpc.TasksImplBase() {
+              @Override
+              public void run(TaskRequest request, StreamObserver<TaskResults> observer) {
+                served.incrementAndGet();
+                Replies.unary(
+                    observer,
+                    () -> {
+                      throw SpinecutException.invalid("BAD_THING", "naïve\nmessage");
+                    });
+              }
+            }));
+  }
+
+  private static SpinecutException call(ManagedChannel channel) {
+    return RpcErrors.fromStatus(
+        catchThrowable(() ->
+            TasksGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(60, TimeUnit.SECONDS)
+                .run(TaskRequest.getDefaultInstance())
+                .next()));
+  }
+
+  @Test
+  void anErrorKeepsItsKindCodeAndMessage() {
+    try (RpcServer server = server(TestIdentity.NODE);
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      SpinecutException error = call(channels.get(server.address()));
+      assertThat(error).hasMessage("naïve\nmessage");
+      assertThat(error.code()).isEqualTo("BAD_THING");
+      assertThat(error.kind()).isEqualTo(SpinecutException.Kind.INVALID);
+    }
+  }
+
+  @Test
+  void onlyTheClustersNodeCertificateGetsIn(@TempDir Path secrets) {
+    ClusterSecrets.create(secrets, List.of());
+    NodeIdentity member = NodeIdentity.load(secrets);
+    NodeIdentity stranger = new NodeIdentity(TestIdentity.NODE.keyManager(), member.trustManager());
+    NodeIdentity api =
+        new NodeIdentity(
+            KeyFiles.keyManager(
+                secrets.resolve(ClusterSecrets.API_CERTIFICATE),
+                secrets.resolve(ClusterSecrets.API_KEY)),
+            member.trustManager());
+    try (RpcServer server = server(member)) {
+      for (NodeIdentity identity : List.of(stranger, api)) {
+        try (Channels channels = new Channels(identity)) {
+          assertThat(call(channels.get(server.address())).code()).isEqualTo("NODE_UNREACHABLE");
+        }
+      }
+      for (var credentials :
+          List.of(
+              InsecureChannelCredentials.create(),
+              TlsChannelCredentials.newBuilder().trustManager(member.trustManager()).build())) {
+        ManagedChannel channel =
+            Grpc.newChannelBuilder(server.address(), credentials).proxyDetector(_ -> null).build();
+        assertThat(call(channel).code()).isEqualTo("NODE_UNREACHABLE");
+        channel.shutdownNow();
+      }
+      assertThat(served).hasValue(0);
+
+      ClusterSecrets.renew(secrets, List.of());
+      try (Channels channels = new Channels(NodeIdentity.load(secrets))) {
+        assertThat(call(channels.get(server.address())).code()).isEqualTo("BAD_THING");
+      }
+    }
+  }
+
+  @Test
+  void aNodeDoesNotTalkToAnotherClustersServer() {
+    NodeIdentity impostor =
+        new NodeIdentity(
+            TestIdentity.ofNewCluster().keyManager(), TestIdentity.NODE.trustManager());
+    try (RpcServer server = server(impostor);
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      assertThat(call(channels.get(server.address())).code()).isEqualTo("NODE_UNREACHABLE");
+      assertThat(served).hasValue(0);
+    }
+  }
+}
