@@ -10,5 +10,9 @@
   <description>The chunk format, the spine-cut planner and the skeleton.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,11 @@
+package io.spinecut.tree;
+
+/**
+ * Some consecutive unmatched opens or closes of a draft, with all that lies between them.
+ *
+ * @param source the chunk whose draft holds it
+ * @param target the chunk that it is sealed into
+ * @param opens whether it is a run of opens
+ * @param first its first level, counting the draft's unmatched opens, or closes, in file order
+ */
+public record Run(int source, int target, boolean opens, int first, int levels) {}

@@ -1,0 +1,31 @@
+package io.spinecut.tree;
+
+/**
+ * How large tiles get. Only tests need anything but the default.
+ *
+ * @param rows the rows that a tile aims at; names, attributes and text count against it too
+ * @param fragmentBytes content longer than this is split into fragments
+ */
+public record TileLimits(int rows, int fragmentBytes) {
+  public static final TileLimits DEFAULT = new TileLimits(32_768, 1 << 18);
+
+  /**
+   * A tile may grow to one and a half times its aim, and must stay within {@link Tile#MAX_ROWS}.
+   */
+  private static final int MAX_AIM = 40_000;
+
+  private static final int LONGEST_CHARACTER = 4;
+
+  public TileLimits {
+    if (rows < 1
+        || rows > MAX_AIM
+        || fragmentBytes < LONGEST_CHARACTER
+        || fragmentBytes > 1 << 20) {
+      throw new IllegalArgumentException("rows " + rows + ", fragment bytes " + fragmentBytes);
+    }
+  }
+
+  public static TileLimits ofRows(int rows) {
+    return new TileLimits(rows, DEFAULT.fragmentBytes);
+  }
+}
