@@ -1,0 +1,295 @@
+package io.spinecut.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One node's settings, from one properties file. docs/configuration.md describes each key. */
+public final class NodeConfig {
+  /** What a node does. A catalog node is a coordinator too, unless {@code api = off}. */
+  public enum Role {
+    CATALOG,
+    COORDINATOR,
+    WORKER;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** One entry of {@code catalog}: {@code id@host:port:consensusPort}. */
+  public record Voter(String id, String host, int port, int consensusPort) {
+    private static final Pattern FORM =
+        Pattern.compile("([\\w.-]+)@(?:\\[([\\w:.]+)]|([\\w.-]+)):(\\d{1,5}):(\\d{1,5})");
+
+    public static Voter parse(String text) {
+      Matcher parts = FORM.matcher(text.strip());
+      if (!parts.matches()) {
+        throw bad("a catalog node is written id@host:port:consensusPort, not '" + text + "'");
+      }
+      return new Voter(
+          parts.group(1),
+          parts.group(2) != null ? parts.group(2) : parts.group(3),
+          Integer.parseInt(parts.group(4)),
+          Integer.parseInt(parts.group(5)));
+    }
+
+    public String address() {
+      return Channels.address(host, port);
+    }
+
+    public String consensusAddress() {
+      return Channels.address(host, consensusPort);
+    }
+
+    @Override
+    public String toString() {
+      return id + "@" + address() + ":" + consensusPort;
+    }
+  }
+
+  private static final List<String> KEYS =
+      List.of(
+          "role",
+          "id",
+          "dir",
+          "secrets",
+          "catalog",
+          "host",
+          "port",
+          "machine",
+          "rack",
+          "api",
+          "api.host",
+          "api.port",
+          "api.tls",
+          "api.certificate",
+          "api.key",
+          "queries.running",
+          "queries.waiting",
+          "worker.threads",
+          "warmup");
+  private static final Pattern ID = Pattern.compile("[A-Za-z0-9][\\w.-]{0,63}");
+
+  private final Map<String, String> values = new TreeMap<>();
+  private final Path base;
+
+  private NodeConfig(Map<String, String> values, Path base) {
+    values.forEach((key, value) -> this.values.put(key, value.strip()));
+    this.base = base;
+    for (String key : values.keySet()) {
+      if (!KEYS.contains(key)) {
+        throw bad("unknown key '" + key + "'; the keys are " + String.join(", ", KEYS));
+      }
+    }
+    if (!ID.matcher(id()).matches()) {
+      throw bad("'id' has up to 64 letters, digits, dots, dashes and underscores");
+    }
+    if (role() == Role.CATALOG && self().isEmpty()) {
+      throw bad("'catalog' must list this catalog node, " + id());
+    }
+    if (catalog().isEmpty()) {
+      throw bad("'catalog' lists no node");
+    }
+    if (resolve(host()).isAnyLocalAddress()) {
+      throw bad("'host' is the address by which other nodes reach this one, so not " + host());
+    }
+    if (servesApi() && !apiTls() && !resolve(apiHost()).isLoopbackAddress()) {
+      throw bad("refusing to serve the API on " + apiHost() + " without TLS; remove 'api.tls'");
+    }
+  }
+
+  /** Relative paths in the file are taken from the file's folder. */
+  public static NodeConfig load(Path file) {
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(file, UTF_8)) {
+      properties.load(reader);
+    } catch (IOException | IllegalArgumentException e) {
+      throw bad("cannot read " + file + ": " + e);
+    }
+    Map<String, String> values = new TreeMap<>();
+    properties.stringPropertyNames().forEach(key -> values.put(key, properties.getProperty(key)));
+    return new NodeConfig(values, file.toAbsolutePath().resolveSibling(""));
+  }
+
+  /** Relative paths are taken from the working directory. */
+  public static NodeConfig of(Map<String, String> values) {
+    return new NodeConfig(values, Path.of("").toAbsolutePath());
+  }
+
+  /** Writes the keys that were given, as they were given. */
+  public void save(Path file) throws IOException {
+    Properties properties = new Properties();
+    properties.putAll(values);
+    try (Writer writer = Files.newBufferedWriter(file, UTF_8)) {
+      properties.store(writer, "A Spinecut node");
+    }
+  }
+
+  public Role role() {
+    String name = required("role");
+    for (Role role : Role.values()) {
+      if (role.toString().equals(name)) {
+        return role;
+      }
+    }
+    throw bad("'role' is catalog, coordinator or worker, not '" + name + "'");
+  }
+
+  public String id() {
+    return required("id");
+  }
+
+  /** The node's own folder. */
+  public Path dir() {
+    return base.resolve(required("dir"));
+  }
+
+  /** The folder that {@link ClusterSecrets#create} filled. */
+  public Path secrets() {
+    return base.resolve(required("secrets"));
+  }
+
+  public List<Voter> catalog() {
+    List<Voter> voters = new ArrayList<>();
+    for (String entry : required("catalog").split(",")) {
+      voters.add(Voter.parse(entry));
+    }
+    return voters;
+  }
+
+  /** This node's entry in {@link #catalog}, if it is a catalog node. */
+  public Optional<Voter> self() {
+    return catalog().stream()
+        .filter(voter -> role() == Role.CATALOG && voter.id().equals(id()))
+        .findFirst();
+  }
+
+  /** Where the node listens for other nodes. A catalog node takes it from {@code catalog}. */
+  public String host() {
+    return self().map(Voter::host).orElse(values.getOrDefault("host", "127.0.0.1"));
+  }
+
+  /** 0, the default for a worker or coordinator, takes any free port. */
+  public int port() {
+    return self().map(Voter::port).orElse(number("port", 0, 0, 65_535));
+  }
+
+  /** Nodes with the same machine never hold two copies of a chunk. */
+  public String machine() {
+    String machine = values.get("machine");
+    return machine != null ? machine : HostIdentity.read();
+  }
+
+  public String rack() {
+    return values.getOrDefault("rack", "");
+  }
+
+  public boolean servesApi() {
+    return role() == Role.COORDINATOR || role() == Role.CATALOG && flag("api", true);
+  }
+
+  public String apiHost() {
+    return values.getOrDefault("api.host", host());
+  }
+
+  public int apiPort() {
+    return number("api.port", 7_400, 0, 65_535);
+  }
+
+  public boolean apiTls() {
+    return flag("api.tls", !resolve(apiHost()).isLoopbackAddress());
+  }
+
+  public Path apiCertificate() {
+    return secret("api.certificate", ClusterSecrets.API_CERTIFICATE);
+  }
+
+  public Path apiKey() {
+    return secret("api.key", ClusterSecrets.API_KEY);
+  }
+
+  /** How many queries this coordinator runs at once. */
+  public int runningQueries() {
+    return number("queries.running", 64, 1, 10_000);
+  }
+
+  /** How many more may wait for their turn. */
+  public int waitingQueries() {
+    return number("queries.waiting", 1_024, 0, 100_000);
+  }
+
+  public int workerThreads() {
+    return number("worker.threads", Runtime.getRuntime().availableProcessors(), 1, 4_096);
+  }
+
+  /** Whether the node exercises the engine at start-up, so that no query waits for the JIT. */
+  public boolean warmup() {
+    return flag("warmup", true);
+  }
+
+  private Path secret(String key, String name) {
+    String value = values.get(key);
+    return value != null ? base.resolve(value) : secrets().resolve(name);
+  }
+
+  private String required(String key) {
+    String value = values.get(key);
+    if (value == null || value.isEmpty()) {
+      throw bad("'" + key + "' is missing");
+    }
+    return value;
+  }
+
+  private boolean flag(String key, boolean fallback) {
+    return switch (values.get(key)) {
+      case null -> fallback;
+      case "on" -> true;
+      case "off" -> false;
+      default -> throw bad("'" + key + "' is on or off");
+    };
+  }
+
+  private int number(String key, int fallback, int least, int most) {
+    String value = values.get(key);
+    if (value == null) {
+      return fallback;
+    }
+    int number = value.matches("\\d{1,9}") ? Integer.parseInt(value) : -1;
+    if (number < least || number > most) {
+      throw bad("'" + key + "' is a number from " + least + " to " + most);
+    }
+    return number;
+  }
+
+  private static InetAddress resolve(String host) {
+    try {
+      return InetAddress.getAllByName(host)[0];
+    } catch (UnknownHostException e) {
+      throw bad("unknown host '" + host + "'");
+    }
+  }
+
+  static SpinecutException bad(String message) {
+    return SpinecutException.invalid("BAD_CONFIGURATION", "node configuration: " + message);
+  }
+}
