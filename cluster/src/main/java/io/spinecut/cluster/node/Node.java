@@ -4,6 +4,7 @@ import java.net.URI;
 import java.util.Optional;
 
 /** A running node of any role. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Node implements AutoCloseable {
   private Node() {}
 

@@ -1,0 +1,2 @@
+/** The HTTP API that every coordinator serves. */
+package io.spinecut.cluster.api;

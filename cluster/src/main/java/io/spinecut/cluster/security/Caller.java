@@ -1,0 +1,4 @@
+package io.spinecut.cluster.security;
+
+/** Whose token came with a request. */
+public record Caller(String user, Role role) {}
