@@ -1,0 +1,136 @@
+package io.spinecut.reference.workload;
+
+import io.spinecut.synthetic.Fields;
+import io.spinecut.synthetic.ItemVisitor;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The benchmark queries of one synthetic document. Once made, any thread may use it. */
+public final class Workload {
+  private final Map<QueryClass, Family> families = new EnumMap<>(QueryClass.class);
+  private final long depth;
+
+  private Workload(SyntheticDocument document) {
+    Dialect dialect = Dialect.of(document.shape(), document.notation());
+    try (SpillingStack stack = new SpillingStack()) {
+      Pass pass = new Pass(document, dialect, stack);
+      document.walk(pass);
+      depth = pass.deepest + 1;
+      families.put(QueryClass.Q1, pass.children);
+      families.put(QueryClass.Q2, pass.ancestors);
+      families.put(QueryClass.Q3, pass.paths);
+      families.put(QueryClass.Q4, pass.descendants);
+      families.put(QueryClass.Q5, pass.subtrees.balance());
+      families.put(QueryClass.Q6, pass.subtrees.independentSet());
+      if (pass.realistic) {
+        families.putAll(pass.details.families());
+      }
+    }
+  }
+
+  /**
+   * Evaluates every query in one pass on this thread. A deep document spills about five bytes a
+   * level to a temporary file; a bare chain spills nothing.
+   */
+  public static Workload of(SyntheticDocument document) {
+    return new Workload(document);
+  }
+
+  /** The classes that apply to the document: Q1 to Q6 always, the rest to realistic shapes. */
+  public List<QueryClass> classes() {
+    return List.copyOf(families.keySet());
+  }
+
+  /** How many distinct texts the class has: at least 500. */
+  public int variants(QueryClass queryClass) {
+    return family(queryClass).variants();
+  }
+
+  /**
+   * One query of a class. Variant 0 is the reference query, and the others cost about as much.
+   *
+   * @throws IndexOutOfBoundsException past the last variant, so that no text repeats by accident
+   */
+  public CheckedQuery query(QueryClass queryClass, int variant) {
+    Family family = family(queryClass);
+    Objects.checkIndex(variant, family.variants());
+    return new CheckedQuery(queryClass, family.text(variant), family.answer(variant));
+  }
+
+  /** The levels of items in the document. */
+  public long depth() {
+    return depth;
+  }
+
+  private Family family(QueryClass queryClass) {
+    Family family = families.get(queryClass);
+    if (family == null) {
+      throw new IllegalArgumentException(queryClass + " needs a realistic shape");
+    }
+    return family;
+  }
+
+  /** Hands each item, with its fields and the sum of the weights above it, to every family. */
+  private static final class Pass implements ItemVisitor {
+    final ChildCounts children;
+    final CountsUnderAncestors ancestors;
+    final HeaviestPaths paths;
+    final CountsOverDescendants descendants;
+    final SubtreeFolds subtrees;
+    final DetailCounts details;
+    final boolean realistic;
+    long deepest;
+    private final Fields fields;
+    private final long topDepth;
+    private long above;
+
+    Pass(SyntheticDocument document, Dialect dialect, SpillingStack stack) {
+      fields = document.fields();
+      realistic = document.shape().isRealistic();
+      topDepth = document.shape().isList() ? 1 : 0;
+      children = new ChildCounts(dialect);
+      ancestors = new CountsUnderAncestors(dialect);
+      paths = new HeaviestPaths(dialect);
+      descendants = new CountsOverDescendants(dialect);
+      subtrees = new SubtreeFolds(dialect, stack);
+      details = new DetailCounts(dialect, fields, realistic);
+    }
+
+    @Override
+    public void open(long id, long parent, long depth, boolean first, boolean leaf) {
+      if (depth < topDepth) {
+        return;
+      }
+      int name = fields.name(id);
+      int weight = fields.weight(id);
+      deepest = Math.max(deepest, depth);
+      above += weight;
+      if (depth > topDepth) {
+        children.add(fields.name(parent), name, weight);
+      }
+      ancestors.open(depth, name, weight);
+      paths.add(weight, leaf, above);
+      descendants.open(depth, name, weight);
+      if (realistic) {
+        details.add(id, weight);
+      }
+    }
+
+    @Override
+    public void close(long id, long depth, boolean leaf) {
+      if (depth < topDepth) {
+        return;
+      }
+      int weight = fields.weight(id);
+      above -= weight;
+      if (!leaf) {
+        descendants.close(depth, fields.name(id));
+      }
+      ancestors.close(depth);
+      subtrees.close(depth, weight, above);
+    }
+  }
+}
