@@ -1,0 +1,190 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Document;
+import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The cluster's durable state: members, uploads, placements, versions, the query ledger and tokens.
+ *
+ * <p>Calls block, are safe from any thread, and are linearizable unless they say otherwise: each is
+ * one log entry, so none belongs on a path that runs per chunk, task or heartbeat. A call rides
+ * through a change of leader and takes effect at most once. A refusal is a {@code
+ * SpinecutException} and changes nothing. After {@code CATALOG_UNAVAILABLE} the call may or may not
+ * have taken effect.
+ */
+public interface Catalog extends AutoCloseable {
+  /** Stands for the newest version wherever a version number is taken. */
+  long LATEST = 0;
+
+  /** How many machines hold each chunk. */
+  int COPIES = 3;
+
+  int MAX_ANSWER_BYTES = 1 << 20;
+
+int RECENT_QUERIES = 50;
+
+  /**
+   * Adds or updates a member. It becomes active, except that a draining one stays draining. With a
+   * new disk id, the copies on its former disk stop counting.
+   */
+  Member register(Member member);
+
+  /** Sets a member's state, unless it has come back with another disk ({@code DISK_CHANGED}). */
+  Member setMemberState(String id, long diskId, Member.State state);
+
+  /** Forgets a member. Copies on its disk stop counting. */
+  void removeMember(String id);
+
+  List<Member> members();
+
+  /**
+   * Takes or renews a named lease, unless another holder has it. It keeps chores such as repair on
+   * one node; safety must not rest on it, since a paused holder does not know that it has lost it.
+   */
+  boolean acquireLease(String name, String holder, Duration duration);
+
+  /**
+   * Opens an upload under a new ID, which is lower-case hexadecimal and never reused.
+   *
+   * <p>If this user has used the key for this document, the result is that upload instead: an open
+   * one with its attempt raised, or one that has committed, with its version. A key whose upload
+   * was aborted starts afresh.
+   *
+   * @param key the idempotency key, or empty
+   * @param ifMatch the number that the latest version must have, now and at the commit ({@code
+   *     VERSION_MISMATCH}); 0 if the document must not exist
+   * @param source an opaque description of up to 64 KiB, kept for later attempts
+   * @param lease how long the upload stays open without being renewed
+   */
+  Upload beginUpload(
+      String user,
+      String document,
+      String key,
+      OptionalLong ifMatch,
+      ByteString source,
+      Duration lease);
+
+  /** Renews the lease. Refuses with {@code UPLOAD_CLOSED} or {@code UPLOAD_SUPERSEDED}. */
+  Upload renewUpload(String uploadId, int attempt);
+
+  /**
+   * Renews the lease and saves one named part of the upload's progress, replacing any of that name.
+   * The parts total 3 MiB at most, and are dropped when the upload closes.
+   */
+  Upload saveProgress(String uploadId, int attempt, String part, ByteString record);
+
+  Map<String, ByteString> progress(String uploadId);
+
+  /**
+   * Makes an open upload the document's next version; repeating it returns the same version.
+   *
+   * <p>Every group must name the present disks of live workers on {@link #COPIES} machines ({@code
+   * PLACEMENT_STALE}, retryable; the upload stays open). An upload cannot commit after its lease,
+   * an abort or the document's removal ({@code UPLOAD_CLOSED}), nor from an earlier attempt ({@code
+   * UPLOAD_SUPERSEDED}).
+   *
+   * @param info an opaque description of up to 64 KiB, returned with the version
+   */
+  Version commit(String uploadId, int attempt, Placement placement, ByteString info);
+
+  /** Aborts the upload if it is open under this attempt, and returns it as it then is. */
+  Upload abortUpload(String uploadId, int attempt);
+
+  Optional<Upload> upload(String uploadId);
+
+  /**
+   * The state of each upload, in order. Files may be deleted on {@code ABORTED} and {@code DELETED}
+   * only. This bypasses the log and may lag, which is safe because those two are final.
+   */
+  List<Upload.State> uploadStates(List<String> uploadIds);
+
+  /** The placement of an upload that has committed and is not yet deleted. */
+  Optional<Placement> placement(String uploadId);
+
+  /**
+   * Replaces each group that still equals what the change expects, skips the others, and returns
+   * the placement as it then is. A change is also skipped if it adds a disk that no live worker
+   * has, or drops a live copy and leaves live copies on fewer than {@link #COPIES} machines.
+   */
+  Placement changePlacement(String uploadId, List<GroupChange> changes);
+
+  /** The documents that have a version, by name. */
+  List<Document> documents();
+
+  /** A document's versions, oldest first. Refuses with {@code NO_SUCH_DOCUMENT}. */
+  List<Version> versions(String document);
+
+  /**
+   * Finds a version and keeps its files for at least {@code hold}, which may be zero, even if it is
+   * removed. Refuses with {@code NO_SUCH_DOCUMENT} or {@code NO_SUCH_VERSION}.
+   */
+  Version resolve(String document, long version, Duration hold);
+
+  /** Removes every version and aborts the document's open uploads. Returns what was removed. */
+  List<Version> removeDocument(String document);
+
+  void removeVersion(String document, long version);
+
+  /** Keeps only the newest versions of a document, now and at each commit; 0 keeps all. */
+  void setRetention(String document, int keepVersions);
+
+  /**
+   * Binds a query ID to its text and one version, and holds that version for {@code lease}.
+   *
+   * <p>The request gives user, id, document, requested version, text and options. A known ID
+   * returns its entry, in whatever state, and renews the hold if it is running; with anything else
+   * different it is refused ({@code QUERY_ID_CONFLICT}). A running query whose version was deleted
+   * after its lease ran out becomes {@code EXPIRED}.
+   */
+  QueryEntry pin(QueryEntry request, Duration lease);
+
+  /**
+   * Records the answer of a running query, to be kept for {@code keep}. The first record wins: show
+   * only what the returned entry holds, which may be another's answer or a cancellation.
+   */
+  QueryEntry record(String user, String id, ByteString answer, Duration keep);
+
+  /** Cancels a running query, and returns its entry as it then is ({@code NO_SUCH_QUERY}). */
+  QueryEntry cancel(String user, String id);
+
+  Optional<QueryEntry> query(String user, String id);
+
+/** A user's last {@link #RECENT_QUERIES} queries, newest first, without their answers. */
+List<QueryEntry> recentQueries(String user);
+
+  /**
+   * Stores a token by its hash, as {@code security.Tokens.hash} gives it. A hash that is already known
+   * returns its token unchanged, so a revoked one stays revoked.
+   */
+  Token addToken(String user, Token.Role role, String hash);
+
+  /** Revokes for good. Refuses with {@code NO_SUCH_TOKEN}. */
+  Token revokeToken(String tokenId);
+
+  List<Token> tokens();
+
+  /** The token with this secret, unless it is unknown or revoked. */
+  Optional<Token> authenticate(String secret);
+
+  /**
+   * A page of changes after a revision of an epoch; from the start if the epoch is not the present
+   * one. This bypasses the log and may lag. {@link CatalogView} is the convenient way to follow.
+   */
+  Changes changes(long epoch, long revision);
+
+  @Override
+  void close();
+}

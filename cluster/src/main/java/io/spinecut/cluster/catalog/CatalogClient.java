@@ -1,0 +1,286 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Document;
+import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/** Turns each call of {@link Catalog} into a command, and its result back into a value. */
+final class CatalogClient implements Catalog {
+  /** Carries a command to the state machine, perhaps more than once, and brings a result back. */
+  interface Transport extends AutoCloseable {
+    Result send(Command command);
+
+    @Override
+    default void close() {}
+  }
+
+  private static final Command.None NONE = Command.None.getDefaultInstance();
+
+  private final Transport transport;
+  private final RandomGenerator random;
+
+  CatalogClient(Transport transport, RandomGenerator random) {
+    this.transport = transport;
+    this.random = random;
+  }
+
+  @Override
+  public Member register(Member member) {
+    return send(once().setRegister(member)).getMembers(0);
+  }
+
+  @Override
+  public Member setMemberState(String id, long diskId, Member.State state) {
+    var change = Command.SetMemberState.newBuilder().setId(id).setDiskId(diskId).setState(state);
+    return send(once().setSetMemberState(change)).getMembers(0);
+  }
+
+  @Override
+  public void removeMember(String id) {
+    send(once().setRemoveMember(id));
+  }
+
+  @Override
+  public List<Member> members() {
+    return send(command().setListMembers(NONE)).getMembersList();
+  }
+
+  @Override
+  public boolean acquireLease(String name, String holder, Duration duration) {
+    var lease =
+        Command.Lease.newBuilder().setName(name).setHolder(holder).setMillis(duration.toMillis());
+    return send(command().setAcquireLease(lease)).getGranted();
+  }
+
+  @Override
+  public Upload beginUpload(
+      String user,
+      String document,
+      String key,
+      OptionalLong ifMatch,
+      ByteString source,
+      Duration lease) {
+    var upload =
+        Upload.newBuilder()
+            .setId(newId())
+            .setUser(user)
+            .setDocument(document)
+            .setSource(source)
+            .setLeaseMillis(lease.toMillis());
+    ifMatch.ifPresent(upload::setIfMatch);
+    var begin = Command.BeginUpload.newBuilder().setUpload(upload).setKey(key);
+    return send(once().setBeginUpload(begin)).getUpload();
+  }
+
+  @Override
+  public Upload renewUpload(String uploadId, int attempt) {
+    return send(command().setSaveProgress(attempt(uploadId, attempt))).getUpload();
+  }
+
+  @Override
+  public Upload saveProgress(String uploadId, int attempt, String part, ByteString record) {
+    var progress = attempt(uploadId, attempt).setPart(part).setRecord(record);
+    return send(once().setSaveProgress(progress)).getUpload();
+  }
+
+  @Override
+  public Map<String, ByteString> progress(String uploadId) {
+    Map<String, ByteString> parts = new LinkedHashMap<>();
+    for (Result.Part part : send(command().setGetProgress(uploadId)).getPartsList()) {
+      parts.put(part.getName(), part.getRecord());
+    }
+    return parts;
+  }
+
+  @Override
+  public Version commit(String uploadId, int attempt, Placement placement, ByteString info) {
+    var commit =
+        Command.Commit.newBuilder()
+            .setAttempt(attempt)
+            .setPlacement(placement.toBuilder().setUploadId(uploadId))
+            .setInfo(info);
+    return send(once().setCommit(commit)).getVersions(0);
+  }
+
+  @Override
+  public Upload abortUpload(String uploadId, int attempt) {
+    return send(command().setAbortUpload(attempt(uploadId, attempt))).getUpload();
+  }
+
+  @Override
+  public Optional<Upload> upload(String uploadId) {
+    Result result = send(command().setGetUpload(uploadId));
+    return Optional.of(result).filter(Result::hasUpload).map(Result::getUpload);
+  }
+
+  @Override
+  public List<Upload.State> uploadStates(List<String> uploadIds) {
+    var ids = Command.UploadIds.newBuilder().addAllIds(uploadIds);
+    return send(command().setGetUploadStates(ids)).getUploadStatesList();
+  }
+
+  @Override
+  public Optional<Placement> placement(String uploadId) {
+    Result result = send(command().setGetPlacement(uploadId));
+    return Optional.of(result).filter(Result::hasPlacement).map(Result::getPlacement);
+  }
+
+  @Override
+  public Placement changePlacement(String uploadId, List<GroupChange> changes) {
+    var change = Command.ChangePlacement.newBuilder().setUploadId(uploadId).addAllChanges(changes);
+    return send(once().setChangePlacement(change)).getPlacement();
+  }
+
+  @Override
+  public List<Document> documents() {
+    return send(command().setListDocuments(NONE)).getDocumentsList();
+  }
+
+  @Override
+  public List<Version> versions(String document) {
+    return send(command().setListVersions(document)).getVersionsList();
+  }
+
+  @Override
+  public Version resolve(String document, long version, Duration hold) {
+    var name = versionName(document, version).setHoldMillis(hold.toMillis());
+    return send(command().setResolve(name)).getVersions(0);
+  }
+
+  @Override
+  public List<Version> removeDocument(String document) {
+    return send(once().setRemove(versionName(document, 0))).getVersionsList();
+  }
+
+  @Override
+  public void removeVersion(String document, long version) {
+    if (version <= 0) {
+      throw Refusals.noSuchVersion(document, version);
+    }
+    send(once().setRemove(versionName(document, version)));
+  }
+
+  @Override
+  public void setRetention(String document, int keepVersions) {
+    var retention =
+        Command.Retention.newBuilder().setDocument(document).setKeepVersions(keepVersions);
+    send(once().setSetRetention(retention));
+  }
+
+  @Override
+  public QueryEntry pin(QueryEntry request, Duration lease) {
+    var pin = Command.Pin.newBuilder().setQuery(request).setLeaseMillis(lease.toMillis());
+    return send(command().setPin(pin)).getQuery();
+  }
+
+  @Override
+  public QueryEntry record(String user, String id, ByteString answer, Duration keep) {
+    var record =
+        Command.RecordAnswer.newBuilder()
+            .setQuery(queryName(user, id))
+            .setAnswer(answer)
+            .setKeepMillis(keep.toMillis());
+    return send(command().setRecord(record)).getQuery();
+  }
+
+  @Override
+  public QueryEntry cancel(String user, String id) {
+    return send(command().setCancel(queryName(user, id))).getQuery();
+  }
+
+  @Override
+  public Optional<QueryEntry> query(String user, String id) {
+    Result result = send(command().setGetQuery(queryName(user, id)));
+    return Optional.of(result).filter(Result::hasQuery).map(Result::getQuery);
+  }
+
+  @Override
+  public List<QueryEntry> recentQueries(String user) {
+return send(command().setListQueries(user)).getQueriesList();
+}
+
+@Override
+public Token addToken(String user, Token.Role role, String hash) {
+    var token = Token.newBuilder().setUser(user).setRole(role).setHash(ByteString.fromHex(hash));
+    return send(command().setAddToken(token)).getTokens(0);
+  }
+
+  @Override
+  public Token revokeToken(String tokenId) {
+    return send(command().setRevokeToken(tokenId)).getTokens(0);
+  }
+
+  @Override
+  public List<Token> tokens() {
+    return send(command().setListTokens(NONE)).getTokensList();
+  }
+
+  @Override
+  public Optional<Token> authenticate(String secret) {
+    return send(command().setGetToken(TokenTable.id(TokenTable.hash(secret)))).getTokensList().stream()
+        .filter(token -> TokenTable.admits(token, secret))
+        .findFirst();
+  }
+
+  @Override
+  public Changes changes(long epoch, long revision) {
+    var since = Command.Since.newBuilder().setEpoch(epoch).setRevision(revision);
+    return send(command().setGetChanges(since)).getChanges();
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  /** A command that is harmless to repeat, however late. */
+  private static Command.Builder command() {
+    return Command.newBuilder();
+  }
+
+  /** A command whose late repeat could undo what came after it. */
+  private Command.Builder once() {
+    return Command.newBuilder().setRequestId(newId());
+  }
+
+  private synchronized String newId() {
+    byte[] bytes = new byte[16];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private Result send(Command.Builder builder) {
+    Command command = builder.build();
+    Limits.check(command);
+    return Refusals.orThrow(transport.send(command));
+  }
+
+  private static Command.Progress.Builder attempt(String uploadId, int attempt) {
+    return Command.Progress.newBuilder().setUploadId(uploadId).setAttempt(attempt);
+  }
+
+  private static Command.VersionName.Builder versionName(String document, long version) {
+    return Command.VersionName.newBuilder().setDocument(document).setNumber(version);
+  }
+
+  private static Command.QueryName.Builder queryName(String user, String id) {
+    return Command.QueryName.newBuilder().setUser(user).setId(id);
+  }
+}

@@ -1,0 +1,202 @@
+package io.spinecut.cluster.catalog;
+
+import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The catalog's state machine: the same commands in the same order give the same store and the same
+ * results, on every voter. It reads no clock and draws no random number.
+ *
+ * <p>There is no rollback, so each action makes all of its checks before its first write.
+ */
+final class CatalogState {
+  /** How long a request's result is kept for its repeats. Clients give up far sooner. */
+  private static final long REQUEST_MILLIS = 3_600_000;
+
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PAGE_CHANGES = 10_000;
+
+  private final Timeline timeline;
+  private final ChangeFeed feed;
+  private final Members members;
+  private final Placements placements;
+  private final Documents documents;
+  private final Uploads uploads;
+  private final Ledger ledger;
+  private final TokenTable tokens;
+  private final Table<Result> requests;
+
+  CatalogState(Store store) {
+    Table<Upload> uploadRecords = new Table<>(store, "upload", Upload.parser());
+    timeline = new Timeline(store);
+    feed = new ChangeFeed(store, timeline);
+    members = new Members(store, timeline, feed);
+    placements = new Placements(store, members, feed);
+    documents = new Documents(store, timeline, placements, uploadRecords);
+    uploads = new Uploads(store, timeline, placements, documents, uploadRecords);
+    ledger = new Ledger(store, timeline, documents);
+    tokens = new TokenTable(store, timeline, feed);
+    requests = new Table<>(store, "request", Result.parser());
+  }
+
+  /** Whether a command's result stays safe when it lags, so that it need not enter the log. */
+  static boolean mayLag(Command command) {
+    return command.hasGetChanges() || command.hasGetUploadStates();
+  }
+
+  /** Applies the next entry of the log. */
+  synchronized Result apply(Command command) {
+    timeline.advance(command.getStamp());
+    timeline.takeDue().forEach(this::fire);
+    Result result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
+    timeline.save();
+    return result;
+  }
+
+  /** Answers a command that {@link #mayLag} from whatever has been applied. */
+  synchronized Result read(Command command) {
+    if (!mayLag(command)) {
+      throw new IllegalArgumentException(command.getActionCase() + " must go through the log");
+    }
+    return attempt(command);
+  }
+
+  /** Makes the state of a backup safe to run on, whatever happened after the backup was taken. */
+  synchronized void restored(long wallMillis) {
+    timeline.beginEpoch(wallMillis);
+    uploads.orphanOpenUploads();
+    placements.forgetRetirements();
+    tokens.forgetLiveTokens();
+    timeline.save();
+  }
+
+  private void fire(Timeline.Timer timer) {
+    List<String> subject = timer.subject();
+    switch (timer.purpose()) {
+      case UPLOAD_LEASE -> uploads.leaseEnded(subject.get(0));
+      case HOLD -> documents.release(subject.get(0), subject.get(1));
+      case ANSWER -> ledger.expire(subject.get(0), subject.get(1));
+      case REQUEST -> requests.delete(subject.get(0));
+    }
+  }
+
+  private Result attemptOnce(Command command) {
+    String id = command.getRequestId();
+    Optional<Result> first = requests.get(id);
+    if (first.isPresent() && command.hasChangePlacement() && !first.get().hasRefusal()) {
+      String uploadId = command.getChangePlacement().getUploadId();
+      return attempt(
+          Command.newBuilder()
+              .setChangePlacement(Command.ChangePlacement.newBuilder().setUploadId(uploadId))
+              .build());
+    }
+    if (first.isPresent()) {
+      return first.get();
+    }
+    Result result = attempt(command);
+    // A placement is large, so a repeat reads it again instead.
+    requests.put(result.toBuilder().clearPlacement().build(), id);
+    timeline.schedule(timeline.now() + REQUEST_MILLIS, Timeline.Purpose.REQUEST, id);
+    return result;
+  }
+
+  private Result attempt(Command command) {
+    try {
+      Result.Builder result = Result.newBuilder();
+      execute(command, result);
+      return result.build();
+    } catch (SpinecutException refusal) {
+      return Refusals.toResult(refusal);
+    }
+  }
+
+  private void execute(Command command, Result.Builder result) {
+    switch (command.getActionCase()) {
+      case TICK -> {}
+      case REGISTER -> result.addMembers(members.register(command.getRegister()));
+      case SET_MEMBER_STATE -> result.addMembers(members.setState(command.getSetMemberState()));
+      case REMOVE_MEMBER -> members.remove(command.getRemoveMember());
+      case LIST_MEMBERS -> result.addAllMembers(members.list());
+      case ACQUIRE_LEASE -> result.setGranted(members.acquire(command.getAcquireLease()));
+      case BEGIN_UPLOAD -> result.setUpload(uploads.begin(command.getBeginUpload()));
+      case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
+      case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
+      case COMMIT -> result.addVersions(uploads.commit(command.getCommit()));
+      case ABORT_UPLOAD -> {
+        Command.Progress upload = command.getAbortUpload();
+        result.setUpload(uploads.abort(upload.getUploadId(), upload.getAttempt()));
+      }
+      case GET_UPLOAD -> uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
+      case GET_UPLOAD_STATES ->
+          command
+              .getGetUploadStates()
+              .getIdsList()
+              .forEach(id -> result.addUploadStates(uploads.state(id)));
+      case GET_PLACEMENT ->
+          placements.get(command.getGetPlacement()).ifPresent(result::setPlacement);
+      case CHANGE_PLACEMENT -> result.setPlacement(placements.change(command.getChangePlacement()));
+      case LIST_DOCUMENTS -> result.addAllDocuments(documents.list());
+      case LIST_VERSIONS -> result.addAllVersions(documents.versions(command.getListVersions()));
+      case RESOLVE -> result.addVersions(documents.resolveAndHold(command.getResolve()));
+      case REMOVE -> result.addAllVersions(remove(command.getRemove()));
+      case SET_RETENTION -> documents.setRetention(command.getSetRetention());
+      case PIN -> result.setQuery(ledger.pin(command.getPin()));
+      case RECORD -> result.setQuery(ledger.record(command.getRecord()));
+      case CANCEL -> result.setQuery(ledger.cancel(command.getCancel()));
+      case GET_QUERY -> ledger.get(command.getGetQuery()).ifPresent(result::setQuery);
+      case LIST_QUERIES -> result.addAllQueries(ledger.recent(command.getListQueries()));
+case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
+      case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken()));
+      case LIST_TOKENS -> result.addAllTokens(tokens.list());
+      case GET_TOKEN -> tokens.get(command.getGetToken()).ifPresent(result::addTokens);
+      case GET_CHANGES -> result.setChanges(changes(command.getGetChanges()));
+      // Skipping a command that a newer release wrote would make this voter differ from the rest.
+      case ACTION_NOT_SET -> throw new IllegalStateException("The log holds an unknown command");
+    }
+  }
+
+  private List<Version> remove(Command.VersionName name) {
+    return name.getNumber() == 0
+        ? uploads.removeDocument(name.getDocument())
+        : List.of(documents.remove(name.getDocument(), name.getNumber()));
+  }
+
+  private Changes changes(Command.Since since) {
+    Changes.Builder page =
+        Changes.newBuilder().setEpoch(timeline.epoch()).setRevision(timeline.revision());
+    int[] bytes = {0};
+    feed.after(
+        since.getEpoch() == timeline.epoch() ? since.getRevision() : 0,
+        change -> {
+          bytes[0] += PAGE_BYTES / PAGE_CHANGES + addTo(page, change);
+          if (bytes[0] >= PAGE_BYTES) {
+            page.setRevision(change.revision()).setMore(true);
+          }
+          return !page.getMore();
+        });
+    return page.build();
+  }
+
+  /** Adds a changed record's present value to a page, and returns its size if that may be large. */
+  private int addTo(Changes.Builder page, ChangeFeed.Change change) {
+    String id = change.id();
+    switch (change.subject()) {
+      case MEMBER ->
+          members.get(id).ifPresentOrElse(page::addMembers, () -> page.addRemovedMembers(id));
+      case TOKEN -> tokens.get(id).ifPresent(page::addTokens);
+      case PLACEMENT -> {
+        Optional<Placement> placement = placements.get(id);
+        placement.ifPresentOrElse(page::addPlacements, () -> page.addRemovedPlacements(id));
+        return placement.map(Placement::getSerializedSize).orElse(0);
+      }
+    }
+    return 0;
+  }
+}

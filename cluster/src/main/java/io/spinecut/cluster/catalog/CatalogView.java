@@ -1,0 +1,141 @@
+package io.spinecut.cluster.catalog;
+
+import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * A local copy of the members, placements and tokens, as of the last {@link #refresh}. Reading it
+ * costs no round trip and takes no lock. It owns no thread.
+ */
+public final class CatalogView {
+  private record Copy(
+      long epoch,
+      long revision,
+      Map<String, Member> members,
+      Map<String, Placement> placements,
+      Map<String, Token> tokens,
+      Map<Long, Member> disks,
+      List<Member> memberList) {
+
+    static final Copy EMPTY = new Copy(0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+
+    Copy with(Changes changes) {
+      Map<String, Member> newMembers = new HashMap<>(members);
+      changes.getMembersList().forEach(member -> newMembers.put(member.getId(), member));
+      changes.getRemovedMembersList().forEach(newMembers::remove);
+      Map<String, Placement> newPlacements = new HashMap<>(placements);
+      changes.getPlacementsList().forEach(each -> newPlacements.put(each.getUploadId(), each));
+      changes.getRemovedPlacementsList().forEach(newPlacements::remove);
+      Map<String, Token> newTokens = new HashMap<>(tokens);
+      changes.getTokensList().forEach(token -> newTokens.put(token.getId(), token));
+      Map<Long, Member> newDisks = new HashMap<>();
+      for (Member member : newMembers.values()) {
+        if (member.getRole() == Member.Role.WORKER) {
+          newDisks.put(member.getDiskId(), member);
+        }
+      }
+      return new Copy(
+          changes.getEpoch(),
+          changes.getRevision(),
+          newMembers,
+          newPlacements,
+          newTokens,
+          newDisks,
+          newMembers.values().stream().sorted(Comparator.comparing(Member::getId)).toList());
+    }
+  }
+
+  private final Catalog catalog;
+  private final ReentrantLock refreshing = new ReentrantLock();
+  private volatile Copy copy = Copy.EMPTY;
+
+  public CatalogView(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Fetches what has changed, in one small round trip if nothing has. Returns whether any had. */
+  public boolean refresh() {
+    refreshing.lock();
+    try {
+      Copy before = copy;
+      Copy next = before;
+      Changes changes;
+      do {
+        changes = catalog.changes(next.epoch, next.revision);
+        if (changes.getEpoch() != next.epoch) {
+          next = Copy.EMPTY.with(changes);
+        } else if (changes.getRevision() > next.revision) {
+          next = next.with(changes);
+        }
+      } while (changes.getMore());
+      copy = next;
+      return next.epoch != before.epoch || next.revision != before.revision;
+    } finally {
+      refreshing.unlock();
+    }
+  }
+
+  /** Rises whenever anything in the view changes. */
+  public long revision() {
+    return copy.revision;
+  }
+
+  /** Every member, by ID. */
+  public List<Member> members() {
+    return copy.memberList;
+  }
+
+  public Optional<Member> member(String id) {
+    return Optional.ofNullable(copy.members.get(id));
+  }
+
+  /** The worker that has this disk now, in whatever state. */
+  public Optional<Member> holder(long diskId) {
+    return Optional.ofNullable(copy.disks.get(diskId));
+  }
+
+  /** The placement of every upload that has committed and is not yet deleted, by upload ID. */
+  public List<Placement> placements() {
+    return copy.placements.values().stream()
+        .sorted(Comparator.comparing(Placement::getUploadId))
+        .toList();
+  }
+
+  /**
+   * A version's placement, no older than the version record. It costs a round trip only if the view
+   * is behind that record. Refuses with {@code NO_SUCH_VERSION} if its files are deleted.
+   */
+  public Placement placement(Version version) {
+    if (copy.revision < version.getPlacementRevision()) {
+      refresh();
+    }
+    Placement known = copy.placements.get(version.getUploadId());
+    if (known != null && known.getRevision() >= version.getPlacementRevision()) {
+      return known;
+    }
+    return catalog
+        .placement(version.getUploadId())
+        .orElseThrow(() -> Refusals.noSuchVersion(version.getDocument(), version.getNumber()));
+  }
+
+  /**
+   * The live token with this secret. A revocation takes effect at the next refresh. An unknown
+   * secret costs a refresh and no log entry, so strangers cannot fill the log.
+   */
+  public Optional<Token> authenticate(String secret) {
+    String id = TokenTable.id(TokenTable.hash(secret));
+    if (!copy.tokens.containsKey(id)) {
+      refresh();
+    }
+    return Optional.ofNullable(copy.tokens.get(id)).filter(token -> TokenTable.admits(token, secret));
+  }
+}

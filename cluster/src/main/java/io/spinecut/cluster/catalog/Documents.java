@@ -1,0 +1,203 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Document;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Documents and their versions. A version is the later life of an upload: {@code COMMITTED}, then
+ * {@code REMOVED} while a hold remains on it, then {@code DELETED}.
+ */
+final class Documents {
+  /** The holder of holds that nobody releases. A query's holder has a control character in it. */
+  private static final String ANYONE = "anyone";
+
+  private final Timeline timeline;
+  private final Placements placements;
+  private final Table<Upload> uploads;
+  private final Table<Document> documents;
+
+  /** The upload ID of each version that is not removed, by document and number. */
+  private final Table<StringValue> versions;
+
+  /** When each hold ends, by upload ID and holder. */
+  private final Table<Int64Value> holds;
+
+  Documents(Store store, Timeline timeline, Placements placements, Table<Upload> uploads) {
+    this.timeline = timeline;
+    this.placements = placements;
+    this.uploads = uploads;
+    documents = new Table<>(store, "document", Document.parser());
+    versions = new Table<>(store, "version", StringValue.parser());
+    holds = new Table<>(store, "hold", Int64Value.parser());
+  }
+
+  List<Document> list() {
+    return documents.values().stream()
+        .filter(Document::hasLatest)
+        .map(document -> document.toBuilder().setLatest(current(document.getLatest())).build())
+        .toList();
+  }
+
+  /** The number of the latest version, or 0. */
+  long latestNumber(String name) {
+    return document(name).getLatest().getNumber();
+  }
+
+  List<Version> versions(String name) {
+    existing(name);
+    return versions.values(name).stream().map(this::version).toList();
+  }
+
+  Version resolve(String name, long number) {
+    Document document = existing(name);
+    if (number == Catalog.LATEST) {
+      return current(document.getLatest());
+    }
+    return Optional.of(number)
+        .filter(wanted -> wanted > 0)
+        .flatMap(wanted -> versions.get(name, Table.ordered(wanted)))
+        .map(this::version)
+        .orElseThrow(() -> Refusals.noSuchVersion(name, number));
+  }
+
+  Version resolveAndHold(Command.VersionName name) {
+    Version version = resolve(name.getDocument(), name.getNumber());
+    if (name.getHoldMillis() > 0) {
+      hold(version.getUploadId(), ANYONE, name.getHoldMillis());
+    }
+    return version;
+  }
+
+  /** The version with its placement's present revision. */
+  Version current(Version version) {
+    long revision = placements.revision(version.getUploadId());
+    return version.toBuilder().setPlacementRevision(revision).build();
+  }
+
+  /** Makes an upload the next version of its document. */
+  Version add(Upload upload, Placement placement, ByteString info) {
+    Document document = document(upload.getDocument());
+    // Numbers given after a backup are unknown to its restore, which therefore starts far above.
+    long number = Math.max(document.getLastNumber(), timeline.epoch() / 1000) + 1;
+    Version version =
+        Version.newBuilder()
+            .setDocument(upload.getDocument())
+            .setNumber(number)
+            .setUploadId(upload.getId())
+            .setInfo(info)
+            .setUser(upload.getUser())
+            .setCommittedAt(timeline.wallMillis())
+            .build();
+    placements.put(placement);
+    uploads.put(
+        upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
+        upload.getId());
+    versions.put(StringValue.of(upload.getId()), upload.getDocument(), Table.ordered(number));
+    trim(document.toBuilder().setLastNumber(number));
+    return current(version);
+  }
+
+  /** Removes every version, and the retention setting with them. */
+  List<Version> removeAll(String name) {
+    List<Version> removed = versions.values(name).stream().map(this::version).toList();
+    removed.forEach(this::unlist);
+    trim(document(name).toBuilder().clearKeepVersions());
+    return removed;
+  }
+
+  Version remove(String name, long number) {
+    Version version = resolve(name, number);
+    unlist(version);
+    trim(document(name).toBuilder());
+    return version;
+  }
+
+  void setRetention(Command.Retention retention) {
+    if (retention.getKeepVersions() < 0) {
+      throw SpinecutException.invalid("BAD_RETENTION", "Keep 1 or more versions, or 0 for all.");
+    }
+    trim(
+        existing(retention.getDocument()).toBuilder().setKeepVersions(retention.getKeepVersions()));
+  }
+
+  boolean hasFiles(String uploadId) {
+    Upload.State state = uploads.get(uploadId).orElseThrow().getState();
+    return state == Upload.State.COMMITTED || state == Upload.State.REMOVED;
+  }
+
+  /** Keeps an upload's files for at least this long, or until the holder releases them. */
+  void hold(String uploadId, String holder, long millis) {
+    long end = timeline.now() + millis;
+    Optional<Int64Value> former = holds.get(uploadId, holder);
+    if (former.isEmpty() || former.get().getValue() < end) {
+      former.ifPresent(
+          old -> timeline.cancel(old.getValue(), Timeline.Purpose.HOLD, uploadId, holder));
+      holds.put(Int64Value.of(end), uploadId, holder);
+      timeline.schedule(end, Timeline.Purpose.HOLD, uploadId, holder);
+    }
+  }
+
+  void release(String uploadId, String holder) {
+    holds
+        .get(uploadId, holder)
+        .ifPresent(end -> {
+          timeline.cancel(end.getValue(), Timeline.Purpose.HOLD, uploadId, holder);
+          holds.delete(uploadId, holder);
+          Upload upload = uploads.get(uploadId).orElseThrow();
+          if (upload.getState() == Upload.State.REMOVED) {
+            deleteUnlessHeld(upload);
+          }
+        });
+  }
+
+  /** Applies retention, then saves the document with its latest version and their count. */
+  private void trim(Document.Builder document) {
+    List<StringValue> live = versions.values(document.getName());
+    int keep = document.getKeepVersions();
+    int surplus = keep == 0 ? 0 : Math.max(0, live.size() - keep);
+    live.subList(0, surplus).forEach(uploadId -> unlist(version(uploadId)));
+    document.setVersionCount(live.size() - surplus).clearLatest();
+    if (!live.isEmpty()) {
+      document.setLatest(version(live.getLast()));
+    }
+    documents.put(document.build(), document.getName());
+  }
+
+  private void unlist(Version version) {
+    versions.delete(version.getDocument(), Table.ordered(version.getNumber()));
+    deleteUnlessHeld(uploads.get(version.getUploadId()).orElseThrow());
+  }
+
+  private void deleteUnlessHeld(Upload upload) {
+    boolean held = !holds.values(upload.getId()).isEmpty();
+    Upload.State state = held ? Upload.State.REMOVED : Upload.State.DELETED;
+    uploads.put(upload.toBuilder().setState(state).build(), upload.getId());
+    if (!held) {
+      placements.delete(upload.getId());
+    }
+  }
+
+  private Version version(StringValue uploadId) {
+    return current(uploads.get(uploadId.getValue()).orElseThrow().getVersion());
+  }
+
+  private Document document(String name) {
+    return documents.get(name).orElseGet(() -> Document.newBuilder().setName(name).build());
+  }
+
+  private Document existing(String name) {
+    return documents
+        .get(name)
+        .filter(Document::hasLatest)
+        .orElseThrow(() -> Refusals.noSuchDocument(name));
+  }
+}

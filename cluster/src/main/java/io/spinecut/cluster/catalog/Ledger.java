@@ -1,0 +1,161 @@
+package io.spinecut.cluster.catalog;
+
+import java.util.HexFormat;
+import java.util.List;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.util.Optional;
+
+/**
+ * Every query ID ever used, by user and ID. An entry leaves {@code RUNNING} once, and in the end
+ * shrinks to its fingerprint and version number, which stay for ever.
+ */
+final class Ledger {
+  /** How long the text of a query that never got an answer is kept. */
+  private static final long UNANSWERED_MILLIS = 7L * 24 * 3600 * 1000;
+
+  private final Timeline timeline;
+  private final Documents documents;
+  private final Table<QueryEntry> entries;
+
+/** The IDs that have not expired, by user, newest first. */
+private final Table<StringValue> history;
+
+  Ledger(Store store, Timeline timeline, Documents documents) {
+    this.timeline = timeline;
+    this.documents = documents;
+    entries = new Table<>(store, "query", QueryEntry.parser());
+history = new Table<>(store, "history", StringValue.parser());
+  }
+
+  Optional<QueryEntry> get(Command.QueryName name) {
+    return entries.get(name.getUser(), name.getId()).map(this::expireIfRestored);
+  }
+
+  List<QueryEntry> recent(String user) {
+ return history.first(Catalog.RECENT_QUERIES, user).stream()
+   .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
+   .map(entry -> entry.toBuilder().clearAnswer().build()).toList();
+}
+
+QueryEntry pin(Command.Pin pin) {
+    QueryEntry request = pin.getQuery();
+    Limits.checkPresent("query's ID", request.getId());
+    QueryEntry.Builder asked =
+        QueryEntry.newBuilder()
+            .setDocument(request.getDocument())
+            .setRequestedVersion(request.getRequestedVersion())
+            .setText(request.getText())
+            .setOptions(request.getOptions());
+    ByteString fingerprint = fingerprint(request);
+    QueryEntry entry =
+        entries
+            .get(request.getUser(), request.getId())
+            .map(this::expireIfRestored)
+            .orElseGet(() -> create(asked, request, fingerprint));
+    if (!entry.getFingerprint().equals(fingerprint)) {
+      throw Refusals.conflict(
+          "QUERY_ID_CONFLICT", "The ID '" + entry.getId() + "' belongs to another query.");
+    }
+    if (entry.getState() != QueryEntry.State.RUNNING) {
+      return entry;
+    }
+    if (!documents.hasFiles(entry.getVersion().getUploadId())) {
+      return expire(entry);
+    }
+    documents.hold(entry.getVersion().getUploadId(), holder(entry), pin.getLeaseMillis());
+    return save(
+        withExpiry(entry, UNANSWERED_MILLIS + pin.getLeaseMillis())
+            .setVersion(documents.current(entry.getVersion()))
+            .setPins(entry.getPins() + 1));
+  }
+
+  QueryEntry record(Command.RecordAnswer record) {
+    return finish(
+        record.getQuery(), QueryEntry.State.DONE, record.getAnswer(), record.getKeepMillis());
+  }
+
+  QueryEntry cancel(Command.QueryName name) {
+    return finish(name, QueryEntry.State.CANCELLED, ByteString.EMPTY, UNANSWERED_MILLIS);
+  }
+
+  void expire(String user, String id) {
+    expire(entries.get(user, id).orElseThrow());
+  }
+
+  private QueryEntry expire(QueryEntry entry) {
+history.delete(historyKey(entry));
+    timeline.cancel(entry.getKeptUntil(), Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
+    documents.release(entry.getVersion().getUploadId(), holder(entry));
+    return save(
+        QueryEntry.newBuilder()
+            .setUser(entry.getUser())
+            .setId(entry.getId())
+            .setState(QueryEntry.State.EXPIRED)
+            .setDocument(entry.getDocument())
+            .setVersion(Version.newBuilder().setNumber(entry.getVersion().getNumber()))
+            .setFingerprint(entry.getFingerprint()));
+  }
+
+  private QueryEntry create(QueryEntry.Builder asked, QueryEntry request, ByteString fingerprint) {
+    RestoreFence.check(timeline.epoch(), request.getId());
+    QueryEntry entry = asked.setUser(request.getUser())
+        .setId(request.getId())
+        .setFingerprint(fingerprint)
+        .setVersion(documents.resolve(request.getDocument(), request.getRequestedVersion()))
+        .setPinnedAt(timeline.wallMillis())
+        .setEpoch(timeline.epoch()).build();
+history.put(StringValue.of(entry.getId()), historyKey(entry));
+return entry;
+  }
+
+  private QueryEntry finish(
+      Command.QueryName name, QueryEntry.State state, ByteString answer, long keepMillis) {
+    QueryEntry entry =
+        get(name)
+            .orElseThrow(() ->
+                Refusals.notFound(
+                    "NO_SUCH_QUERY", "There is no query with the ID '" + name.getId() + "'."));
+    if (entry.getState() != QueryEntry.State.RUNNING) {
+      return entry;
+    }
+    documents.release(entry.getVersion().getUploadId(), holder(entry));
+    return save(withExpiry(entry, keepMillis).setState(state).setAnswer(answer));
+  }
+
+  /** A query that a restored backup shows as running may have been answered since. */
+  private QueryEntry expireIfRestored(QueryEntry entry) {
+    boolean running = entry.getState() == QueryEntry.State.RUNNING;
+    return running && entry.getEpoch() != timeline.epoch() ? expire(entry) : entry;
+  }
+
+  private QueryEntry.Builder withExpiry(QueryEntry entry, long millis) {
+    timeline.cancel(entry.getKeptUntil(), Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
+    long end = timeline.now() + millis;
+    timeline.schedule(end, Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
+    return entry.toBuilder().setKeptUntil(end);
+  }
+
+  private QueryEntry save(QueryEntry.Builder entry) {
+    return entries.put(entry.build(), entry.getUser(), entry.getId());
+  }
+
+  private static String holder(QueryEntry entry) {
+    return entry.getUser() + '\t' + entry.getId();
+  }
+
+  private static ByteString fingerprint(QueryEntry request) {
+    String options = HexFormat.of().formatHex(request.getOptions().toByteArray());
+    String version = Long.toString(request.getRequestedVersion());
+    String asked = String.join("\n", request.getDocument(), version, options, request.getText());
+    return TokenTable.hash(asked).substring(0, 16);
+  }
+
+  private static String[] historyKey(QueryEntry entry) {
+    String newestFirst = Table.ordered(Long.MAX_VALUE - Math.max(0, entry.getPinnedAt()));
+    return new String[] {entry.getUser(), newestFirst, entry.getId()};
+  }
+}

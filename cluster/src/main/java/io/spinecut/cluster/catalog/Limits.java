@@ -1,0 +1,73 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.tree.SpinecutException;
+import java.util.Map;
+
+/** What a command may hold. It is checked before the command reaches the log. */
+final class Limits {
+  static final int COMMAND_BYTES = 3 << 20;
+  static final int NAME_CHARACTERS = 256;
+  private static final int DESCRIPTION_BYTES = 64 << 10;
+  private static final int QUERY_TEXT_BYTES = 256 << 10;
+  private static final long LONGEST_MILLIS = 100L * 365 * 24 * 3600 * 1000;
+
+  private Limits() {}
+
+  static void check(Command command) {
+    checkSize("request", command.getSerializedSize(), COMMAND_BYTES);
+    checkFields(command);
+  }
+
+  static void checkSize(String what, long bytes, long limit) {
+    if (bytes > limit) {
+      throw SpinecutException.invalid(
+          "TOO_LARGE", "The " + what + " takes " + bytes + " bytes; the limit is " + limit + ".");
+    }
+  }
+
+  static void checkPresent(String what, String name) {
+    if (name.isEmpty()) {
+      throw SpinecutException.invalid("BAD_NAME", "The " + what + " is empty.");
+    }
+  }
+
+  /** Recurses on the schema, which is three messages deep. */
+  private static void checkFields(Message message) {
+    for (Map.Entry<FieldDescriptor, Object> entry : message.getAllFields().entrySet()) {
+      String field = entry.getKey().getName();
+      switch (entry.getValue()) {
+        case Message nested -> checkFields(nested);
+        case String text when field.equals("text") ->
+            checkSize("query", ByteString.copyFromUtf8(text).size(), QUERY_TEXT_BYTES);
+        case String name -> checkName(name);
+        case ByteString bytes -> checkSize(field, bytes.size(), bytesLimit(field));
+        case Long millis when field.endsWith("millis") && (millis < 0 || millis > LONGEST_MILLIS) ->
+            throw SpinecutException.invalid("BAD_DURATION", "A duration is from 0 to 100 years.");
+        default -> {}
+      }
+    }
+  }
+
+  private static int bytesLimit(String field) {
+    return switch (field) {
+      case "answer" -> Catalog.MAX_ANSWER_BYTES;
+      case "record" -> COMMAND_BYTES;
+      default -> DESCRIPTION_BYTES;
+    };
+  }
+
+  private static void checkName(String name) {
+    if (name.length() > NAME_CHARACTERS
+        || name.codePoints()
+            .anyMatch(
+                c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+      throw SpinecutException.invalid(
+          "BAD_NAME",
+          "A name or ID has at most " + NAME_CHARACTERS + " characters, and no control character.");
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.StringValue;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
+import java.util.Optional;
+
+/** The nodes of the cluster, their disks, and the leases that they take on chores. */
+final class Members {
+  private final Timeline timeline;
+  private final ChangeFeed feed;
+  private final Table<Member> members;
+  private final Table<StringValue> diskOwners;
+
+  /** Here a lease's {@code millis} is when it ends. */
+  private final Table<Command.Lease> leases;
+
+  Members(Store store, Timeline timeline, ChangeFeed feed) {
+    this.timeline = timeline;
+    this.feed = feed;
+    members = new Table<>(store, "member", Member.parser());
+    diskOwners = new Table<>(store, "disk", StringValue.parser());
+    leases = new Table<>(store, "lease", Command.Lease.parser());
+  }
+
+  Optional<Member> get(String id) {
+    return members.get(id);
+  }
+
+  List<Member> list() {
+    return members.values();
+  }
+
+  /** The worker that has this disk, unless it is dead. */
+  Optional<Member> liveHolder(long diskId) {
+    return holder(diskId).filter(member -> member.getState() != Member.State.DEAD);
+  }
+
+  Member register(Member member) {
+    Limits.checkPresent("member's ID", member.getId());
+    if (member.getRole() == Member.Role.WORKER) {
+      checkWorker(member);
+    }
+    Optional<Member> former = get(member.getId());
+    former.ifPresent(this::forgetDisk);
+    if (member.getRole() == Member.Role.WORKER) {
+      diskOwners.put(StringValue.of(member.getId()), Long.toHexString(member.getDiskId()));
+    }
+    boolean draining = former.isPresent() && former.get().getState() == Member.State.DRAINING;
+    return save(member, draining ? Member.State.DRAINING : Member.State.ACTIVE);
+  }
+
+  Member setState(Command.SetMemberState change) {
+    String id = change.getId();
+    Member member =
+        get(id)
+            .orElseThrow(
+                () -> Refusals.notFound("NO_SUCH_MEMBER", "There is no node named '" + id + "'."));
+    if (member.getDiskId() != change.getDiskId()) {
+      throw Refusals.conflict("DISK_CHANGED", "Node '" + id + "' has another disk now.");
+    }
+    return member.getState() == change.getState() ? member : save(member, change.getState());
+  }
+
+  void remove(String id) {
+    get(id)
+        .ifPresent(member -> {
+          forgetDisk(member);
+          members.delete(id);
+          feed.note(ChangeFeed.Subject.MEMBER, id);
+        });
+  }
+
+  boolean acquire(Command.Lease wanted) {
+    boolean taken =
+        leases
+            .get(wanted.getName())
+            .filter(lease -> lease.getMillis() > timeline.now())
+            .filter(lease -> !lease.getHolder().equals(wanted.getHolder()))
+            .isPresent();
+    if (!taken) {
+      long end = timeline.now() + wanted.getMillis();
+      leases.put(wanted.toBuilder().setMillis(end).build(), wanted.getName());
+    }
+    return !taken;
+  }
+
+  private void checkWorker(Member worker) {
+    Limits.checkPresent("worker's machine", worker.getMachine());
+    if (worker.getDiskId() == 0) {
+      throw SpinecutException.invalid("BAD_DISK_ID", "A worker needs a disk id.");
+    }
+    Optional<Member> holder = holder(worker.getDiskId());
+    if (holder.isPresent() && !holder.get().getId().equals(worker.getId())) {
+      throw Refusals.conflict(
+          "DISK_IN_USE",
+          "This folder belongs to node '"
+              + holder.get().getId()
+              + "', or is a copy of its folder.");
+    }
+  }
+
+  private Optional<Member> holder(long diskId) {
+    return diskOwners.get(Long.toHexString(diskId)).flatMap(id -> get(id.getValue()));
+  }
+
+  private void forgetDisk(Member member) {
+    if (member.getRole() == Member.Role.WORKER) {
+      diskOwners.delete(Long.toHexString(member.getDiskId()));
+    }
+  }
+
+  private Member save(Member member, Member.State state) {
+    long revision = feed.note(ChangeFeed.Subject.MEMBER, member.getId());
+    return members.put(
+        member.toBuilder().setState(state).setRevision(revision).build(), member.getId());
+  }
+}

@@ -1,0 +1,123 @@
+package io.spinecut.cluster.catalog;
+
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.tree.SpinecutException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Where the copies are, and the rule that no change gives up a copy that is needed. */
+final class Placements {
+  private final Members members;
+  private final ChangeFeed feed;
+  private final Table<Placement> placements;
+
+  Placements(Store store, Members members, ChangeFeed feed) {
+    this.members = members;
+    this.feed = feed;
+    placements = new Table<>(store, "placement", Placement.parser());
+  }
+
+  Optional<Placement> get(String uploadId) {
+    return placements.get(uploadId);
+  }
+
+  long revision(String uploadId) {
+    return feed.revision(ChangeFeed.Subject.PLACEMENT, uploadId);
+  }
+
+  /** Refuses a placement that would not survive two machine losses. */
+  void checkDurable(Placement placement) {
+    int groups = placement.getGroupsCount();
+    if (groups == 0
+        || placement.getChunkGroupsList().stream()
+            .anyMatch(group -> group < 0 || group >= groups)) {
+      throw SpinecutException.invalid("BAD_PLACEMENT", "A chunk has no placement group.");
+    }
+    LiveDisks live = new LiveDisks();
+    for (int group = 0; group < groups; group++) {
+      long machines = live.machines(placement.getGroups(group));
+      if (machines < Catalog.COPIES) {
+        throw SpinecutException.unavailable(
+            "PLACEMENT_STALE",
+            "Placement group %s has live copies on %s machines, and needs %s."
+                .formatted(group, machines, Catalog.COPIES));
+      }
+    }
+  }
+
+  Placement put(Placement placement) {
+    long revision = feed.note(ChangeFeed.Subject.PLACEMENT, placement.getUploadId());
+    return placements.put(
+        placement.toBuilder().setRevision(revision).build(), placement.getUploadId());
+  }
+
+  void delete(String uploadId) {
+    placements.delete(uploadId);
+    feed.note(ChangeFeed.Subject.PLACEMENT, uploadId);
+  }
+
+  Placement change(Command.ChangePlacement request) {
+    Placement before =
+        get(request.getUploadId())
+            .orElseThrow(() -> Refusals.notFound("NO_SUCH_VERSION", "The version is deleted."));
+    Placement.Builder builder = before.toBuilder();
+    LiveDisks live = new LiveDisks();
+    for (GroupChange change : request.getChangesList()) {
+      int group = change.getGroup();
+      if (group >= 0
+          && group < builder.getGroupsCount()
+          && builder.getGroups(group).equals(change.getExpected())
+          && live.allows(change.getExpected(), change.getReplacement())) {
+        builder.setGroups(group, change.getReplacement());
+      }
+    }
+    Placement after = builder.build();
+    return after.equals(before) ? before : put(after);
+  }
+
+  /** After a restore, a disk that the backup calls retired may hold a copy that is needed again. */
+  void forgetRetirements() {
+    for (Placement placement : placements.values()) {
+      Placement.Builder builder = placement.toBuilder();
+      builder.getGroupsBuilderList().forEach(Group.Builder::clearRetired);
+      put(builder.build());
+    }
+  }
+
+  /** Looks each disk up once in a command. */
+  private final class LiveDisks {
+    private final Map<Long, Optional<String>> machines = new HashMap<>();
+
+    long machines(Group group) {
+      return group.getDisksList().stream()
+          .flatMap(disk -> machine(disk).stream())
+          .distinct()
+          .count();
+    }
+
+    boolean allows(Group before, Group after) {
+      List<Long> had = before.getDisksList();
+      List<Long> has = after.getDisksList();
+      boolean addsLostDisk =
+          has.stream().anyMatch(disk -> !had.contains(disk) && machine(disk).isEmpty());
+      boolean dropsLiveCopy =
+          had.stream().anyMatch(disk -> !has.contains(disk) && machine(disk).isPresent());
+      boolean retires = !before.getRetiredList().containsAll(after.getRetiredList());
+      return !addsLostDisk
+          && !has.isEmpty()
+          && Collections.disjoint(has, after.getRetiredList())
+          && (!(dropsLiveCopy || retires) || machines(after) >= Catalog.COPIES);
+    }
+
+    private Optional<String> machine(long disk) {
+      return machines.computeIfAbsent(disk, id -> members.liveHolder(id).map(Member::getMachine));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.spinecut.cluster.catalog;
+
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+
+/** The catalog's refusals, and how they cross the wire. */
+final class Refusals {
+  private Refusals() {}
+
+  static SpinecutException notFound(String code, String message) {
+    return new SpinecutException(Kind.NOT_FOUND, code, message);
+  }
+
+  static SpinecutException conflict(String code, String message) {
+    return new SpinecutException(Kind.CONFLICT, code, message);
+  }
+
+  static SpinecutException noSuchDocument(String document) {
+    return notFound("NO_SUCH_DOCUMENT", "There is no document named '" + document + "'.");
+  }
+
+  static SpinecutException noSuchVersion(String document, long number) {
+    return notFound("NO_SUCH_VERSION", "'" + document + "' has no version " + number + ".");
+  }
+
+  static Result toResult(SpinecutException refusal) {
+    return Result.newBuilder()
+        .setRefusal(
+            Result.Refusal.newBuilder()
+                .setKind(refusal.kind().name())
+                .setCode(refusal.code())
+                .setMessage(String.valueOf(refusal.getMessage())))
+        .build();
+  }
+
+  static Result orThrow(Result result) {
+    if (result.hasRefusal()) {
+      Result.Refusal refusal = result.getRefusal();
+      throw new SpinecutException(
+          Kind.valueOf(refusal.getKind()), refusal.getCode(), refusal.getMessage());
+    }
+    return result;
+  }
+}

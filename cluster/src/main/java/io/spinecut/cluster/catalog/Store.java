@@ -1,0 +1,20 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** An ordered map of bytes. It need not be durable: the log and the snapshots are. */
+interface Store {
+  @Nullable ByteString get(ByteString key);
+
+  void put(ByteString key, ByteString value);
+
+  void delete(ByteString key);
+
+  /**
+   * Visits, in unsigned order, the entries from {@code from} on whose keys start with the prefix,
+   * until the visitor returns false. The visitor must not write.
+   */
+  void scan(ByteString prefix, ByteString from, BiPredicate<ByteString, ByteString> visitor);
+}

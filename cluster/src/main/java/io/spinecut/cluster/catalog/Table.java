@@ -1,0 +1,87 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
+/**
+ * The records of one kind in a store. A key is the table's name and then the record's key parts,
+ * each ended by a zero byte, which {@link Limits} keeps out of names.
+ */
+final class Table<T extends MessageLite> {
+  
+
+  private final Store store;
+  private final String name;
+  private final Parser<T> parser;
+
+  Table(Store store, String name, Parser<T> parser) {
+    this.store = store;
+    this.name = name;
+    this.parser = parser;
+  }
+
+  /** A key part that sorts as the number does, for numbers that are not negative. */
+  static String ordered(long number) {
+    String digits = Long.toString(number);
+    return "0".repeat(19 - digits.length()) + digits;
+  }
+
+  Optional<T> get(String... key) {
+    return Optional.ofNullable(store.get(key(key))).map(this::parse);
+  }
+
+  T put(T value, String... key) {
+    store.put(key(key), value.toByteString());
+    return value;
+  }
+
+  void delete(String... key) {
+    store.delete(key(key));
+  }
+
+  /** The records whose keys start with these parts, in key order. */
+  List<T> values(String... prefix) {
+    return first(Integer.MAX_VALUE, prefix);
+  }
+
+  List<T> first(int limit, String... prefix) {
+    List<T> values = new ArrayList<>();
+    store.scan(key(prefix), key(prefix), (_, value) -> values.add(parse(value)) && values.size() < limit);
+    return values;
+  }
+
+  /** Visits records from a first key part on, until the visitor returns false. */
+  void scanFrom(String first, BiPredicate<String, T> visitor) {
+    store.scan(
+        key(),
+        key().concat(ByteString.copyFromUtf8(first)),
+        (key, value) -> visitor.test(last(key), parse(value)));
+  }
+
+  private ByteString key(String... parts) {
+    StringBuilder key = new StringBuilder(name).append('\0');
+    for (String part : parts) {
+      key.append(part).append('\0');
+    }
+    return ByteString.copyFromUtf8(key.toString());
+  }
+
+  private static String last(ByteString key) {
+    String text = key.toStringUtf8();
+    return text.substring(text.lastIndexOf('\0', text.length() - 2) + 1, text.length() - 1);
+  }
+
+  private T parse(ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("A record of the catalog's " + name + " is damaged", e);
+    }
+  }
+}

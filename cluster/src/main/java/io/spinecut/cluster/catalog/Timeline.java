@@ -1,0 +1,128 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.StringValue;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Counters;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The catalog's clock, its revision counter and its timers.
+ *
+ * <p>The clock advances by the difference between two readings of one leader's monotonic clock. It
+ * stands still across a change of leader and ignores wall clocks, so neither a clock jump nor an
+ * outage ends a lease early.
+ */
+final class Timeline {
+  /** What a timer is for. The names are stored. */
+  enum Purpose {
+    UPLOAD_LEASE,
+    HOLD,
+    ANSWER,
+    REQUEST
+  }
+
+  /** A timer that is due. */
+  record Timer(Purpose purpose, List<String> subject) {}
+
+  private static final int FORMAT = 1;
+
+  /** Bounds the work that one command does for timers. */
+  private static final int TIMERS_PER_COMMAND = 64;
+
+  private final Table<Counters> saved;
+  private final Table<StringValue> timers;
+  private final Counters.Builder counters;
+
+  /** No timer sorts before this. It spares each command a scan over deleted timers. */
+  private long earliestTimer;
+
+  Timeline(Store store) {
+    saved = new Table<>(store, "counters", Counters.parser());
+    timers = new Table<>(store, "timer", StringValue.parser());
+    counters = saved.get().map(Counters::toBuilder).orElse(Counters.newBuilder().setFormat(FORMAT));
+    if (counters.getFormat() != FORMAT) {
+      throw new IllegalStateException(
+          "The catalog has format " + counters.getFormat() + "; this release reads " + FORMAT);
+    }
+  }
+
+  void advance(Command.Stamp stamp) {
+    Command.Stamp last = counters.getLastStamp();
+    long elapsed = stamp.getMonotonicMillis() - last.getMonotonicMillis();
+    if (stamp.getClockId() != last.getClockId()) {
+      counters.setLastStamp(stamp);
+    } else if (elapsed >= 0) {
+      counters.setLastStamp(stamp).setNowMillis(now() + elapsed);
+    }
+  }
+
+  void save() {
+    saved.put(counters.build());
+  }
+
+  long now() {
+    return counters.getNowMillis();
+  }
+
+  long wallMillis() {
+    return counters.getLastStamp().getWallMillis();
+  }
+
+  long revision() {
+    return counters.getRevision();
+  }
+
+  long nextRevision() {
+    return counters.setRevision(revision() + 1).getRevision();
+  }
+
+  /** The wall time of the latest restore from a backup, or 0. */
+  long epoch() {
+    return counters.getEpoch();
+  }
+
+  void beginEpoch(long wallMillis) {
+    counters.setEpoch(Math.max(wallMillis, epoch() + 1));
+  }
+
+  void schedule(long due, Purpose purpose, String... subject) {
+    timers.put(StringValue.of(timerKey(due, purpose, subject)), timerKey(due, purpose, subject));
+    earliestTimer = Math.min(earliestTimer, due);
+  }
+
+  void cancel(long due, Purpose purpose, String... subject) {
+    timers.delete(timerKey(due, purpose, subject));
+  }
+
+  /** Removes and returns the first timers that are due. */
+  List<Timer> takeDue() {
+    if (now() < earliestTimer) {
+      return new ArrayList<>();
+    }
+    List<String> keys = new ArrayList<>();
+    String from = Table.ordered(earliestTimer);
+    earliestTimer = Long.MAX_VALUE;
+    timers.scanFrom(
+        from,
+        (_, key) -> {
+          long due = Long.parseLong(key.getValue().split("\0", 2)[0]);
+          if (due > now() || keys.size() == TIMERS_PER_COMMAND) {
+            earliestTimer = due;
+            return false;
+          }
+          return keys.add(key.getValue());
+        });
+    List<Timer> due = new ArrayList<>();
+    for (String key : keys) {
+      timers.delete(key);
+      List<String> parts = List.of(key.split("\0", -1));
+      due.add(new Timer(Purpose.valueOf(parts.get(1)), parts.subList(2, parts.size())));
+    }
+    return due;
+  }
+
+  private static String timerKey(long due, Purpose purpose, String... subject) {
+    return Table.ordered(due) + '\0' + purpose + '\0' + String.join("\0", subject);
+  }
+}

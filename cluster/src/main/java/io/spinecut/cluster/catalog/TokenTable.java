@@ -1,0 +1,73 @@
+package io.spinecut.cluster.catalog;
+
+import io.spinecut.cluster.security.Tokens;
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Token;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/** Users' tokens. Secrets are long and random, so a plain hash is enough to protect them. */
+final class TokenTable {
+  private static final int ID_BYTES = 8;
+
+  private final Timeline timeline;
+  private final ChangeFeed feed;
+  private final Table<Token> tokens;
+
+  TokenTable(Store store, Timeline timeline, ChangeFeed feed) {
+    this.timeline = timeline;
+    this.feed = feed;
+    tokens = new Table<>(store, "token", Token.parser());
+  }
+
+  static ByteString hash(String secret) {
+ return ByteString.fromHex(Tokens.hash(secret));
+}
+
+  static String id(ByteString hash) {
+    return HexFormat.of().formatHex(hash.toByteArray(), 0, Math.min(ID_BYTES, hash.size()));
+  }
+
+  static boolean admits(Token token, String secret) {
+    return !token.getRevoked()
+        && MessageDigest.isEqual(token.getHash().toByteArray(), hash(secret).toByteArray());
+  }
+
+  Optional<Token> get(String id) {
+    return tokens.get(id);
+  }
+
+  List<Token> list() {
+    return tokens.values();
+  }
+
+  Token add(Token token) {
+    Limits.checkPresent("user's name", token.getUser());
+    String id = id(token.getHash());
+    return get(id)
+        .orElseGet(() -> save(token.toBuilder().setId(id).setCreatedAt(timeline.wallMillis())));
+  }
+
+  Token revoke(String id) {
+    Token token =
+        get(id)
+            .orElseThrow(
+                () -> Refusals.notFound("NO_SUCH_TOKEN", "There is no token '" + id + "'."));
+    return token.getRevoked() ? token : save(token.toBuilder().setRevoked(true));
+  }
+
+  /** After a restore, any token may be one that was revoked since the backup. */
+  void forgetLiveTokens() {
+    list().stream()
+        .filter(token -> !token.getRevoked())
+        .forEach(token -> tokens.delete(token.getId()));
+  }
+
+  private Token save(Token.Builder token) {
+    feed.note(ChangeFeed.Subject.TOKEN, token.getId());
+    return tokens.put(token.build(), token.getId());
+  }
+}

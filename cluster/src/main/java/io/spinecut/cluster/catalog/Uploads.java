@@ -1,0 +1,201 @@
+package io.spinecut.cluster.catalog;
+
+import com.google.protobuf.StringValue;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Uploads while they are open: keys, attempts, leases, progress, and the checks at commit. */
+final class Uploads {
+  private final Timeline timeline;
+  private final Placements placements;
+  private final Documents documents;
+  private final Table<Upload> uploads;
+
+  /** Upload IDs by user, document and idempotency key. */
+  private final Table<StringValue> keys;
+
+  /** The IDs of open uploads, by document and ID. */
+  private final Table<StringValue> open;
+
+  private final Table<Result.Part> parts;
+
+  Uploads(
+      Store store,
+      Timeline timeline,
+      Placements placements,
+      Documents documents,
+      Table<Upload> uploads) {
+    this.timeline = timeline;
+    this.placements = placements;
+    this.documents = documents;
+    this.uploads = uploads;
+    keys = new Table<>(store, "key", StringValue.parser());
+    open = new Table<>(store, "open", StringValue.parser());
+    parts = new Table<>(store, "progress", Result.Part.parser());
+  }
+
+  Optional<Upload> get(String id) {
+    return uploads.get(id);
+  }
+
+  Upload.State state(String id) {
+    return get(id).map(Upload::getState).orElse(Upload.State.UNKNOWN);
+  }
+
+  Upload begin(Command.BeginUpload request) {
+    Upload wanted = request.getUpload();
+    Limits.checkPresent("document's name", wanted.getDocument());
+    Optional<Upload> repeated = get(wanted.getId());
+    if (repeated.isPresent()) {
+      return repeated.get();
+    }
+    String[] key = {wanted.getUser(), wanted.getDocument(), request.getKey()};
+    Optional<Upload> former = keys.get(key).flatMap(id -> get(id.getValue()));
+    if (former.isPresent() && former.get().hasVersion()) {
+      return former.get();
+    }
+    if (former.isPresent() && isOpen(former.get())) {
+      return resume(former.get(), wanted);
+    }
+    if (!request.getKey().isEmpty()) {
+      RestoreFence.check(timeline.epoch(), request.getKey());
+    }
+    checkMatch(wanted);
+    if (!request.getKey().isEmpty()) {
+      keys.put(StringValue.of(wanted.getId()), key);
+    }
+    open.put(StringValue.of(wanted.getId()), wanted.getDocument(), wanted.getId());
+    return renew(wanted.toBuilder().setState(Upload.State.OPEN).setAttempt(1).build());
+  }
+
+  Upload saveProgress(Command.Progress progress) {
+    Upload upload = openAttempt(progress.getUploadId(), progress.getAttempt());
+    if (!progress.getPart().isEmpty()) {
+      Result.Part part =
+          Result.Part.newBuilder()
+              .setName(progress.getPart())
+              .setRecord(progress.getRecord())
+              .build();
+      long others =
+          progress(upload.getId()).stream()
+              .filter(other -> !other.getName().equals(part.getName()))
+              .mapToLong(Result.Part::getSerializedSize)
+              .sum();
+      Limits.checkSize(
+          "upload's progress", others + part.getSerializedSize(), Limits.COMMAND_BYTES);
+      parts.put(part, upload.getId(), part.getName());
+    }
+    return renew(upload);
+  }
+
+  List<Result.Part> progress(String id) {
+    return parts.values(id);
+  }
+
+  Version commit(Command.Commit commit) {
+    Upload known = existing(commit.getPlacement().getUploadId());
+    if (known.hasVersion()) {
+      return documents.current(known.getVersion());
+    }
+    Upload upload = openAttempt(known.getId(), commit.getAttempt());
+    checkMatch(upload);
+    placements.checkDurable(commit.getPlacement());
+    Upload closed = close(upload, Upload.State.COMMITTED);
+    return documents.add(closed, commit.getPlacement(), commit.getInfo());
+  }
+
+  Upload abort(String id, int attempt) {
+    Upload upload = existing(id);
+    boolean applies = upload.getState() == Upload.State.OPEN && upload.getAttempt() == attempt;
+    return applies ? close(upload, Upload.State.ABORTED) : upload;
+  }
+
+  void leaseEnded(String id) {
+    close(existing(id), Upload.State.ABORTED);
+  }
+
+  /** Removes a document and aborts its open uploads. */
+  List<Version> removeDocument(String name) {
+    List<StringValue> ids = open.values(name);
+    if (ids.isEmpty() && documents.latestNumber(name) == 0) {
+      throw Refusals.noSuchDocument(name);
+    }
+    ids.forEach(id -> close(existing(id.getValue()), Upload.State.ABORTED));
+    return documents.removeAll(name);
+  }
+
+  /** After a restore, an open upload may in truth have committed, so it must never be aborted. */
+  void orphanOpenUploads() {
+    open.values().forEach(id -> close(existing(id.getValue()), Upload.State.ORPHANED));
+  }
+
+  private Upload resume(Upload former, Upload wanted) {
+    Upload.Builder resumed =
+        former.toBuilder()
+            .setAttempt(former.getAttempt() + 1)
+            .setLeaseMillis(wanted.getLeaseMillis());
+    if (wanted.hasIfMatch()) {
+      resumed.setIfMatch(wanted.getIfMatch());
+    }
+    checkMatch(resumed.build());
+    return renew(resumed.build());
+  }
+
+  private Upload renew(Upload upload) {
+    timeline.cancel(upload.getLeasedUntil(), Timeline.Purpose.UPLOAD_LEASE, upload.getId());
+    long end = timeline.now() + upload.getLeaseMillis();
+    timeline.schedule(end, Timeline.Purpose.UPLOAD_LEASE, upload.getId());
+    return uploads.put(upload.toBuilder().setLeasedUntil(end).build(), upload.getId());
+  }
+
+  private Upload close(Upload upload, Upload.State state) {
+    timeline.cancel(upload.getLeasedUntil(), Timeline.Purpose.UPLOAD_LEASE, upload.getId());
+    open.delete(upload.getDocument(), upload.getId());
+    progress(upload.getId()).forEach(part -> parts.delete(upload.getId(), part.getName()));
+    return uploads.put(upload.toBuilder().setState(state).build(), upload.getId());
+  }
+
+  /** The lease is checked here too, because its timer may be queued behind others. */
+  private boolean isOpen(Upload upload) {
+    return upload.getState() == Upload.State.OPEN && upload.getLeasedUntil() > timeline.now();
+  }
+
+  private Upload openAttempt(String id, int attempt) {
+    Upload upload = existing(id);
+    if (!isOpen(upload)) {
+      String why =
+          upload.hasVersion() || upload.getState() == Upload.State.ORPHANED
+              ? "it is " + upload.getState().name().toLowerCase(Locale.ROOT)
+              : "its lease ran out, it was aborted, or the document was removed";
+      throw Refusals.conflict("UPLOAD_CLOSED", "The upload is closed: " + why + ".");
+    }
+    if (upload.getAttempt() != attempt) {
+      throw Refusals.conflict("UPLOAD_SUPERSEDED", "A later attempt has taken this upload over.");
+    }
+    return upload;
+  }
+
+  private void checkMatch(Upload upload) {
+    long latest = documents.latestNumber(upload.getDocument());
+    if (upload.hasIfMatch() && upload.getIfMatch() != latest) {
+      throw Refusals.conflict(
+          "VERSION_MISMATCH",
+          "The latest version of '%s' is %s, not %s."
+              .formatted(upload.getDocument(), latest, upload.getIfMatch()));
+    }
+  }
+
+  private Upload existing(String id) {
+    return get(id).orElseThrow(Uploads::noSuchUpload);
+  }
+
+  private static SpinecutException noSuchUpload() {
+    return Refusals.notFound("NO_SUCH_UPLOAD", "There is no upload with this ID.");
+  }
+}
