@@ -34,7 +34,7 @@ public interface Catalog extends AutoCloseable {
 
   int MAX_ANSWER_BYTES = 1 << 20;
 
-int RECENT_QUERIES = 50;
+  int RECENT_QUERIES = 50;
 
   /**
    * Adds or updates a member. It becomes active, except that a draining one stays draining. With a
@@ -162,12 +162,12 @@ int RECENT_QUERIES = 50;
 
   Optional<QueryEntry> query(String user, String id);
 
-/** A user's last {@link #RECENT_QUERIES} queries, newest first, without their answers. */
-List<QueryEntry> recentQueries(String user);
+  /** A user's last {@link #RECENT_QUERIES} queries, newest first, without their answers. */
+  List<QueryEntry> recentQueries(String user);
 
   /**
-   * Stores a token by its hash, as {@code security.Tokens.hash} gives it. A hash that is already known
-   * returns its token unchanged, so a revoked one stays revoked.
+   * Stores a token by its hash, as {@code security.Tokens.hash} gives it. A hash that is already
+   * known returns its token unchanged, so a revoked one stays revoked.
    */
   Token addToken(String user, Token.Role role, String hash);
 

@@ -213,11 +213,11 @@ final class CatalogClient implements Catalog {
 
   @Override
   public List<QueryEntry> recentQueries(String user) {
-return send(command().setListQueries(user)).getQueriesList();
-}
+    return send(command().setListQueries(user)).getQueriesList();
+  }
 
-@Override
-public Token addToken(String user, Token.Role role, String hash) {
+  @Override
+  public Token addToken(String user, Token.Role role, String hash) {
     var token = Token.newBuilder().setUser(user).setRole(role).setHash(ByteString.fromHex(hash));
     return send(command().setAddToken(token)).getTokens(0);
   }
@@ -234,7 +234,9 @@ public Token addToken(String user, Token.Role role, String hash) {
 
   @Override
   public Optional<Token> authenticate(String secret) {
-    return send(command().setGetToken(TokenTable.id(TokenTable.hash(secret)))).getTokensList().stream()
+    return send(command().setGetToken(TokenTable.id(TokenTable.hash(secret))))
+        .getTokensList()
+        .stream()
         .filter(token -> TokenTable.admits(token, secret))
         .findFirst();
   }

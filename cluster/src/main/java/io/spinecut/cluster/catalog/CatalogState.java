@@ -152,7 +152,7 @@ final class CatalogState {
       case CANCEL -> result.setQuery(ledger.cancel(command.getCancel()));
       case GET_QUERY -> ledger.get(command.getGetQuery()).ifPresent(result::setQuery);
       case LIST_QUERIES -> result.addAllQueries(ledger.recent(command.getListQueries()));
-case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
+      case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
       case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken()));
       case LIST_TOKENS -> result.addAllTokens(tokens.list());
       case GET_TOKEN -> tokens.get(command.getGetToken()).ifPresent(result::addTokens);

@@ -136,6 +136,7 @@ public final class CatalogView {
     if (!copy.tokens.containsKey(id)) {
       refresh();
     }
-    return Optional.ofNullable(copy.tokens.get(id)).filter(token -> TokenTable.admits(token, secret));
+    return Optional.ofNullable(copy.tokens.get(id))
+        .filter(token -> TokenTable.admits(token, secret));
   }
 }

@@ -1,12 +1,12 @@
 package io.spinecut.cluster.catalog;
 
-import java.util.HexFormat;
-import java.util.List;
-import com.google.protobuf.StringValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,14 +21,14 @@ final class Ledger {
   private final Documents documents;
   private final Table<QueryEntry> entries;
 
-/** The IDs that have not expired, by user, newest first. */
-private final Table<StringValue> history;
+  /** The IDs that have not expired, by user, newest first. */
+  private final Table<StringValue> history;
 
   Ledger(Store store, Timeline timeline, Documents documents) {
     this.timeline = timeline;
     this.documents = documents;
     entries = new Table<>(store, "query", QueryEntry.parser());
-history = new Table<>(store, "history", StringValue.parser());
+    history = new Table<>(store, "history", StringValue.parser());
   }
 
   Optional<QueryEntry> get(Command.QueryName name) {
@@ -36,12 +36,13 @@ history = new Table<>(store, "history", StringValue.parser());
   }
 
   List<QueryEntry> recent(String user) {
- return history.first(Catalog.RECENT_QUERIES, user).stream()
-   .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
-   .map(entry -> entry.toBuilder().clearAnswer().build()).toList();
-}
+    return history.first(Catalog.RECENT_QUERIES, user).stream()
+        .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
+        .map(entry -> entry.toBuilder().clearAnswer().build())
+        .toList();
+  }
 
-QueryEntry pin(Command.Pin pin) {
+  QueryEntry pin(Command.Pin pin) {
     QueryEntry request = pin.getQuery();
     Limits.checkPresent("query's ID", request.getId());
     QueryEntry.Builder asked =
@@ -87,7 +88,7 @@ QueryEntry pin(Command.Pin pin) {
   }
 
   private QueryEntry expire(QueryEntry entry) {
-history.delete(historyKey(entry));
+    history.delete(historyKey(entry));
     timeline.cancel(entry.getKeptUntil(), Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
     documents.release(entry.getVersion().getUploadId(), holder(entry));
     return save(
@@ -102,14 +103,17 @@ history.delete(historyKey(entry));
 
   private QueryEntry create(QueryEntry.Builder asked, QueryEntry request, ByteString fingerprint) {
     RestoreFence.check(timeline.epoch(), request.getId());
-    QueryEntry entry = asked.setUser(request.getUser())
-        .setId(request.getId())
-        .setFingerprint(fingerprint)
-        .setVersion(documents.resolve(request.getDocument(), request.getRequestedVersion()))
-        .setPinnedAt(timeline.wallMillis())
-        .setEpoch(timeline.epoch()).build();
-history.put(StringValue.of(entry.getId()), historyKey(entry));
-return entry;
+    QueryEntry entry =
+        asked
+            .setUser(request.getUser())
+            .setId(request.getId())
+            .setFingerprint(fingerprint)
+            .setVersion(documents.resolve(request.getDocument(), request.getRequestedVersion()))
+            .setPinnedAt(timeline.wallMillis())
+            .setEpoch(timeline.epoch())
+            .build();
+    history.put(StringValue.of(entry.getId()), historyKey(entry));
+    return entry;
   }
 
   private QueryEntry finish(

@@ -14,7 +14,6 @@ import java.util.function.BiPredicate;
  * each ended by a zero byte, which {@link Limits} keeps out of names.
  */
 final class Table<T extends MessageLite> {
-  
 
   private final Store store;
   private final String name;
@@ -52,7 +51,8 @@ final class Table<T extends MessageLite> {
 
   List<T> first(int limit, String... prefix) {
     List<T> values = new ArrayList<>();
-    store.scan(key(prefix), key(prefix), (_, value) -> values.add(parse(value)) && values.size() < limit);
+    store.scan(
+        key(prefix), key(prefix), (_, value) -> values.add(parse(value)) && values.size() < limit);
     return values;
   }
 

@@ -1,10 +1,9 @@
 package io.spinecut.cluster.catalog;
 
-import io.spinecut.cluster.security.Tokens;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.security.Tokens;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -24,8 +23,8 @@ final class TokenTable {
   }
 
   static ByteString hash(String secret) {
- return ByteString.fromHex(Tokens.hash(secret));
-}
+    return ByteString.fromHex(Tokens.hash(secret));
+  }
 
   static String id(ByteString hash) {
     return HexFormat.of().formatHex(hash.toByteArray(), 0, Math.min(ID_BYTES, hash.size()));
