@@ -72,7 +72,6 @@ final class CatalogState {
   synchronized void restored(long wallMillis) {
     timeline.beginEpoch(wallMillis);
     uploads.orphanOpenUploads();
-    placements.forgetRetirements();
     tokens.forgetLiveTokens();
     timeline.save();
   }

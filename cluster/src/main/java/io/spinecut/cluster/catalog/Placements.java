@@ -6,7 +6,6 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.tree.SpinecutException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,15 +81,6 @@ final class Placements {
     return after.equals(before) ? before : put(after);
   }
 
-  /** After a restore, a disk that the backup calls retired may hold a copy that is needed again. */
-  void forgetRetirements() {
-    for (Placement placement : placements.values()) {
-      Placement.Builder builder = placement.toBuilder();
-      builder.getGroupsBuilderList().forEach(Group.Builder::clearRetired);
-      put(builder.build());
-    }
-  }
-
   /** Looks each disk up once in a command. */
   private final class LiveDisks {
     private final Map<Long, Optional<String>> machines = new HashMap<>();
@@ -109,11 +99,9 @@ final class Placements {
           has.stream().anyMatch(disk -> !had.contains(disk) && machine(disk).isEmpty());
       boolean dropsLiveCopy =
           had.stream().anyMatch(disk -> !has.contains(disk) && machine(disk).isPresent());
-      boolean retires = !before.getRetiredList().containsAll(after.getRetiredList());
       return !addsLostDisk
           && !has.isEmpty()
-          && Collections.disjoint(has, after.getRetiredList())
-          && (!(dropsLiveCopy || retires) || machines(after) >= Catalog.COPIES);
+          && (!dropsLiveCopy || machines(after) >= Catalog.COPIES);
     }
 
     private Optional<String> machine(long disk) {

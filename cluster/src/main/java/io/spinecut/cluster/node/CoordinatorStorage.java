@@ -1,0 +1,58 @@
+package io.spinecut.cluster.node;
+
+import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.Healer;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.RemoteStorage;
+import io.spinecut.cluster.storage.StorageSettings;
+import java.time.Duration;
+
+/** A coordinator's part in storage: manifests, uploads, exports and the healer. */
+public final class CoordinatorStorage implements AutoCloseable {
+  private static final Duration TICK = Duration.ofMillis(200);
+
+  private final Manifests manifests;
+  private final Chore healer;
+
+  private CoordinatorStorage(
+      String node, Catalog catalog, CatalogView view, Channels channels, StorageSettings settings) {
+    var peers =
+        new Peers(
+            catalog,
+            view,
+            address -> new RemoteStorage(channels.get(address), settings.callTimeout()),
+            Concurrency.system(),
+            settings);
+    manifests = new Manifests(view, peers.network(), peers.concurrency());
+    healer = new Chore("healer", TICK, TICK, new Healer(node, peers, manifests)::tick);
+  }
+
+  /** The caller keeps the view fresh. The channels should carry no queries. */
+  public static CoordinatorStorage start(
+      String node, Catalog catalog, CatalogView view, Channels channels) {
+    return start(node, catalog, view, channels, StorageSettings.fromSystemProperties());
+  }
+
+  public static CoordinatorStorage start(
+      String node, Catalog catalog, CatalogView view, Channels channels, StorageSettings settings) {
+    return new CoordinatorStorage(node, catalog, view, channels, settings);
+  }
+
+  public Manifests manifests() {
+    return manifests;
+  }
+
+  /** Adds the routes for uploads and exports. */
+  public void addRoutes(Routes routes) {}
+
+  @Override
+  public void close() {
+    healer.close();
+  }
+}

@@ -1,0 +1,72 @@
+package io.spinecut.cluster.node;
+
+import io.grpc.BindableService;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.LocalDisk;
+import io.spinecut.cluster.storage.RemoteStorage;
+import io.spinecut.cluster.storage.StorageEndpoint;
+import io.spinecut.cluster.storage.StorageSettings;
+import io.spinecut.cluster.storage.StorageWorker;
+import io.spinecut.cluster.storage.WorkerStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+
+/** A worker's files, the services that reach them, and the scrub. */
+public final class WorkerStorage implements AutoCloseable {
+  private final WorkerStore store;
+  private final List<BindableService> services;
+  private final Chore scrub;
+
+  private WorkerStorage(Path folder, Channels channels, StorageSettings settings) {
+    SecureRandom random = new SecureRandom();
+    try {
+      store = WorkerStore.open(new LocalDisk(folder), random, settings.reserveBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open " + folder, e);
+    }
+    var files =
+        new StorageWorker(
+            store,
+            address -> new RemoteStorage(channels.get(address), settings.callTimeout()),
+            Concurrency.system());
+    services = List.of(new StorageEndpoint(files));
+    // Workers that start together should not all scrub together.
+    Duration delay = Duration.ofMillis(random.nextLong(settings.scrubInterval().toMillis() + 1));
+    scrub =
+        new Chore(
+            "scrub",
+            delay,
+            settings.scrubInterval(),
+            () -> files.scrub(settings.scrubBytesPerSecond()));
+  }
+
+  /** Opens the folder, which holds nothing else. The channels should carry no queries. */
+  public static WorkerStorage start(Path folder, Channels channels) {
+    return start(folder, channels, StorageSettings.fromSystemProperties());
+  }
+
+  public static WorkerStorage start(Path folder, Channels channels, StorageSettings settings) {
+    return new WorkerStorage(folder, channels, settings);
+  }
+
+  public WorkerStore store() {
+    return store;
+  }
+
+  /** What the worker's RPC server must serve. */
+  public List<BindableService> services() {
+    return services;
+  }
+
+  @Override
+  public void close() {
+    scrub.close();
+    store.close();
+  }
+}

@@ -1,0 +1,84 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.tree.SpinecutException;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * The name of a stored file, such as {@code chunk-12-183422-89abcdef}. It carries the file's length
+ * and CRC-32C, so whoever knows the name can check a copy without understanding its content.
+ *
+ * @param number a chunk's index; for a draft or a checkpoint, an offset in the source
+ */
+public record FileName(Kind kind, long number, long length, int checksum) {
+  private static final Pattern FORM =
+      Pattern.compile(
+          "(chunk|manifest|draft|checkpoint)-([0-9]{1,18})-([0-9]{1,18})-([0-9a-f]{8})");
+
+  /** What a file holds. */
+  public enum Kind {
+    CHUNK,
+    MANIFEST,
+    DRAFT,
+    CHECKPOINT;
+
+    /** Whether such a file is still needed after the commit. */
+    public boolean isPermanent() {
+      return this == CHUNK || this == MANIFEST;
+    }
+  }
+
+  public static FileName of(Kind kind, long number, byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return new FileName(kind, number, content.length, (int) checksum.getValue());
+  }
+
+  /** Refuses any other text, so a name from the network can safely become part of a path. */
+  public static FileName parse(String text) {
+    return tryParse(text)
+        .orElseThrow(() -> SpinecutException.invalid("BAD_FILE_NAME", "not a stored file's name"));
+  }
+
+  static Optional<FileName> tryParse(String text) {
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new FileName(
+            Kind.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
+            Long.parseLong(parts.group(2)),
+            Long.parseLong(parts.group(3)),
+            HexFormat.fromHexDigits(parts.group(4))));
+  }
+
+  /** Identifies the permanent files among these, in any order, in 64 bits. 0 if there are none. */
+  public static long digest(Collection<FileName> files) {
+    long digest = 0;
+    for (FileName file : files) {
+      if (file.kind.isPermanent()) {
+        long identity = mix(file.number * 4 + file.kind.ordinal() + 1);
+        digest += mix(mix(identity + file.length) + file.checksum);
+      }
+    }
+    return digest;
+  }
+
+  private static long mix(long value) {
+    long mixed = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
+    return mixed ^ mixed >>> 31;
+  }
+
+  @Override
+  public String toString() {
+    String prefix = kind.name().toLowerCase(Locale.ROOT);
+    return prefix + "-" + number + "-" + length + "-" + HexFormat.of().toHexDigits(checksum);
+  }
+}

@@ -1,0 +1,60 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Inventory;
+import java.util.List;
+
+/** One placement group, beside what a survey found on its disks. */
+record GroupState(Placement placement, int index, Survey survey) {
+  Group group() {
+    return placement.getGroups(index);
+  }
+
+  /** Every assigned disk, in a fixed order. */
+  List<Long> assigned() {
+    return group().getJoinedMap().keySet().stream().sorted().toList();
+  }
+
+  Holding holding(long disk) {
+    return Groups.holding(placement, index, disk);
+  }
+
+  /** Whether the disk was seen to have each of the group's files, and no other chunk. */
+  boolean isComplete(long disk) {
+    return survey
+        .entry(disk, holding(disk))
+        .filter(entry -> entry.getDigest() == group().getDigest())
+        .isPresent();
+  }
+
+  boolean hasLeftovers(long disk) {
+    return survey.entry(disk, holding(disk)).map(Inventory.Entry::getOtherFiles).orElse(0) > 0;
+  }
+
+  /** The workers with a complete copy. */
+  List<Member> complete() {
+    return assigned().stream()
+        .filter(this::isComplete)
+        .map(disk -> survey.report(disk).orElseThrow().member())
+        .toList();
+  }
+
+  long copies() {
+    return Spread.machines(complete());
+  }
+
+  /**
+   * Whether a holding of this group may be deleted. It must have left the placement, which is for
+   * good. Three copies must have been seen too: a catalog restored from a backup may have forgotten
+   * that the group moved to this very disk.
+   */
+  boolean isSurplus(long disk, Holding holding) {
+    return holding.getSince() <= group().getGeneration()
+        && holding.getSince() != group().getJoinedOrDefault(disk, -1)
+        && copies() >= Catalog.COPIES;
+  }
+}

@@ -1,0 +1,121 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Brings the workers' disks to what the catalog wants: three copies of every group, evenly spread,
+ * and nothing else. Each pass looks at the disks afresh, so one mechanism serves a dead worker, a
+ * wiped or rolled-back disk, a corrupt file, a drain, a new worker and a removed document.
+ *
+ * <p>A lease keeps the work on one coordinator, but any number of healers are safe at once: each
+ * changes a group by compare-and-set on the state that it read before its survey.
+ */
+public final class Healer {
+  private static final String LEASE = "healer";
+
+  /** Keeps one catalog entry small. */
+  private static final int MAX_CHANGES = 1_000;
+
+  private final String node;
+  private final Peers peers;
+  private final Manifests manifests;
+  private Map<Long, Long> absentSinceNanos = Map.of();
+  private boolean leads;
+  private boolean busy = true;
+  private long seenRevision;
+  private long askedNanos;
+  private long passedNanos;
+
+  public Healer(String node, Peers peers, Manifests manifests) {
+    this.node = node;
+    this.peers = peers;
+    this.manifests = manifests;
+    this.askedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
+  }
+
+  /** Call it often, from one thread. It makes a pass if one is due and this node has the lease. */
+  public void tick() {
+    Duration interval = peers.settings().healInterval();
+    long now = peers.concurrency().nanoTime();
+    if (now - askedNanos >= interval.toNanos()) {
+      askedNanos = now;
+      leads = peers.catalog().acquireLease(LEASE, node, interval.multipliedBy(3));
+    }
+    if (!leads) {
+      absentSinceNanos = Map.of();
+    } else if (busy
+        || peers.view().revision() != seenRevision
+        || now - passedNanos >= interval.toNanos()) {
+      passedNanos = now;
+      busy = false;
+      busy = pass();
+    }
+  }
+
+  /** Surveys, changes placements, deletes and copies. Returns whether another pass has work. */
+  public boolean pass() {
+    peers.view().refresh();
+    seenRevision = peers.view().revision();
+    List<Placement> read = peers.view().placements();
+    List<Member> members = peers.view().members();
+    Survey survey = Survey.take(members, peers.network(), peers.concurrency());
+    noteAbsences(members, survey);
+
+    var planner = new PlacementPlanner(peers.view(), read, survey, this::stillExpects);
+    Map<String, Placement> placements = new LinkedHashMap<>();
+    Repairs repairs = new Repairs(peers, manifests);
+    boolean changed = false;
+    for (Placement before : read) {
+      Placement after = change(before, planner.plan(before));
+      changed |= after.getRevision() != before.getRevision();
+      placements.put(after.getUploadId(), after);
+      for (int group = 0; group < after.getGroupsCount(); group++) {
+        repairs.consider(new GroupState(after, group, survey));
+      }
+    }
+    new Sweeper(peers, survey, placements).run();
+    return repairs.run() || changed;
+  }
+
+  private Placement change(Placement placement, List<GroupChange> changes) {
+    Placement latest = placement;
+    try {
+      for (int from = 0; from < changes.size(); from += MAX_CHANGES) {
+        List<GroupChange> batch =
+            changes.subList(from, Math.min(changes.size(), from + MAX_CHANGES));
+        latest = peers.catalog().changePlacement(placement.getUploadId(), batch);
+      }
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
+    return latest;
+  }
+
+  private void noteAbsences(List<Member> members, Survey survey) {
+    long now = peers.concurrency().nanoTime();
+    Map<Long, Long> absent = new HashMap<>();
+    for (Member member : members) {
+      if (survey.report(member.getDiskId()).isEmpty()) {
+        absent.put(member.getDiskId(), absentSinceNanos.getOrDefault(member.getDiskId(), now));
+      }
+    }
+    absentSinceNanos = absent;
+  }
+
+  /** A group that is down to one copy waits a quarter as long. */
+  private boolean stillExpects(long disk, long copiesInSight) {
+    long now = peers.concurrency().nanoTime();
+    long delay = peers.settings().repairDelay().toNanos() / (copiesInSight <= 1 ? 4 : 1);
+    return now - absentSinceNanos.getOrDefault(disk, now) < delay;
+  }
+}

@@ -1,0 +1,55 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * How safe the stored chunks are, by the catalog's placements. A copy in which the healer has found
+ * files missing or corrupt counts as none, for its whole group, until it is repaired.
+ *
+ * @param underReplicated chunks that are on fewer than three machines that are up
+ * @param unavailable those of them that are on none
+ * @param disksInUse the disks that some placement names; a draining worker is drained without one
+ */
+public record Health(
+    long chunks,
+    long underReplicated,
+    long unavailable,
+    boolean acceptsIngest,
+    Set<Long> disksInUse) {
+
+  public static Health of(CatalogView view, Predicate<Member> up) {
+    long chunks = 0;
+    long underReplicated = 0;
+    long unavailable = 0;
+    Set<Long> disksInUse = new HashSet<>();
+    for (Placement placement : view.placements()) {
+      for (Group group : placement.getGroupsList()) {
+        long machines =
+            Groups.holders(view, group).stream()
+                .filter(up)
+                .filter(worker -> !group.getDamagedList().contains(worker.getDiskId()))
+                .map(Member::getMachine)
+                .distinct()
+                .count();
+        chunks += group.getChunks();
+        underReplicated += machines < Catalog.COPIES ? group.getChunks() : 0;
+        unavailable += Groups.holders(view, group).stream().noneMatch(up) ? group.getChunks() : 0;
+        disksInUse.addAll(group.getDisksList());
+      }
+    }
+    long writable =
+        view.members().stream()
+            .filter(member -> Spread.takesCopies(member) && up.test(member))
+            .map(Member::getMachine)
+            .distinct()
+            .count();
+    return new Health(chunks, underReplicated, unavailable, writable >= Catalog.COPIES, disksInUse);
+  }
+}

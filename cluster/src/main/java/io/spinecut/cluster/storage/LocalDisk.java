@@ -1,0 +1,133 @@
+package io.spinecut.cluster.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Disk} in a folder of the file system. */
+public final class LocalDisk implements Disk {
+  /** The JDK stages each write in a direct buffer of the write's size, and keeps that buffer. */
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private final Path root;
+
+  /** Creates the folder if it is missing, durably. */
+  public LocalDisk(Path root) throws IOException {
+    this.root = root.toAbsolutePath();
+    Files.createDirectories(this.root);
+    for (Path above = this.root.getParent(); above != null; above = above.getParent()) {
+      if (Files.isWritable(above) && Files.isReadable(above)) {
+        sync(above);
+      }
+    }
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    try (Stream<Path> entries = Files.list(root.resolve(folder))) {
+      return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+    } catch (NoSuchFileException missing) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public long length(String file) throws IOException {
+    try {
+      return Files.size(root.resolve(file));
+    } catch (NoSuchFileException missing) {
+      return -1;
+    }
+  }
+
+  @Override
+  public void createFolder(String folder) throws IOException {
+    Path path = root.resolve(folder);
+    try {
+      Files.createDirectory(path);
+    } catch (FileAlreadyExistsException exists) {
+      if (!Files.isDirectory(path)) {
+        throw exists;
+      }
+    }
+  }
+
+  @Override
+  public void syncFolder(String folder) throws IOException {
+    sync(root.resolve(folder));
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public Output create(String file) throws IOException {
+    FileChannel channel = FileChannel.open(root.resolve(file), CREATE, TRUNCATE_EXISTING, WRITE);
+    return new Output() {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+          int step = Math.min(WRITE_BYTES, length - done);
+          done += channel.write(ByteBuffer.wrap(bytes, offset + done, step));
+        }
+      }
+
+      @Override
+      public void sync() throws IOException {
+        channel.force(true);
+      }
+
+      @Override
+      public void close() throws IOException {
+        channel.close();
+      }
+    };
+  }
+
+  @Override
+  public void move(String from, String to) throws IOException {
+    Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    Files.deleteIfExists(root.resolve(path));
+  }
+
+  @Override
+  public InputStream read(String file, long offset) throws IOException {
+    return Channels.newInputStream(FileChannel.open(root.resolve(file), READ).position(offset));
+  }
+
+  @Override
+  public Mapping map(String file) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(file), READ)) {
+      Arena arena = Arena.ofShared();
+      return new Mapping(
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena::close);
+    }
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return root.toFile().getUsableSpace();
+  }
+}

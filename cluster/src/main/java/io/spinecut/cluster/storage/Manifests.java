@@ -1,0 +1,97 @@
+package io.spinecut.cluster.storage;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.Concurrency.Pending;
+import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.tree.Manifest;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A coordinator's cache of manifests, which it reads from workers. */
+public final class Manifests {
+  private static final Duration POLL = Duration.ofMillis(1);
+  private static final long HEDGE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Roughly what a manifest takes on the heap. */
+  private static final int BYTES_PER_CHUNK = 300;
+
+  private static final int BYTES_PER_MANIFEST = 64 << 10;
+
+  private final CatalogView view;
+  private final Copies copies;
+  private final Concurrency concurrency;
+  private final Cache<String, Manifest> cache =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
+          .weigher((String _, Manifest manifest) ->
+              BYTES_PER_MANIFEST + BYTES_PER_CHUNK * manifest.chunkCount())
+          .build();
+
+  public Manifests(CatalogView view, StorageService.Network network, Concurrency concurrency) {
+    this.view = view;
+    this.copies = new Copies(network);
+    this.concurrency = concurrency;
+  }
+
+  /** Throws a retryable error if no copy can be read. A slow copy costs about 100 ms. */
+  public Manifest load(Version version) {
+    Manifest known = cache.getIfPresent(version.getUploadId());
+    if (known != null) {
+      return known;
+    }
+    Placement placement = view.placement(version);
+    return load(version, Groups.sources(view, placement, 0));
+  }
+
+  Manifest load(Version version, List<Source> sources) {
+    Manifest manifest = cache.getIfPresent(version.getUploadId());
+    if (manifest == null) {
+      manifest = Manifest.fromBytes(read(VersionInfo.of(version).manifestFile(), sources));
+      remember(version, manifest);
+    }
+    return manifest;
+  }
+
+  /** Saves the first query of a new version a read. */
+  public void remember(Version version, Manifest manifest) {
+    cache.put(version.getUploadId(), manifest);
+  }
+
+  private byte[] read(FileName file, List<Source> sources) {
+    List<Pending<byte[]>> reads = new ArrayList<>();
+    StringBuilder causes = new StringBuilder();
+    long lastStart = 0;
+    for (int started = 0; started < sources.size() || !reads.isEmpty(); ) {
+      long now = concurrency.nanoTime();
+      if (started < sources.size() && (reads.isEmpty() || now - lastStart > HEDGE_NANOS)) {
+        Source source = sources.get(started++);
+        reads.add(concurrency.fork(() -> copies.read(file, List.of(source))));
+        lastStart = now;
+      }
+      concurrency.sleep(POLL);
+      for (Pending<byte[]> read : reads.stream().filter(Pending::isDone).toList()) {
+        try {
+          return read.join();
+        } catch (SpinecutException e) {
+          causes.append("; ").append(e.getMessage());
+          reads.remove(read);
+        }
+      }
+    }
+    throw SpinecutException.unavailable(
+        "MANIFEST_UNAVAILABLE", "every copy of the version's manifest is out of reach" + causes);
+  }
+
+  /** The name of a chunk's file. */
+  public static FileName chunkFile(Manifest manifest, int chunk) {
+    return new FileName(
+        FileName.Kind.CHUNK, chunk, manifest.chunkBytes(chunk), manifest.chunkChecksum(chunk));
+  }
+}

@@ -1,0 +1,219 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Decides the next step for each placement group. A copy always moves in the same order, one step
+ * in each pass: a disk is assigned; it is filled; a survey sees it complete, and it starts to
+ * count; and only with three complete copies in sight does another disk leave.
+ */
+final class PlacementPlanner {
+  /** A worker gives up copies when it has this much more than another, as a share of its own. */
+  private static final double IMBALANCE = 0.15;
+
+  /** Tells a worker that is restarting from one that is gone. */
+  interface Patience {
+    boolean stillExpects(long disk, long copiesInSight);
+  }
+
+  private final CatalogView view;
+  private final Survey survey;
+  private final Patience patience;
+  private final Loads overall;
+  private final long racks;
+
+  /** Workers that have been given a move in this pass: one each keeps rebalancing gentle. */
+  private final Set<Long> moving = new HashSet<>();
+
+  PlacementPlanner(CatalogView view, List<Placement> placements, Survey survey, Patience patience) {
+    this.view = view;
+    this.survey = survey;
+    this.patience = patience;
+    this.overall = new Loads(placements);
+    this.racks = racks(survey.receivers());
+  }
+
+  List<GroupChange> plan(Placement placement) {
+    Version version = new Version(placement);
+    List<GroupChange> changes = new ArrayList<>();
+    for (int index = 0; index < placement.getGroupsCount(); index++) {
+      Group before = placement.getGroups(index);
+      Group.Builder after = version.next(new GroupState(placement, index, survey));
+      if (!after.build().equals(before)) {
+        changes.add(
+            GroupChange.newBuilder()
+                .setGroup(index)
+                .setExpected(before)
+                .setReplacement(after.setGeneration(before.getGeneration() + 1))
+                .build());
+      }
+    }
+    return changes;
+  }
+
+  private static long racks(List<Member> workers) {
+    return workers.stream().map(Member::getRack).filter(rack -> !rack.isEmpty()).distinct().count();
+  }
+
+  /** Each version is balanced on its own, since a query waits for the worker with most of it. */
+  private final class Version {
+    private final Loads loads;
+    private final long leastLoad;
+    private final long leastOverall = overall.least(survey.receivers());
+
+    Version(Placement placement) {
+      loads = new Loads(List.of(placement));
+      leastLoad = loads.least(survey.receivers());
+    }
+
+    Group.Builder next(GroupState state) {
+      Group.Builder next = state.group().toBuilder();
+      recordFindings(state, next);
+      List<Member> settled = choose(state.complete().stream().filter(w -> stays(w, next)).toList());
+      if (settled.size() < Catalog.COPIES) {
+        recruit(state, next);
+      } else if (next.getJoinedCount() > Catalog.COPIES) {
+        keepOnly(settled, next);
+      } else {
+        rebalance(settled, next);
+      }
+      return next;
+    }
+
+    private void recordFindings(GroupState state, Group.Builder next) {
+      next.clearDamaged();
+      for (long disk : state.assigned()) {
+        boolean counts = next.getDisksList().contains(disk);
+        if (state.isComplete(disk) && !counts) {
+          next.addDisks(disk);
+        } else if (!state.isComplete(disk) && counts) {
+          if (survey.report(disk).isPresent() || state.group().getDamagedList().contains(disk)) {
+            next.addDamaged(disk);
+          }
+        }
+      }
+    }
+
+    private boolean stays(Member worker, Group.Builder group) {
+      return worker.getState() != Member.State.DRAINING && worker.getDiskId() != group.getLeaving();
+    }
+
+    /** The best three, or as many as are on different machines. */
+    private List<Member> choose(List<Member> workers) {
+      List<Member> chosen = new ArrayList<>();
+      for (int copy = 0; copy < Catalog.COPIES; copy++) {
+        Spread.next(chosen, workers, load()).ifPresent(chosen::add);
+      }
+      return chosen;
+    }
+
+    private ToDoubleFunction<Member> load() {
+      return worker -> loads.of(worker) + overall.of(worker) / 1024.0;
+    }
+
+    /** Assigns disks until three machines have a copy, will have one, or should soon be back. */
+    private void recruit(GroupState state, Group.Builder next) {
+      List<Member> expected = new ArrayList<>();
+      for (long disk : state.assigned()) {
+        view.holder(disk)
+            .filter(worker -> stays(worker, next) && willHaveCopy(state, disk))
+            .ifPresent(expected::add);
+      }
+      boolean hasSource = !survey.sources(state.placement().getUploadId(), state.index()).isEmpty();
+      while (hasSource && Spread.machines(expected) < Catalog.COPIES) {
+        Optional<Member> recruit = Spread.next(expected, unassigned(next), load());
+        if (recruit.isEmpty()) {
+          next.clearLeaving();
+          return;
+        }
+        assign(recruit.get(), next);
+        expected.add(recruit.get());
+      }
+    }
+
+    private boolean willHaveCopy(GroupState state, long disk) {
+      return survey
+          .report(disk)
+          .map(report -> state.isComplete(disk) || report.acceptsData())
+          .orElseGet(() -> patience.stillExpects(disk, state.copies()));
+    }
+
+    private List<Member> unassigned(Group.Builder group) {
+      return survey.receivers().stream()
+          .filter(worker -> !group.containsJoined(worker.getDiskId()))
+          .toList();
+    }
+
+    private void assign(Member worker, Group.Builder group) {
+      group.putJoined(worker.getDiskId(), group.getGeneration() + 1);
+      account(worker, group.getBytes());
+    }
+
+    private void account(Member worker, long bytes) {
+      loads.add(worker.getDiskId(), bytes);
+      overall.add(worker.getDiskId(), bytes);
+    }
+
+    private void keepOnly(List<Member> workers, Group.Builder next) {
+      List<Long> kept = workers.stream().map(Member::getDiskId).toList();
+      List<Long> disks = next.getDisksList().stream().filter(kept::contains).toList();
+      List.copyOf(next.getJoinedMap().keySet()).stream()
+          .filter(disk -> !kept.contains(disk))
+          .forEach(next::removeJoined);
+      next.clearDisks().addAllDisks(disks).clearDamaged().clearLeaving();
+    }
+
+    /** Starts a move that gains a rack, or evens the load without losing one. */
+    private void rebalance(List<Member> holders, Group.Builder next) {
+      boolean crowded =
+          racks(holders) < racks
+              && holders.stream().anyMatch(w -> Spread.rackMates(w, holders) > 0);
+      List<Member> heaviestFirst =
+          holders.stream().sorted(Comparator.comparingDouble(load()).reversed()).toList();
+      for (Member from : heaviestFirst) {
+        if (!crowded && !evensLoad(from, leastLoad, leastOverall, next.getBytes())) {
+          continue;
+        }
+        List<Member> others = holders.stream().filter(worker -> !worker.equals(from)).toList();
+        Member to = Spread.next(others, unassigned(next), load()).orElse(null);
+        if (to == null) {
+          continue;
+        }
+        int gain = Spread.rackMates(from, others) - Spread.rackMates(to, others);
+        boolean better =
+            gain > 0 || gain == 0 && evensLoad(from, loads.of(to), overall.of(to), next.getBytes());
+        if (better && moving.add(to.getDiskId())) {
+          assign(to, next);
+          next.setLeaving(from.getDiskId());
+          account(from, -next.getBytes());
+          return;
+        }
+      }
+    }
+
+    /**
+     * A move must even this version's load, or else the overall load at no cost to this version's.
+     * So each move is a strict gain, and rebalancing ends.
+     */
+    private boolean evensLoad(Member from, long toLoad, long toOverall, long bytes) {
+      return isFarAbove(loads.of(from), toLoad, bytes)
+          || loads.of(from) - toLoad >= bytes && isFarAbove(overall.of(from), toOverall, bytes);
+    }
+
+    private static boolean isFarAbove(long load, long other, long bytes) {
+      return load - other > Math.max(2.0 * bytes, IMBALANCE * load);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.proto.FillRequest;
+import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.tree.Manifest;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copying of one pass: has workers fill the holdings that lack files. All workers copy at once,
+ * each one group at a time, at a limited rate, and the groups with the fewest copies first.
+ */
+final class Repairs {
+  private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+  private static final int WIDTH = 256;
+
+  /** A worker starts no more groups after this long, so that a new failure is soon seen. */
+  private static final long PASS_NANOS = 10_000_000_000L;
+
+  private record Repair(GroupState state, Member worker, long copies) {}
+
+  private final Peers peers;
+  private final Manifests manifests;
+  private final Map<Long, List<Repair>> queues = new LinkedHashMap<>();
+  private final Map<String, Version> versions = new ConcurrentHashMap<>();
+
+  Repairs(Peers peers, Manifests manifests) {
+    this.peers = peers;
+    this.manifests = manifests;
+  }
+
+  void consider(GroupState state) {
+    for (long disk : state.assigned()) {
+      Survey.Report report = state.survey().report(disk).orElse(null);
+      if (report != null
+          && (state.isComplete(disk) ? state.hasLeftovers(disk) : report.acceptsData())) {
+        queues
+            .computeIfAbsent(disk, _ -> new ArrayList<>())
+            .add(new Repair(state, report.member(), state.copies()));
+      }
+    }
+  }
+
+  /** Returns whether any holding was filled. */
+  boolean run() {
+    return peers.concurrency().map(List.copyOf(queues.values()), WIDTH, this::run).contains(true);
+  }
+
+  private boolean run(List<Repair> queue) {
+    queue.sort(Comparator.comparingLong(Repair::copies));
+    long start = peers.concurrency().nanoTime();
+    boolean filled = false;
+    for (Repair repair : queue) {
+      if (filled && peers.concurrency().nanoTime() - start > PASS_NANOS) {
+        break;
+      }
+      try {
+        fill(repair);
+        filled = true;
+      } catch (SpinecutException e) {
+        LOG.warn(
+            "{} could not be given group {} of upload {}: {}",
+            repair.worker.getId(),
+            repair.state.index(),
+            repair.state.placement().getUploadId(),
+            e.getMessage());
+        if (e.code().equals("NODE_UNREACHABLE") || e.code().equals("DISK_FULL")) {
+          break;
+        }
+      }
+    }
+    return filled;
+  }
+
+  private void fill(Repair repair) {
+    GroupState state = repair.state;
+    long disk = repair.worker.getDiskId();
+    List<Source> sources =
+        new ArrayList<>(state.survey().sources(state.placement().getUploadId(), state.index()));
+    sources.remove(Holdings.source(repair.worker.getAddress(), state.holding(disk)));
+    Collections.rotate(sources, state.index());
+    long rate = peers.settings().repairBytesPerSecond();
+    peers
+        .storage(repair.worker)
+        .fill(
+            FillRequest.newBuilder()
+                .setTarget(Holdings.target(disk, state.holding(disk)))
+                .addAllFiles(files(state).stream().map(FileName::toString).toList())
+                .addAllSources(sources)
+                .setExact(true)
+                .setBytesPerSecond(repair.copies < Catalog.COPIES ? rate : (rate + 1) / 2)
+                .build());
+  }
+
+  private List<FileName> files(GroupState state) {
+    Placement placement = state.placement();
+    String upload = placement.getUploadId();
+    Version version = versions.get(upload);
+    if (version == null) {
+      version = peers.catalog().upload(upload).orElseThrow().getVersion();
+      versions.put(upload, version);
+    }
+    Manifest manifest = manifests.load(version, state.survey().sources(upload, 0));
+    List<FileName> files = new ArrayList<>();
+    if (state.index() == 0) {
+      files.add(VersionInfo.of(version).manifestFile());
+    }
+    for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
+      if (placement.getChunkGroups(chunk) == state.index()) {
+        files.add(Manifests.chunkFile(manifest, chunk));
+      }
+    }
+    // The fill deletes whatever is not on this list, so the list is checked first.
+    if (FileName.digest(files) != state.group().getDigest()) {
+      throw new SpinecutException(
+          SpinecutException.Kind.INTERNAL, "INTERNAL", "the manifest and the placement disagree");
+    }
+    return files;
+  }
+}

@@ -1,0 +1,82 @@
+package io.spinecut.cluster.storage;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.storage.proto.Block;
+import io.spinecut.cluster.storage.proto.Done;
+import io.spinecut.cluster.storage.proto.DropRequest;
+import io.spinecut.cluster.storage.proto.FileNames;
+import io.spinecut.cluster.storage.proto.FillRequest;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.ReadRequest;
+import io.spinecut.cluster.storage.proto.StorageGrpc;
+import io.spinecut.cluster.storage.proto.WriteRequest;
+
+/** Serves a {@link StorageService} over gRPC. */
+public final class StorageEndpoint extends StorageGrpc.StorageImplBase {
+  private final StorageService service;
+
+  public StorageEndpoint(StorageService service) {
+    this.service = service;
+  }
+
+  @Override
+  public void read(ReadRequest request, StreamObserver<Block> reply) {
+    Replies.unary(
+        reply,
+        () -> {
+          FileName file = FileName.parse(request.getFile());
+          byte[] block = service.read(request.getHolding(), file, request.getOffset());
+          return Block.newBuilder().setData(UnsafeByteOperations.unsafeWrap(block)).build();
+        });
+  }
+
+  @Override
+  public void check(ReadRequest request, StreamObserver<Done> reply) {
+    run(reply, () -> service.check(request.getHolding(), FileName.parse(request.getFile())));
+  }
+
+  @Override
+  public void write(WriteRequest request, StreamObserver<Done> reply) {
+    byte[] content = request.getData().toByteArray();
+    run(
+        reply,
+        () -> service.write(request.getTarget(), FileName.parse(request.getFile()), content));
+  }
+
+  @Override
+  public void fill(FillRequest request, StreamObserver<Done> reply) {
+    run(reply, () -> service.fill(request));
+  }
+
+  @Override
+  public void list(Holding holding, StreamObserver<FileNames> reply) {
+    Replies.unary(
+        reply,
+        () ->
+            FileNames.newBuilder()
+                .addAllFiles(service.list(holding).stream().map(FileName::toString).toList())
+                .build());
+  }
+
+  @Override
+  public void takeInventory(Done request, StreamObserver<Inventory> reply) {
+    Replies.unary(reply, service::inventory);
+  }
+
+  @Override
+  public void drop(DropRequest request, StreamObserver<Done> reply) {
+    run(reply, () -> service.drop(request.getTargetsList()));
+  }
+
+  private static void run(StreamObserver<Done> reply, Runnable action) {
+    Replies.unary(
+        reply,
+        () -> {
+          action.run();
+          return Done.getDefaultInstance();
+        });
+  }
+}

@@ -1,0 +1,49 @@
+package io.spinecut.cluster.storage;
+
+import java.time.Duration;
+
+/**
+ * Pacing and limits. Each has a system property, listed in docs/storage.md.
+ *
+ * @param callTimeout how long a call to a worker may take, plus an allowance for its bytes
+ * @param healInterval the time between two passes of the healer, when nothing has changed
+ * @param repairDelay how long a dead worker has to come back before its copies are made anew
+ * @param repairBytesPerSecond what one worker may receive in repair and rebalancing
+ * @param scrubInterval the time between two readings of every file
+ * @param scrubBytesPerSecond how fast a worker reads them
+ * @param reserveBytes the free space that a worker leaves unused
+ * @param uploadLease how long an interrupted upload with an ID can be resumed
+ * @param checkpointInterval how often a running upload records what it has saved
+ * @param maxSliceBytes the most source that becomes one chunk
+ */
+public record StorageSettings(
+    Duration callTimeout,
+    Duration healInterval,
+    Duration repairDelay,
+    long repairBytesPerSecond,
+    Duration scrubInterval,
+    long scrubBytesPerSecond,
+    long reserveBytes,
+    Duration uploadLease,
+    Duration checkpointInterval,
+    int maxSliceBytes) {
+
+  /** The defaults, except where a system property gives another value. */
+  public static StorageSettings fromSystemProperties() {
+    return new StorageSettings(
+        Duration.ofMillis(number("callTimeoutMillis", 10_000)),
+        Duration.ofMillis(number("healIntervalMillis", 5_000)),
+        Duration.ofMillis(number("repairDelayMillis", 20_000)),
+        number("repairBytesPerSecond", 100 << 20),
+        Duration.ofMillis(number("scrubIntervalMillis", Duration.ofHours(6).toMillis())),
+        number("scrubBytesPerSecond", 20 << 20),
+        number("reserveBytes", 64 << 20),
+        Duration.ofMillis(number("uploadLeaseMillis", Duration.ofHours(24).toMillis())),
+        Duration.ofMillis(number("checkpointIntervalMillis", 2_000)),
+        Math.clamp(number("maxSliceBytes", 64 << 20), 64, 1 << 30));
+  }
+
+  private static long number(String name, long fallback) {
+    return Long.getLong("spinecut.storage." + name, fallback);
+  }
+}

@@ -1,0 +1,100 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.storage.proto.FillRequest;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's side of {@link StorageService}. */
+public final class StorageWorker implements StorageService {
+  private final WorkerStore store;
+  private final Copies copies;
+  private final Concurrency concurrency;
+
+  public StorageWorker(WorkerStore store, Network network, Concurrency concurrency) {
+    this.store = store;
+    this.copies = new Copies(network);
+    this.concurrency = concurrency;
+  }
+
+  @Override
+  public byte[] read(Holding holding, FileName file, long offset) {
+    return store.read(holding, file, offset, BLOCK_BYTES);
+  }
+
+  @Override
+  public void check(Holding holding, FileName file) {
+    store.check(holding, file, _ -> {});
+  }
+
+  @Override
+  public void write(Target target, FileName file, byte[] content) {
+    store.write(target, file, out -> out.write(content));
+  }
+
+  @Override
+  public void fill(FillRequest request) {
+    Target target = request.getTarget();
+    List<FileName> files = request.getFilesList().stream().map(FileName::parse).toList();
+    Throttle throttle = new Throttle(concurrency, request.getBytesPerSecond());
+    @Nullable SpinecutException unreadable = null;
+    for (FileName file : store.missing(target, files)) {
+      try {
+        Copies.firstOf(
+            file,
+            request.getSourcesList(),
+            source -> {
+              store.write(target, file, out -> copies.transfer(file, source, out, throttle::spend));
+              return source;
+            });
+      } catch (SpinecutException e) {
+        // One file with no good copy must not keep the others at too few.
+        if (!e.code().equals("NO_SOURCE") || !store.acceptsData()) {
+          throw e;
+        }
+        unreadable = e;
+      }
+    }
+    if (unreadable != null) {
+      throw unreadable;
+    }
+    if (request.getExact()) {
+      store.retain(target, Set.copyOf(files));
+    }
+  }
+
+  @Override
+  public List<FileName> list(Holding holding) {
+    return store.files(holding);
+  }
+
+  @Override
+  public Inventory inventory() {
+    return store.inventory();
+  }
+
+  @Override
+  public void drop(List<Target> targets) {
+    targets.forEach(store::drop);
+  }
+
+  /** Reads every file once, and sets aside those that are corrupt. The healer replaces them. */
+  public void scrub(long bytesPerSecond) {
+    Throttle throttle = new Throttle(concurrency, bytesPerSecond);
+    for (Holding holding : store.holdings()) {
+      for (FileName file : store.files(holding)) {
+        try {
+          store.check(holding, file, throttle::spend);
+        } catch (SpinecutException e) {
+          if (!e.code().equals("NO_COPY")) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.tree.SpinecutException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The deleting of one pass. Each reason to delete is a fact that the catalog never takes back, so a
+ * stale view or a request that arrives an hour late deletes nothing that is needed. A holding that
+ * the catalog knows nothing about is kept.
+ */
+final class Sweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
+  private static final int WIDTH = 64;
+
+  private final Peers peers;
+  private final Survey survey;
+  private final Map<String, Placement> placements;
+  private final Set<String> ended = new HashSet<>();
+
+  Sweeper(Peers peers, Survey survey, Map<String, Placement> placements) {
+    this.peers = peers;
+    this.survey = survey;
+    this.placements = placements;
+  }
+
+  void run() {
+    List<String> unplaced =
+        survey.reports().stream()
+            .flatMap(report -> report.entries().keySet().stream())
+            .map(Holding::getUpload)
+            .filter(upload -> !placements.containsKey(upload))
+            .distinct()
+            .toList();
+    List<Upload.State> states =
+        unplaced.isEmpty() ? List.of() : peers.catalog().uploadStates(unplaced);
+    for (int i = 0; i < unplaced.size(); i++) {
+      if (states.get(i) == Upload.State.ABORTED || states.get(i) == Upload.State.DELETED) {
+        ended.add(unplaced.get(i));
+      }
+    }
+    peers.concurrency().map(List.copyOf(survey.reports()), WIDTH, this::sweep);
+  }
+
+  private boolean sweep(Survey.Report report) {
+    long disk = report.member().getDiskId();
+    List<Target> garbage =
+        report.entries().keySet().stream()
+            .filter(holding -> isGarbage(disk, holding))
+            .map(holding -> Holdings.target(disk, holding))
+            .toList();
+    try {
+      if (!garbage.isEmpty()) {
+        peers.storage(report.member()).drop(garbage);
+      }
+      return true;
+    } catch (SpinecutException e) {
+      LOG.warn("{} could not delete files: {}", report.member().getId(), e.getMessage());
+      return false;
+    }
+  }
+
+  private boolean isGarbage(long disk, Holding holding) {
+    Placement placement = placements.get(holding.getUpload());
+    if (placement == null) {
+      return ended.contains(holding.getUpload());
+    }
+    // The upload has committed: its drafts are spent, and so are an earlier attempt's groups.
+    return Holdings.isDrafts(holding)
+        || holding.getGroup() >= placement.getGroupsCount()
+        || new GroupState(placement, holding.getGroup(), survey).isSurplus(disk, holding);
+  }
+}

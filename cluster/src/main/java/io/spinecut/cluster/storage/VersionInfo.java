@@ -1,0 +1,56 @@
+package io.spinecut.cluster.storage;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.proto.VersionSummary;
+import io.spinecut.tree.Manifest;
+
+/** What the catalog knows of a version, without its manifest. */
+public record VersionInfo(
+    FileName manifestFile,
+    String format,
+    long nodes,
+    long depth,
+    int chunks,
+    long sourceBytes,
+    long storedBytes) {
+
+  public static VersionInfo of(FileName manifestFile, Manifest manifest) {
+    return new VersionInfo(
+        manifestFile,
+        manifest.format(),
+        manifest.nodes(),
+        manifest.depth(),
+        manifest.chunkCount(),
+        manifest.sourceBytes(),
+        manifest.storedBytes());
+  }
+
+  public static VersionInfo of(Version version) {
+    VersionSummary summary =
+        Envelope.unwrap(version.getInfo().toByteArray(), VersionSummary.parser());
+    return new VersionInfo(
+        FileName.parse(summary.getManifestFile()),
+        summary.getFormat(),
+        summary.getNodes(),
+        summary.getDepth(),
+        summary.getChunks(),
+        summary.getSourceBytes(),
+        summary.getStoredBytes());
+  }
+
+  /** What {@code Catalog.commit} takes. */
+  public ByteString toBytes() {
+    return ByteString.copyFrom(
+        Envelope.wrap(
+            VersionSummary.newBuilder()
+                .setManifestFile(manifestFile.toString())
+                .setFormat(format)
+                .setNodes(nodes)
+                .setDepth(depth)
+                .setChunks(chunks)
+                .setSourceBytes(sourceBytes)
+                .setStoredBytes(storedBytes)
+                .build()));
+  }
+}

@@ -1,0 +1,431 @@
+package io.spinecut.cluster.storage;
+
+import static io.spinecut.tree.SpinecutException.Kind.CORRUPT;
+import static io.spinecut.tree.SpinecutException.Kind.UNAVAILABLE;
+
+import io.spinecut.cluster.storage.proto.DiskLabel;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.tree.SpinecutException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files on one worker's disk. It keeps no index: what the disk lists is what the worker has, so
+ * a wiped or rolled-back disk can't be mistaken for a whole one.
+ *
+ * <pre>
+ * disk-id
+ * holdings/UPLOAD-GROUP-SINCE/FILE           whole, and synced before it got this name
+ *                             FILE.corrupt   failed its checksum; kept until a good copy arrives
+ *                             partial-N      being written
+ * holdings/UPLOAD-drafts/FILE                what an open upload has saved
+ * </pre>
+ */
+public final class WorkerStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerStore.class);
+  private static final String LABEL = "disk-id";
+  private static final String HOLDINGS = "holdings";
+  private static final String PARTIAL = "partial-";
+  private static final String CORRUPT_SUFFIX = ".corrupt";
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Disk disk;
+  private final long diskId;
+  private final long reserveBytes;
+  private final MappedChunks chunks;
+  private final AtomicLong partials = new AtomicLong();
+  private final AtomicLong corruptCopies = new AtomicLong();
+  private final Set<Holding> syncedFolders = ConcurrentHashMap.newKeySet();
+  private volatile boolean failing;
+
+  /** Writes a file's content. */
+  public interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  private WorkerStore(Disk disk, long diskId, long reserveBytes) {
+    this.disk = disk;
+    this.diskId = diskId;
+    this.reserveBytes = reserveBytes;
+    this.chunks = new MappedChunks(this);
+  }
+
+  /**
+   * Opens a worker's disk. One without a readable label gets a new id, so that the catalog counts
+   * nothing on it.
+   *
+   * @param reserveBytes the free space below which the store takes no new files
+   */
+  public static WorkerStore open(Disk disk, RandomGenerator random, long reserveBytes) {
+    try {
+      disk.createFolder(HOLDINGS);
+      long diskId = readLabel(disk).orElse(0L);
+      if (diskId == 0) {
+        diskId = random.nextLong(1, Long.MAX_VALUE);
+        writeSynced(disk, LABEL, Envelope.wrap(DiskLabel.newBuilder().setId(diskId).build()));
+      }
+      disk.syncFolder("");
+      WorkerStore store = new WorkerStore(disk, diskId, reserveBytes);
+      for (Holding holding : store.holdings()) {
+        for (String name : disk.list(folder(holding))) {
+          if (name.startsWith(PARTIAL)) {
+            disk.delete(folder(holding) + "/" + name);
+          }
+        }
+      }
+      return store;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the worker's disk", e);
+    }
+  }
+
+  private static Optional<Long> readLabel(Disk disk) throws IOException {
+    try (InputStream in = disk.read(LABEL, 0)) {
+      return Optional.of(Envelope.unwrap(in.readAllBytes(), DiskLabel.parser()).getId());
+    } catch (NoSuchFileException | SpinecutException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private static void writeSynced(Disk disk, String file, byte[] content) throws IOException {
+    try (Disk.Output out = disk.create(PARTIAL + file)) {
+      out.write(content);
+      out.sync();
+    }
+    disk.move(PARTIAL + file, file);
+  }
+
+  public long diskId() {
+    return diskId;
+  }
+
+  /** The space left for new files: 0 if the disk is full or failing. It does not block for long. */
+  public long freeBytes() {
+    try {
+      return failing ? 0 : Math.max(0, disk.freeBytes() - reserveBytes);
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  public boolean acceptsData() {
+    return freeBytes() > 0;
+  }
+
+  /** How many copies have failed their checksum since the store was opened. */
+  public long corruptCopies() {
+    return corruptCopies.get();
+  }
+
+  /**
+   * Opens a chunk of a committed upload. It stays readable until it is closed, even if its file is
+   * deleted meanwhile.
+   *
+   * @param checksum from the manifest: a failed attempt may have left another file for this index
+   * @throws SpinecutException retryable, if this worker has no good copy
+   */
+  public OpenChunk open(String upload, int chunk, int checksum) {
+    return chunks.open(upload, chunk, checksum);
+  }
+
+  /** Says that reading a chunk failed a checksum. A bad copy is set aside, and later repaired. */
+  public void reportCorrupt(String upload, int chunk, int checksum) {
+    chunks.recheck(upload, chunk, checksum);
+  }
+
+  /** Stores a new file durably, and names it after its content. */
+  public FileName write(Target target, FileName.Kind kind, long number, Content content) {
+    return write(target, kind, number, null, content);
+  }
+
+  /** Stores a copy of a file durably, unless the content doesn't match the name. */
+  public void write(Target target, FileName name, Content content) {
+    write(target, name.kind(), name.number(), name, content);
+  }
+
+  private FileName write(
+      Target target,
+      FileName.Kind kind,
+      long number,
+      @Nullable FileName expected,
+      Content content) {
+    requireDisk(target);
+    Holding holding = target.getHolding();
+    String partial = folder(holding) + "/" + PARTIAL + partials.incrementAndGet();
+    try {
+      if (disk.freeBytes() - reserveBytes <= (expected == null ? 0 : expected.length())) {
+        throw SpinecutException.unavailable("DISK_FULL", "the worker's disk is full");
+      }
+      disk.createFolder(folder(holding));
+      FileName name;
+      try (Disk.Output file = disk.create(partial)) {
+        CRC32C checksum = new CRC32C();
+        var out = new BufferedOutputStream(new CheckedOutputStream(file, checksum), BUFFER_BYTES);
+        content.writeTo(out);
+        out.flush();
+        name = new FileName(kind, number, disk.length(partial), (int) checksum.getValue());
+        if (expected != null && !name.equals(expected)) {
+          throw corrupt(expected);
+        }
+        file.sync();
+      }
+      disk.move(partial, path(holding, name));
+      disk.delete(path(holding, name) + CORRUPT_SUFFIX);
+      sync(holding);
+      return name;
+    } catch (IOException | RuntimeException e) {
+      deleteQuietly(partial);
+      throw e instanceof RuntimeException other ? other : failure(e);
+    }
+  }
+
+  /**
+   * Returns which of the files the target lacks. The others are durable by then: a process that
+   * crashed may have left a name that its folder's sync never covered.
+   */
+  public List<FileName> missing(Target target, List<FileName> files) {
+    requireDisk(target);
+    try {
+      List<FileName> missing = new ArrayList<>();
+      for (FileName file : files) {
+        if (disk.length(path(target.getHolding(), file)) != file.length()) {
+          missing.add(file);
+        }
+      }
+      if (missing.size() < files.size()) {
+        sync(target.getHolding());
+      }
+      return missing;
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private void sync(Holding holding) throws IOException {
+    disk.syncFolder(folder(holding));
+    if (!syncedFolders.contains(holding)) {
+      disk.syncFolder(HOLDINGS);
+      syncedFolders.add(holding);
+    }
+  }
+
+  /** Refuses a request meant for another disk, or for this one before it was emptied. */
+  private void requireDisk(Target target) {
+    if (target.getDisk() != diskId || !hasLabel()) {
+      throw SpinecutException.unavailable("WRONG_DISK", "the worker no longer has that disk");
+    }
+  }
+
+  private boolean hasLabel() {
+    try {
+      return disk.length(LABEL) > 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Reads part of a file, unchecked: the reader checks the whole against the name. */
+  public byte[] read(Holding holding, FileName file, long offset, int length) {
+    byte[] block = new byte[Math.clamp(file.length() - offset, 0, length)];
+    try (InputStream in = disk.read(path(holding, file), offset)) {
+      if (in.readNBytes(block, 0, block.length) == block.length) {
+        return block;
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    throw corrupt(file);
+  }
+
+  /** Maps a file after checking all of it. */
+  public Disk.Mapping mapChecked(Holding holding, FileName file) {
+    if (!check(holding, file, _ -> {})) {
+      throw corrupt(file);
+    }
+    return map(holding, file);
+  }
+
+  Disk.Mapping map(Holding holding, FileName file) {
+    try {
+      return disk.map(path(holding, file));
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /**
+   * Reads a whole file, and sets it aside if it doesn't match its name or can't be read.
+   *
+   * @param progress told the size of each block read
+   */
+  boolean check(Holding holding, FileName file, LongConsumer progress) {
+    String path = path(holding, file);
+    CRC32C checksum = new CRC32C();
+    long length = 0;
+    InputStream opened;
+    try {
+      opened = disk.read(path, 0);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    try (InputStream in = opened) {
+      byte[] block = new byte[Math.clamp(file.length(), 1, 4 * BUFFER_BYTES)];
+      for (int count = in.read(block); count > 0; count = in.read(block)) {
+        checksum.update(block, 0, count);
+        length += count;
+        progress.accept(count);
+      }
+      if (length == file.length() && (int) checksum.getValue() == file.checksum()) {
+        return true;
+      }
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw Concurrency.interrupted();
+      }
+      LOG.warn("cannot read {}", path, e);
+    }
+    LOG.warn("{} is corrupt, and is set aside until it is repaired", path);
+    corruptCopies.incrementAndGet();
+    try {
+      disk.move(path, path + CORRUPT_SUFFIX);
+    } catch (IOException e) {
+      throw failure(e);
+    } finally {
+      chunks.forget(holding, file);
+    }
+    return false;
+  }
+
+  List<Holding> holdings() {
+    return list(HOLDINGS).stream().flatMap(name -> Holdings.parse(name).stream()).toList();
+  }
+
+  /** The files of a holding that aren't known to be corrupt. */
+  List<FileName> files(Holding holding) {
+    return intact(list(folder(holding)));
+  }
+
+  private static List<FileName> intact(List<String> names) {
+    return names.stream().flatMap(name -> FileName.tryParse(name).stream()).toList();
+  }
+
+  /** Lists the disk. A disk that has failed is tried again first. */
+  Inventory inventory() {
+    if (failing || !hasLabel()) {
+      failing = !probe();
+    }
+    Inventory.Builder inventory =
+        Inventory.newBuilder().setDisk(diskId).setAcceptsData(acceptsData());
+    for (Holding holding : holdings()) {
+      List<String> names = list(folder(holding));
+      List<FileName> permanent =
+          intact(names).stream().filter(file -> file.kind().isPermanent()).toList();
+      inventory
+          .addEntriesBuilder()
+          .setHolding(holding)
+          .setDigest(FileName.digest(permanent))
+          .setOtherFiles(names.size() - permanent.size())
+          .setBytes(permanent.stream().mapToLong(FileName::length).sum());
+    }
+    return inventory.build();
+  }
+
+  private boolean probe() {
+    try {
+      writeSynced(disk, "probe", new byte[BUFFER_BYTES]);
+      disk.delete("probe");
+      return hasLabel();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Deletes every file of the target but these, and those being written. */
+  void retain(Target target, Set<FileName> keep) {
+    requireDisk(target);
+    Holding holding = target.getHolding();
+    try {
+      for (String name : disk.list(folder(holding))) {
+        Optional<FileName> file = FileName.tryParse(name);
+        if (!name.startsWith(PARTIAL) && file.filter(keep::contains).isEmpty()) {
+          disk.delete(folder(holding) + "/" + name);
+          file.ifPresent(deleted -> chunks.forget(holding, deleted));
+        }
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Deletes a holding. One that is still being written to stays, nearly empty, for next time. */
+  void drop(Target target) {
+    retain(target, Set.of());
+    syncedFolders.remove(target.getHolding());
+    deleteQuietly(folder(target.getHolding()));
+  }
+
+  private void deleteQuietly(String path) {
+    try {
+      disk.delete(path);
+    } catch (IOException e) {
+      LOG.debug("cannot delete {}", path, e);
+    }
+  }
+
+  private List<String> list(String folder) {
+    try {
+      return disk.list(folder);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private SpinecutException failure(Exception cause) {
+    if (cause instanceof NoSuchFileException) {
+      return new SpinecutException(UNAVAILABLE, "NO_COPY", "the worker has no such file", cause);
+    }
+    if (!failing) {
+      LOG.warn("the disk failed, and takes no new data until it passes a test write", cause);
+    }
+    failing = true;
+    return new SpinecutException(
+        UNAVAILABLE, "DISK_FAILED", "the worker's disk failed: " + cause.getMessage(), cause);
+  }
+
+  static SpinecutException corrupt(FileName file) {
+    return new SpinecutException(CORRUPT, "CORRUPT_COPY", "a copy of " + file + " is corrupt");
+  }
+
+  private static String folder(Holding holding) {
+    return HOLDINGS + "/" + Holdings.folderName(holding);
+  }
+
+  private static String path(Holding holding, FileName file) {
+    return folder(holding) + "/" + file;
+  }
+
+  /** Unmaps each chunk as soon as no task is reading it. */
+  @Override
+  public void close() {
+    chunks.forgetAll();
+  }
+}
