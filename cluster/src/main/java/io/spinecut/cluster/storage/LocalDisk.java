@@ -118,6 +118,7 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  @SuppressWarnings("MustBeClosedChecker") // The mapping owns the arena.
   public Mapping map(String file) throws IOException {
     try (FileChannel channel = FileChannel.open(root.resolve(file), READ)) {
       Arena arena = Arena.ofShared();

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Decides the next step for each placement group. A copy always moves in the same order, one step
@@ -114,13 +113,13 @@ final class PlacementPlanner {
     private List<Member> choose(List<Member> workers) {
       List<Member> chosen = new ArrayList<>();
       for (int copy = 0; copy < Catalog.COPIES; copy++) {
-        Spread.next(chosen, workers, load()).ifPresent(chosen::add);
+        Spread.next(chosen, workers, this::load).ifPresent(chosen::add);
       }
       return chosen;
     }
 
-    private ToDoubleFunction<Member> load() {
-      return worker -> loads.of(worker) + overall.of(worker) / 1024.0;
+    private double load(Member worker) {
+      return loads.of(worker) + overall.of(worker) / 1024.0;
     }
 
     /** Assigns disks until three machines have a copy, will have one, or should soon be back. */
@@ -133,7 +132,7 @@ final class PlacementPlanner {
       }
       boolean hasSource = !survey.sources(state.placement().getUploadId(), state.index()).isEmpty();
       while (hasSource && Spread.machines(expected) < Catalog.COPIES) {
-        Optional<Member> recruit = Spread.next(expected, unassigned(next), load());
+        Optional<Member> recruit = Spread.next(expected, unassigned(next), this::load);
         if (recruit.isEmpty()) {
           next.clearLeaving();
           return;
@@ -181,13 +180,13 @@ final class PlacementPlanner {
           racks(holders) < racks
               && holders.stream().anyMatch(w -> Spread.rackMates(w, holders) > 0);
       List<Member> heaviestFirst =
-          holders.stream().sorted(Comparator.comparingDouble(load()).reversed()).toList();
+          holders.stream().sorted(Comparator.comparingDouble(this::load).reversed()).toList();
       for (Member from : heaviestFirst) {
         if (!crowded && !evensLoad(from, leastLoad, leastOverall, next.getBytes())) {
           continue;
         }
         List<Member> others = holders.stream().filter(worker -> !worker.equals(from)).toList();
-        Member to = Spread.next(others, unassigned(next), load()).orElse(null);
+        Member to = Spread.next(others, unassigned(next), this::load).orElse(null);
         if (to == null) {
           continue;
         }
