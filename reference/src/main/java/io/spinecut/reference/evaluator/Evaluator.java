@@ -1,0 +1,273 @@
+package io.spinecut.reference.evaluator;
+
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.FunctionDeclaration;
+import io.spinecut.query.syntax.Parser;
+import io.spinecut.query.syntax.Program;
+import io.spinecut.reference.evaluator.Values.Row;
+import io.spinecut.reference.evaluator.Values.Special;
+import io.spinecut.tree.SpinecutException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Evaluates a query strictly, from left to right, one item at a time. */
+public final class Evaluator {
+  /** How deep calls of the user's functions may nest before one is put off. */
+  private static final int MAX_CALL_NESTING = 32;
+
+  private final Program program;
+  private final Map<Invocation, List<Object>> results = new HashMap<>();
+  private int callNesting;
+
+  private record Invocation(String name, List<List<Object>> arguments) {}
+
+  /** Unwinds the stack, so that a call can be made from the top and its callers tried again. */
+  private static final class PutOff extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final transient Invocation invocation;
+
+    PutOff(Invocation invocation) {
+      super(null, null, false, false);
+      this.invocation = invocation;
+    }
+  }
+
+  private Evaluator(Program program) {
+    this.program = program;
+  }
+
+  /** The whole result of a query at a document node, or its error. */
+  public static Outcome evaluate(String query, TreeNode document) {
+    try {
+      return Outcome.ofItems(new Evaluator(Parser.parse(query)).run(document));
+    } catch (SpinecutException e) {
+      return Outcome.of(e);
+    }
+  }
+
+  private List<Object> run(TreeNode document) {
+    LinkedHashSet<Invocation> waiting = new LinkedHashSet<>();
+    while (true) {
+      callNesting = 0;
+      try {
+        if (waiting.isEmpty()) {
+          return value(program.body(), Scope.EMPTY.at(List.of(document), 0));
+        }
+        invoke(waiting.getLast());
+        waiting.removeLast();
+      } catch (PutOff putOff) {
+        if (!waiting.add(putOff.invocation)) {
+          throw SpinecutException.invalid("ENDLESS_RECURSION", "a call depends on itself");
+        }
+      }
+    }
+  }
+
+  private List<Object> invoke(Invocation call) {
+    List<Object> result = results.get(call);
+    if (result == null) {
+      if (++callNesting > MAX_CALL_NESTING) {
+        throw new PutOff(call);
+      }
+      FunctionDeclaration function =
+          program.function(call.name, call.arguments.size()).orElseThrow();
+      Scope scope = Scope.EMPTY;
+      for (int i = 0; i < call.arguments.size(); i++) {
+        scope = scope.with(function.parameters().get(i), call.arguments.get(i));
+      }
+      result = value(function.body(), scope);
+      results.put(call, result);
+      callNesting--;
+    }
+    return result;
+  }
+
+  List<Object> value(Expr expr, Scope scope) {
+    return switch (expr) {
+      case Expr.NumberLiteral number -> List.of(number.value());
+      case Expr.StringLiteral string -> List.of(string.value());
+      case Expr.Variable variable -> scope.variable(variable.name());
+      case Expr.ContextItem _ -> List.of(scope.item());
+      case Expr.Root _ -> List.of(Values.node(scope.item()).root());
+      case Expr.Step step -> step(step, scope);
+      case Expr.Path path -> path(path, scope);
+      case Expr.SimpleMap map -> map(value(map.left(), scope), map.right(), scope);
+      case Expr.Filter filter -> filter(value(filter.base(), scope), filter.predicate(), scope);
+      case Expr.Sequence sequence ->
+          values(sequence.items(), scope).stream().flatMap(List::stream).toList();
+      case Expr.ArrayConstructor array -> List.of(new Row(values(array.members(), scope)));
+      case Expr.Range range -> range(range, scope);
+      case Expr.Call call -> call(call, scope);
+      case Expr.Arithmetic sum ->
+          arithmetic(sum.operator(), value(sum.left(), scope), value(sum.right(), scope));
+      case Expr.Negation minus ->
+          arithmetic(
+              Expr.Operator.SUBTRACT, List.of(BigDecimal.ZERO), value(minus.operand(), scope));
+      case Expr.Comparison comparison -> compare(comparison, scope);
+      case Expr.NodeComparison comparison -> compareNodes(comparison, scope);
+      case Expr.And and -> List.of(test(and.left(), scope) && test(and.right(), scope));
+      case Expr.Or or -> List.of(test(or.left(), scope) || test(or.right(), scope));
+      case Expr.SetOperation operation -> combine(operation, scope);
+      case Expr.If choice ->
+          value(test(choice.condition(), scope) ? choice.then() : choice.otherwise(), scope);
+      case Expr.Quantified quantified -> List.of(quantify(quantified, scope));
+      case Expr.Flwor flwor -> new Tuples(this, scope).evaluate(flwor);
+    };
+  }
+
+  boolean test(Expr condition, Scope scope) {
+    return Values.truth(value(condition, scope));
+  }
+
+  private List<List<Object>> values(List<Expr> exprs, Scope scope) {
+    return exprs.stream().map(expr -> value(expr, scope)).toList();
+  }
+
+  private List<Object> step(Expr.Step step, Scope scope) {
+    List<Object> nodes = new ArrayList<>();
+    for (TreeNode node : Values.node(scope.item()).along(step.axis())) {
+      if (step.test().matches(node.kind, node.name)) {
+        nodes.add(node);
+      }
+    }
+    for (Expr predicate : step.predicates()) {
+      nodes = filter(nodes, predicate, scope);
+    }
+    return step.axis().isReverse() ? nodes.reversed() : nodes;
+  }
+
+  private List<Object> path(Expr.Path path, Scope scope) {
+    List<Object> origins = value(path.left(), scope);
+    origins.forEach(Values::node);
+    List<Object> items = map(origins, path.right(), scope);
+    return items.stream().anyMatch(TreeNode.class::isInstance)
+        ? Values.inDocumentOrder(items)
+        : items;
+  }
+
+  private List<Object> map(List<Object> items, Expr each, Scope scope) {
+    List<Object> result = new ArrayList<>();
+    for (int i = 0; i < items.size(); i++) {
+      result.addAll(value(each, scope.at(items, i)));
+    }
+    return result;
+  }
+
+  private List<Object> filter(List<Object> items, Expr predicate, Scope scope) {
+    List<Object> kept = new ArrayList<>();
+    for (int i = 0; i < items.size(); i++) {
+      List<Object> verdict = value(predicate, scope.at(items, i));
+      if (verdict.size() == 1 && verdict.getFirst() instanceof BigDecimal position
+          ? position.compareTo(BigDecimal.valueOf(i + 1L)) == 0
+          : Values.truth(verdict)) {
+        kept.add(items.get(i));
+      }
+    }
+    return kept;
+  }
+
+  private List<Object> range(Expr.Range range, Scope scope) {
+    Optional<Object> from = Values.atom(value(range.from(), scope));
+    Optional<Object> to = Values.atom(value(range.to(), scope));
+    if (from.isEmpty() || to.isEmpty()) {
+      return List.of();
+    }
+    return LongStream.rangeClosed(Functions.whole(from.get()), Functions.whole(to.get()))
+        .<Object>mapToObj(BigDecimal::valueOf)
+        .toList();
+  }
+
+  private List<Object> call(Expr.Call call, Scope scope) {
+    List<List<Object>> arguments = values(call.arguments(), scope);
+    return program.function(call.name(), arguments.size()).isPresent()
+        ? invoke(new Invocation(call.name(), arguments))
+        : new Functions(arguments, scope).call(call.name());
+  }
+
+  private static List<Object> arithmetic(
+      Expr.Operator operator, List<Object> left, List<Object> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return List.of();
+    }
+    Object first = Values.operand(Values.atom(left).orElseThrow());
+    Object second = Values.operand(Values.atom(right).orElseThrow());
+    if (!(first instanceof BigDecimal a) || !(second instanceof BigDecimal b)) {
+      return List.of(Special.NAN);
+    }
+    return List.of(
+        switch (operator) {
+          case ADD -> a.add(b);
+          case SUBTRACT -> a.subtract(b);
+          case MULTIPLY -> a.multiply(b);
+          case DIVIDE -> Values.divide(a, divisor(b));
+          case INTEGER_DIVIDE -> a.divideToIntegralValue(divisor(b));
+          case MODULO -> a.remainder(divisor(b));
+        });
+  }
+
+  private static BigDecimal divisor(BigDecimal number) {
+    if (number.signum() == 0) {
+      throw SpinecutException.invalid("DIVISION_BY_ZERO", "division by zero");
+    }
+    return number;
+  }
+
+  private List<Object> compare(Expr.Comparison comparison, Scope scope) {
+    List<Object> left = Values.atomize(value(comparison.left(), scope));
+    List<Object> right = Values.atomize(value(comparison.right(), scope));
+    if (!comparison.general()) {
+      if (left.isEmpty() || right.isEmpty()) {
+        return List.of();
+      }
+      Values.atMostOne(left);
+      Values.atMostOne(right);
+    }
+    return List.of(
+        left.stream()
+            .anyMatch(
+                a -> right.stream().anyMatch(b -> Values.holds(comparison.relation(), a, b))));
+  }
+
+  private List<Object> compareNodes(Expr.NodeComparison comparison, Scope scope) {
+    List<Object> left = value(comparison.left(), scope);
+    List<Object> right = value(comparison.right(), scope);
+    if (left.isEmpty() || right.isEmpty()) {
+      return List.of();
+    }
+    int order = Integer.compare(onlyNode(left).position, onlyNode(right).position);
+    return List.of(Values.holds(comparison.relation(), order));
+  }
+
+  private static TreeNode onlyNode(List<Object> value) {
+    return Values.node(Values.atMostOne(value).orElseThrow());
+  }
+
+  private List<Object> combine(Expr.SetOperation operation, Scope scope) {
+    List<Object> nodes = new ArrayList<>(Values.inDocumentOrder(value(operation.left(), scope)));
+    Set<Object> others = new HashSet<>(Values.inDocumentOrder(value(operation.right(), scope)));
+    switch (operation.operator()) {
+      case UNION -> nodes.addAll(others);
+      case INTERSECT -> nodes.retainAll(others);
+      case EXCEPT -> nodes.removeAll(others);
+    }
+    return Values.inDocumentOrder(nodes);
+  }
+
+  private boolean quantify(Expr.Quantified quantified, Scope scope) {
+    for (Object item : value(quantified.source(), scope)) {
+      Scope bound = scope.with(quantified.variable(), List.of(item));
+      if (test(quantified.condition(), bound) != quantified.every()) {
+        return !quantified.every();
+      }
+    }
+    return quantified.every();
+  }
+}

@@ -1,0 +1,254 @@
+package io.spinecut.reference.evaluator;
+
+import static java.util.stream.Collectors.joining;
+
+import io.spinecut.query.syntax.Axis;
+import io.spinecut.reference.evaluator.Values.Special;
+import io.spinecut.reference.evaluator.Values.Untyped;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.SpinecutException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** One call of a built-in function, on arguments that are already evaluated. */
+final class Functions {
+  private static final BigDecimal HALF = new BigDecimal("0.5");
+
+  private final List<List<Object>> arguments;
+  private final Scope scope;
+
+  Functions(List<List<Object>> arguments, Scope scope) {
+    this.arguments = arguments;
+    this.scope = scope;
+  }
+
+  List<Object> call(String name) {
+    return switch (name) {
+      case "sum", "avg", "min", "max" -> aggregate(name);
+      case "data" -> Values.atomize(first());
+      case "distinct-values" -> distinct();
+      case "head" -> first().stream().limit(1).toList();
+      case "tail" -> first().stream().skip(1).toList();
+      case "reverse" -> first().reversed();
+      case "subsequence" -> window(first());
+      case "root" -> node().<Object>map(TreeNode::root).stream().toList();
+      case "outermost" -> without(Axis.ANCESTOR);
+      case "innermost" -> without(Axis.DESCENDANT);
+      case "abs" -> numeric(BigDecimal::abs);
+      case "floor" -> numeric(number -> number.setScale(0, RoundingMode.FLOOR));
+      case "ceiling" -> numeric(number -> number.setScale(0, RoundingMode.CEILING));
+      case "round" -> numeric(number -> round(number, places()));
+      case "round-half-to-even" ->
+          numeric(number -> number.setScale(places(), RoundingMode.HALF_EVEN));
+      case "xs:string" -> cast(Values::string);
+      case "xs:decimal", "xs:double", "xs:float" -> cast(Functions::castToNumber);
+      case "xs:integer" -> cast(atom -> castToNumber(atom).setScale(0, RoundingMode.DOWN));
+      default -> List.of(single(name));
+    };
+  }
+
+  /** The functions that always return one item. */
+  private Object single(String name) {
+    return switch (name) {
+      case "true" -> true;
+      case "false" -> false;
+      case "position" -> BigDecimal.valueOf(scope.position());
+      case "last" -> BigDecimal.valueOf(scope.size());
+      case "count" -> BigDecimal.valueOf(first().size());
+      case "exists" -> !first().isEmpty();
+      case "empty" -> first().isEmpty();
+      case "boolean" -> Values.truth(first());
+      case "not" -> !Values.truth(first());
+      case "name" -> node().map(TreeNode::name).orElse("");
+      case "local-name" ->
+          node().map(node -> node.name.substring(node.name.indexOf(':') + 1)).orElse("");
+      case "has-children" -> node().filter(node -> !node.children.isEmpty()).isPresent();
+      case "json-type" ->
+          node()
+              .filter(node -> node.jsonType != JsonType.NONE)
+              .map(node -> node.jsonType.name().toLowerCase(Locale.ROOT))
+              .orElse("");
+      case "number" -> Values.atom(first()).map(Values::number).orElse(Special.NAN);
+      default -> textual(name);
+    };
+  }
+
+  private Object textual(String name) {
+    return switch (name) {
+      case "string" -> text(0);
+      case "string-length" -> BigDecimal.valueOf(text(0).codePoints().count());
+      case "normalize-space" -> Values.trim(text(0)).replaceAll("[ \t\r\n]+", " ");
+      case "upper-case" -> text(0).toUpperCase(Locale.ROOT);
+      case "lower-case" -> text(0).toLowerCase(Locale.ROOT);
+      case "contains" -> text(0).contains(text(1));
+      case "starts-with" -> text(0).startsWith(text(1));
+      case "ends-with" -> text(0).endsWith(text(1));
+      case "substring" -> String.join("", window(characters(0)));
+      case "substring-before" -> text(0).substring(0, Math.max(0, text(0).indexOf(text(1))));
+      case "substring-after" ->
+          text(0).contains(text(1))
+              ? text(0).substring(text(0).indexOf(text(1)) + text(1).length())
+              : "";
+      case "concat" -> IntStream.range(0, arguments.size()).mapToObj(this::text).collect(joining());
+      case "string-join" ->
+          Values.atomize(first()).stream()
+              .map(Values::string)
+              .collect(joining(arguments.size() > 1 ? text(1) : ""));
+      case "translate" -> translate();
+      case "matches" -> pattern().matcher(text(0)).find();
+      default ->
+          throw SpinecutException.invalid("UNKNOWN_FUNCTION", "no function is called " + name);
+    };
+  }
+
+  /** The first argument, which defaults to the context item. */
+  private List<Object> first() {
+    return arguments.isEmpty() ? List.of(scope.item()) : arguments.getFirst();
+  }
+
+  private Optional<TreeNode> node() {
+    return Values.atMostOne(first()).map(Values::node);
+  }
+
+  private String text(int index) {
+    return Values.atom(index == 0 ? first() : arguments.get(index)).map(Values::string).orElse("");
+  }
+
+  private List<String> characters(int index) {
+    return text(index).codePoints().mapToObj(Character::toString).toList();
+  }
+
+  private Object number(int index) {
+    return Values.operand(
+        Values.atom(arguments.get(index)).orElseThrow(() -> Values.typeError("expected a number")));
+  }
+
+  private List<Object> aggregate(String name) {
+    List<Object> atoms = new ArrayList<>();
+    for (Object atom : Values.atomize(first())) {
+      if (!(atom instanceof Untyped untyped)) {
+        atoms.add(atom);
+      } else if (!Values.trim(untyped.text()).isEmpty()) {
+        atoms.add(castToNumber(untyped));
+      }
+    }
+    if (atoms.isEmpty()) {
+      List<Object> zero = arguments.size() > 1 ? arguments.get(1) : List.of(BigDecimal.ZERO);
+      return name.equals("sum") ? zero : List.of();
+    }
+    if (atoms.contains(Special.NAN)) {
+      return List.of(Special.NAN);
+    }
+    return List.of(
+        switch (name) {
+          case "min" -> Collections.min(atoms, Values::order);
+          case "max" -> Collections.max(atoms, Values::order);
+          case "sum" -> sum(atoms);
+          default -> Values.divide(sum(atoms), BigDecimal.valueOf(atoms.size()));
+        });
+  }
+
+  private static BigDecimal sum(List<Object> atoms) {
+    return atoms.stream()
+        .map(atom -> (BigDecimal) Values.operand(atom))
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  private static BigDecimal castToNumber(Object atom) {
+    if (Values.number(atom) instanceof BigDecimal number) {
+      return number;
+    }
+    String where = atom instanceof Untyped value ? " at position " + value.node().position : "";
+    throw SpinecutException.invalid("NOT_A_NUMBER", "the value" + where + " is not a number");
+  }
+
+  static long whole(Object atom) {
+    if (Values.operand(atom) instanceof BigDecimal number
+        && number.stripTrailingZeros().scale() <= 0) {
+      return number.longValueExact();
+    }
+    throw Values.typeError("expected an integer, found " + atom);
+  }
+
+  private int places() {
+    return arguments.size() > 1 ? Math.toIntExact(whole(number(1))) : 0;
+  }
+
+  private List<Object> cast(UnaryOperator<Object> conversion) {
+    return Values.atom(first()).map(conversion).stream().toList();
+  }
+
+  private List<Object> numeric(UnaryOperator<BigDecimal> function) {
+    return cast(atom ->
+        Values.operand(atom) instanceof BigDecimal number ? function.apply(number) : Special.NAN);
+  }
+
+  /** A half goes toward positive infinity. */
+  private static BigDecimal round(BigDecimal number, int places) {
+    return number.add(HALF.movePointLeft(places)).setScale(places, RoundingMode.FLOOR);
+  }
+
+  /** The items from the position in argument 2, as many as argument 3 says. */
+  private <T> List<T> window(List<T> items) {
+    Object length = arguments.size() > 2 ? number(2) : BigDecimal.ZERO;
+    if (!(number(1) instanceof BigDecimal start) || !(length instanceof BigDecimal count)) {
+      return List.of();
+    }
+    BigDecimal from = round(start, 0);
+    BigDecimal to = from.add(round(count, 0));
+    return IntStream.rangeClosed(1, items.size())
+        .filter(position -> from.compareTo(BigDecimal.valueOf(position)) <= 0)
+        .filter(position -> arguments.size() < 3 || to.compareTo(BigDecimal.valueOf(position)) > 0)
+        .mapToObj(position -> items.get(position - 1))
+        .toList();
+  }
+
+  /** Distinct values come in ascending order. */
+  private List<Object> distinct() {
+    Map<Object, Object> atoms = new LinkedHashMap<>();
+    Values.atomize(first()).forEach(atom -> atoms.putIfAbsent(Values.identity(atom), atom));
+    return atoms.values().stream().sorted(Values::order).toList();
+  }
+
+  /** The nodes that have no other of them on the axis. */
+  private List<Object> without(Axis axis) {
+    Set<Object> all = new HashSet<>(first());
+    return Values.inDocumentOrder(first()).stream()
+        .filter(item -> Collections.disjoint(all, Values.node(item).along(axis)))
+        .toList();
+  }
+
+  private String translate() {
+    List<String> from = characters(1);
+    List<String> to = characters(2);
+    StringBuilder result = new StringBuilder();
+    for (String character : characters(0)) {
+      int index = from.indexOf(character);
+      result.append(index < 0 ? character : index < to.size() ? to.get(index) : "");
+    }
+    return result.toString();
+  }
+
+  /** Java's {@code $} also matches before a final line break, where XPath's doesn't. */
+  private Pattern pattern() {
+    String flags = arguments.size() > 2 ? text(2) : "";
+    if (flags.contains("q")) {
+      return Pattern.compile(
+          Pattern.quote(text(1)), flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
+    }
+    String regex = flags.contains("m") ? text(1) : text(1).replaceAll("(?<!\\\\)\\$", "\\\\z");
+    return Pattern.compile("(?du" + flags + ")" + regex);
+  }
+}

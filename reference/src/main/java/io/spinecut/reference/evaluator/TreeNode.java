@@ -1,0 +1,108 @@
+package io.spinecut.reference.evaluator;
+
+import static java.util.stream.Collectors.joining;
+
+import io.spinecut.query.syntax.Axis;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a document in memory. {@link TreeBuilder} makes them. */
+public final class TreeNode {
+  final NodeKind kind;
+  final String name;
+  final JsonType jsonType;
+  final @Nullable TreeNode parent;
+  final int position;
+  final int depth;
+  final List<TreeNode> attributes = new ArrayList<>(0);
+  final List<TreeNode> children = new ArrayList<>(0);
+  String content = "";
+
+  /** The position after the last node below this one. */
+  int end;
+
+  /** Every node of the document, attributes included, by position. */
+  private final List<TreeNode> document;
+
+  TreeNode(NodeKind kind, String name, JsonType jsonType, @Nullable TreeNode parent) {
+    this.kind = kind;
+    this.name = name;
+    this.jsonType = jsonType;
+    this.parent = parent;
+    this.document = parent == null ? new ArrayList<>() : parent.document;
+    this.depth = parent == null ? 0 : parent.depth + 1;
+    this.position = document.size();
+    this.end = position + 1;
+    document.add(this);
+  }
+
+  public NodeKind kind() {
+    return kind;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Its place in document order, attributes included. The document node is 0. */
+  public int position() {
+    return position;
+  }
+
+  public String stringValue() {
+    if (kind != NodeKind.DOCUMENT && kind != NodeKind.ELEMENT) {
+      return content;
+    }
+    return range(position, end)
+        .filter(node -> node.kind == NodeKind.TEXT)
+        .map(node -> node.content)
+        .collect(joining());
+  }
+
+  /** The nodes on an axis, in the axis's own direction. */
+  public List<TreeNode> along(Axis axis) {
+    return switch (axis) {
+      case SELF -> List.of(this);
+      case CHILD -> children;
+      case ATTRIBUTE -> attributes;
+      case PARENT -> parent == null ? List.of() : List.of(parent);
+      case DESCENDANT -> range(position + 1, end).toList();
+      case DESCENDANT_OR_SELF -> Stream.concat(Stream.of(this), range(position + 1, end)).toList();
+      case ANCESTOR -> upFrom(parent);
+      case ANCESTOR_OR_SELF -> upFrom(this);
+      case FOLLOWING -> range(end, document.size()).toList();
+      case PRECEDING -> range(0, position).filter(node -> node.end <= position).toList().reversed();
+      case FOLLOWING_SIBLING -> siblings().filter(node -> node.position > position).toList();
+      case PRECEDING_SIBLING ->
+          siblings().filter(node -> node.position < position).toList().reversed();
+    };
+  }
+
+  TreeNode root() {
+    return document.getFirst();
+  }
+
+  void finish() {
+    end = document.size();
+  }
+
+  private Stream<TreeNode> range(int from, int to) {
+    return document.subList(from, to).stream().filter(node -> node.kind != NodeKind.ATTRIBUTE);
+  }
+
+  private Stream<TreeNode> siblings() {
+    return parent == null || kind == NodeKind.ATTRIBUTE ? Stream.empty() : parent.children.stream();
+  }
+
+  private static List<TreeNode> upFrom(@Nullable TreeNode first) {
+    List<TreeNode> nodes = new ArrayList<>();
+    for (TreeNode node = first; node != null; node = node.parent) {
+      nodes.add(node);
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,113 @@
+package io.spinecut.reference.evaluator;
+
+import io.spinecut.query.syntax.Clause;
+import io.spinecut.query.syntax.Expr;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The stream of variable bindings that passes through the clauses of a FLWOR expression. */
+final class Tuples {
+  private final Evaluator evaluator;
+  private final Set<String> bound = new HashSet<>();
+  private List<Scope> tuples;
+
+  private record Keyed(List<Optional<Object>> keys, Scope tuple) {}
+
+  Tuples(Evaluator evaluator, Scope outer) {
+    this.evaluator = evaluator;
+    this.tuples = List.of(outer);
+  }
+
+  List<Object> evaluate(Expr.Flwor flwor) {
+    for (Clause clause : flwor.clauses()) {
+      tuples =
+          switch (clause) {
+            case Clause.For each -> tuples.stream().flatMap(tuple -> expand(each, tuple)).toList();
+            case Clause.Let let ->
+                tuples.stream()
+                    .map(tuple -> bind(tuple, let.variable(), evaluator.value(let.value(), tuple)))
+                    .toList();
+            case Clause.Where where ->
+                tuples.stream().filter(tuple -> evaluator.test(where.condition(), tuple)).toList();
+            case Clause.GroupBy group -> group(group.variables());
+            case Clause.OrderBy order -> sorted(tuples, order.keys());
+          };
+    }
+    return tuples.stream()
+        .flatMap(tuple -> evaluator.value(flwor.result(), tuple).stream())
+        .toList();
+  }
+
+  private Stream<Scope> expand(Clause.For each, Scope tuple) {
+    return evaluator.value(each.source(), tuple).stream()
+        .map(item -> bind(tuple, each.variable(), List.of(item)));
+  }
+
+  private Scope bind(Scope tuple, String name, List<Object> value) {
+    bound.add(name);
+    return tuple.with(name, value);
+  }
+
+  /** Groups come in the order of their keys. */
+  private List<Scope> group(List<String> keyNames) {
+    Map<List<Optional<Object>>, List<Scope>> groups = new LinkedHashMap<>();
+    for (Scope tuple : tuples) {
+      List<Optional<Object>> keys =
+          keyNames.stream()
+              .map(name -> Values.atom(tuple.variable(name)).map(Values::identity))
+              .toList();
+      groups.computeIfAbsent(keys, _ -> new ArrayList<>()).add(tuple);
+    }
+    List<Scope> merged = new ArrayList<>();
+    for (List<Scope> members : groups.values()) {
+      Scope tuple = members.getFirst();
+      for (String name : bound) {
+        List<Object> all = members.stream().flatMap(each -> each.variable(name).stream()).toList();
+        tuple =
+            tuple.with(name, keyNames.contains(name) ? Values.atomize(tuple.variable(name)) : all);
+      }
+      merged.add(tuple);
+    }
+    return sorted(
+        merged,
+        keyNames.stream()
+            .map(name -> new Clause.OrderKey(new Expr.Variable(0, name), false, false))
+            .toList());
+  }
+
+  private List<Scope> sorted(List<Scope> unsorted, List<Clause.OrderKey> keys) {
+    Comparator<Keyed> order = (_, _) -> 0;
+    for (int i = 0; i < keys.size(); i++) {
+      int index = i;
+      order = order.thenComparing(keyed -> keyed.keys.get(index), comparator(keys.get(i)));
+    }
+    return unsorted.stream()
+        .map(tuple ->
+            new Keyed(
+                keys.stream().map(key -> Values.atom(evaluator.value(key.value(), tuple))).toList(),
+                tuple))
+        .sorted(order)
+        .map(Keyed::tuple)
+        .toList();
+  }
+
+  private static Comparator<Optional<Object>> comparator(Clause.OrderKey key) {
+    int direction = key.emptyGreatest() ? 1 : -1;
+    Comparator<Optional<Object>> ascending =
+        Comparator.<Optional<Object>>comparingInt(atom -> direction * remoteness(atom))
+            .thenComparing((a, b) -> remoteness(a) > 0 ? 0 : Values.order(a.get(), b.get()));
+    return key.descending() ? ascending.reversed() : ascending;
+  }
+
+  /** The empty key lies at one end, with NaN next to it. */
+  private static int remoteness(Optional<Object> atom) {
+    return atom.isEmpty() ? 2 : atom.get() instanceof Values.Special ? 1 : 0;
+  }
+}
