@@ -57,7 +57,9 @@ public sealed interface Outcome {
   }
 
   private static Cell member(List<Object> value) {
-    return Values.atMostOne(value).map(Outcome::cell).orElse(new Answer.Atom(Answer.Type.EMPTY, ""));
+    return Values.atMostOne(value)
+        .map(Outcome::cell)
+        .orElse(new Answer.Atom(Answer.Type.EMPTY, ""));
   }
 
   private static Cell cell(Object item) {
@@ -69,7 +71,9 @@ public sealed interface Outcome {
           node.position, node.depth, kind, node.name, attributes, node.stringValue());
     }
     Answer.Type type =
-        item instanceof Boolean ? Answer.Type.BOOLEAN : Values.isNumber(item) ? Answer.Type.NUMBER : Answer.Type.STRING;
+        item instanceof Boolean
+            ? Answer.Type.BOOLEAN
+            : Values.isNumber(item) ? Answer.Type.NUMBER : Answer.Type.STRING;
     return new Answer.Atom(type, Values.string(item));
   }
 }
