@@ -1,0 +1,33 @@
+package io.spinecut.formats;
+
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Manifest;
+import java.util.List;
+
+/** A document ingested in this process. One held in memory need not be closed. */
+public final class LocalDocument implements AutoCloseable {
+  private final Manifest manifest;
+  private final List<Chunk> chunks;
+  private final Scratch scratch;
+
+  LocalDocument(Manifest manifest, List<Chunk> chunks, Scratch scratch) {
+    this.manifest = manifest;
+    this.chunks = List.copyOf(chunks);
+    this.scratch = scratch;
+  }
+
+  /** The document's layout, sizes and description. */
+  public Manifest manifest() {
+    return manifest;
+  }
+
+  public List<Chunk> chunks() {
+    return chunks;
+  }
+
+  /** Frees the temporary files. The chunks can't be read afterwards. */
+  @Override
+  public void close() {
+    scratch.close();
+  }
+}

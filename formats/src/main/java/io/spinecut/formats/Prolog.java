@@ -1,0 +1,95 @@
+package io.spinecut.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.formats.json.JsonSkimmer;
+import io.spinecut.formats.json.JsonTokenizer;
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Bytes;
+import io.spinecut.formats.source.Skimmer;
+import io.spinecut.formats.source.SourceError;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.formats.source.Tokenizer;
+import io.spinecut.formats.source.Wire;
+import io.spinecut.formats.xml.Dtd;
+import io.spinecut.formats.xml.XmlHeader;
+import io.spinecut.formats.xml.XmlSkimmer;
+import io.spinecut.formats.xml.XmlTokenizer;
+import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.TokenSink;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the start of a source says about all the rest: with it, any slice can be tokenized. It is
+ * immutable, and about 40 bytes unless there is a DTD.
+ */
+public record Prolog(Format format, Charset charset, XmlHeader header) {
+  /** A good size for the window that {@link #guess} looks at. */
+  public static final int GUESS_WINDOW_BYTES = 1 << 20;
+
+  /**
+   * Tokenizes a slice into a draft. A malformed slice gives a report with an error, and a draft of
+   * what came before it, which must still be planned and sealed: see {@link SliceChain}.
+   */
+  public SliceReport tokenize(SourceSlice slice, OutputStream draft, TileLimits limits) {
+    try (var sink = new TokenSink(draft, limits)) {
+      Tokenizer tokenizer =
+          format == Format.XML
+              ? new XmlTokenizer(slice, charset, header, sink)
+              : new JsonTokenizer(slice, charset, format == Format.JSONL, sink);
+      SourceError error = tokenizer.run();
+      return new SliceReport(
+          slice.from(), slice.to(), slice.isLast(), tokenizer.closedOuter(), sink.finish(), error);
+    }
+  }
+
+  /** Whether a boundary can be guessed: the source is in UTF-8 and declares no large entities. */
+  public boolean allowsGuessing() {
+    return charset.equals(UTF_8) && !header.dtd().hasLargeEntities();
+  }
+
+  /**
+   * Guesses at the first boundary in some bytes from the middle of the source. It is a pure
+   * function, so neighbouring uploaders agree on where one stops and the other starts.
+   *
+   * @param offset where the window starts in the source
+   * @return null if there is no guess; the previous range should then go on through this one
+   */
+  public @Nullable Boundary guess(byte[] window, long offset) {
+    if (!allowsGuessing() || offset < header.end()) {
+      return null;
+    }
+    byte[] padded = Arrays.copyOf(window, window.length + Bytes.PADDING);
+    return skimmer().guess(padded, window.length, offset);
+  }
+
+  Skimmer skimmer() {
+    return format == Format.XML
+        ? new XmlSkimmer(header.dtd())
+        : new JsonSkimmer(format == Format.JSONL);
+  }
+
+  public byte[] toBytes() {
+    return Wire.encode(out -> {
+      out.writeUTF(format.toString());
+      out.writeUTF(charset.name());
+      out.writeInt(header.declarationEnd());
+      out.writeInt(header.doctypeStart());
+      out.writeInt(header.end());
+      header.dtd().write(out);
+    });
+  }
+
+  public static Prolog fromBytes(byte[] bytes) {
+    return Wire.decode(
+        bytes,
+        in ->
+            new Prolog(
+                Format.parse(in.readUTF()),
+                Charset.forName(in.readUTF()),
+                new XmlHeader(in.readInt(), in.readInt(), in.readInt(), Dtd.read(in))));
+  }
+}

@@ -1,0 +1,236 @@
+package io.spinecut.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.formats.source.Block;
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Bytes;
+import io.spinecut.formats.source.Encodings;
+import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.source.Skimmer;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.formats.source.SourceSlice.Ending;
+import io.spinecut.formats.source.Transcoder;
+import io.spinecut.formats.xml.Dtd;
+import io.spinecut.formats.xml.XmlHeader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a source into slices that can be tokenized in any order, anywhere. It is the one sequential
+ * stage of an ingest, so it only skims, and it holds one slice at a time. It never closes its
+ * stream, which must already be {@linkplain io.spinecut.formats.source.Compression#unpack
+ * unpacked}.
+ *
+ * <p>Several splitters can share a source. Each {@linkplain #resume starts} at a {@linkplain
+ * Prolog#guess guessed} boundary and {@linkplain #stopAt stops} at the next one, and a {@link
+ * SliceChain} then proves or refutes the guesses.
+ */
+public final class Splitter {
+  public static final int MAX_SLICE_BYTES = 1 << 30;
+
+  /** A cut is chosen only where the longest reference after it can be seen whole. */
+  private static final int MARGIN = Limits.NAME_BYTES + Bytes.PADDING;
+
+  private static final int OVERFLOW_BYTES = Limits.MARKUP_BYTES + (1 << 20);
+  private static final int FIRST_READ_BYTES = 4 << 10;
+
+  private final Window window;
+  private final Prolog prolog;
+  private final Skimmer skimmer;
+  private final int sliceBytes;
+  private Boundary boundary;
+  private long stopOffset = Long.MAX_VALUE;
+  private boolean finished;
+
+  private Splitter(Window window, Prolog prolog, Boundary from, int sliceBytes) {
+    if (sliceBytes < 1 || sliceBytes > MAX_SLICE_BYTES) {
+      throw new IllegalArgumentException("a slice takes 1 byte to 1 GiB, not " + sliceBytes);
+    }
+    this.window = window;
+    this.prolog = prolog;
+    this.sliceBytes = sliceBytes;
+    skimmer = prolog.skimmer();
+    boundary = from;
+  }
+
+  /**
+   * Starts at the beginning of a source and reads its prolog.
+   *
+   * @param dtd the content of an external DTD, if the user supplied one
+   * @param sliceBytes a slice ends at the first legal cut after this many bytes
+   * @throws io.spinecut.tree.SpinecutException if the prolog is malformed
+   */
+  public static Splitter open(
+      InputStream source, Format format, byte @Nullable [] dtd, int sliceBytes) throws IOException {
+    var peeked = new PushbackInputStream(source, XmlHeader.DECLARATION_BYTES);
+    byte[] head = peeked.readNBytes(XmlHeader.DECLARATION_BYTES);
+    peeked.unread(head);
+    Charset charset =
+        Objects.requireNonNullElseGet(
+            Encodings.marked(head),
+            () -> format == Format.XML ? XmlHeader.declaredCharset(head) : UTF_8);
+    var window = new Window(peeked, charset, Boundary.START);
+    XmlHeader header = format == Format.XML ? null : XmlHeader.NONE;
+    for (int wanted = FIRST_READ_BYTES; header == null; wanted *= 4) {
+      window.fill(wanted);
+      header = XmlHeader.read(window.bytes, window.limit, !window.ended, charset, dtd);
+    }
+    return new Splitter(window, new Prolog(format, charset, header), Boundary.START, sliceBytes);
+  }
+
+  /** Goes on from a boundary, with a stream that stands at the boundary's offset. */
+  public static Splitter resume(InputStream rest, Prolog prolog, Boundary from, int sliceBytes) {
+    return new Splitter(new Window(rest, prolog.charset(), from), prolog, from, sliceBytes);
+  }
+
+  /**
+   * Makes the last slice end at the first legal cut at or after the offset. The stream must go on
+   * past it: about 100 KB as a rule, and to the end of the token if the offset falls inside one.
+   */
+  public void stopAt(long offset) {
+    stopOffset = offset;
+  }
+
+  public Prolog prolog() {
+    return prolog;
+  }
+
+  /** Where the next slice starts. */
+  public Boundary boundary() {
+    return boundary;
+  }
+
+  /** The next slice, or null. Its bytes are the splitter's own, and valid until the next call. */
+  public @Nullable SourceSlice next() throws IOException {
+    if (finished || boundary.offset() >= stopOffset) {
+      return null;
+    }
+    int skipped = boundary.offset() == 0 ? prolog.header().end() : 0;
+    int size = (int) Math.max(skipped + 1L, Math.min(sliceBytes, stopOffset - boundary.offset()));
+    for (int beyond = FIRST_READ_BYTES; ; beyond = Math.min(4 * beyond, OVERFLOW_BYTES)) {
+      window.fill(size + beyond + MARGIN);
+      int start = window.start;
+      int limit = window.ended ? window.limit : window.limit - MARGIN;
+      int target = shrinkForEntities(start + skipped, Math.min(start + size, limit));
+      int cut =
+          target >= limit && boundary.knowsDepth()
+              ? -1
+              : skimmer.findCut(
+                  window.bytes, start + skipped, target, limit, boundary.state(), boundary.depth());
+      if (cut >= 0) {
+        return slice(skipped, cut, Ending.CUT);
+      }
+      if (window.ended) {
+        if (!boundary.knowsDepth()) {
+          // If the document is whole, it closes here exactly what is open.
+          boundary =
+              boundary.with(boundary.line(), Math.max(0, boundary.depth() - skimmer.depth()));
+        }
+        return slice(skipped, limit, Ending.END_OF_INPUT);
+      }
+      if (beyond == OVERFLOW_BYTES) {
+        Arrays.fill(window.bytes, limit, limit + Bytes.PADDING, (byte) 0);
+        return slice(skipped, limit, Ending.OVERFLOW);
+      }
+    }
+  }
+
+  /** Ends a slice early once its entities expand to as much again, to keep workers' memory flat. */
+  private int shrinkForEntities(int from, int target) {
+    Dtd dtd = prolog.header().dtd();
+    long expanded = 0;
+    for (int at = from; dtd.hasLargeEntities() && (at = nextAmpersand(at, target)) < target; at++) {
+      expanded += dtd.largeExpansion(window.bytes, at);
+      if (expanded > sliceBytes) {
+        return at + 1;
+      }
+    }
+    return target;
+  }
+
+  private int nextAmpersand(int from, int to) {
+    return Bytes.indexOf(window.bytes, from, to, '&');
+  }
+
+  private SourceSlice slice(int skipped, int end, Ending ending) {
+    byte[] bytes = window.bytes;
+    int start = window.start;
+    Boundary from = boundary;
+    Dtd dtd = prolog.header().dtd();
+    long expanded = from.expandedBytes();
+    int overdrawnAt = Integer.MAX_VALUE;
+    long offset = from.offset();
+    int measured = start;
+    for (int at = start + skipped;
+        dtd.hasLargeEntities() && (at = nextAmpersand(at, end)) < end;
+        at++) {
+      offset += Encodings.sourceLength(prolog.charset(), bytes, measured, at);
+      measured = at;
+      expanded += dtd.largeExpansion(bytes, at);
+      if (expanded > Limits.EXPANSION_BYTES + Limits.EXPANSION_RATIO * offset) {
+        overdrawnAt = Math.min(overdrawnAt, at - start);
+      }
+    }
+    offset += Encodings.sourceLength(prolog.charset(), bytes, measured, end);
+    finished = ending != Ending.CUT;
+    boundary =
+        finished
+            ? new Boundary(offset, from.line(), from.depth(), 0, expanded, true)
+            : new Boundary(
+                offset,
+                from.line() + Block.count(bytes, start, end, '\n'),
+                skimmer.depth(),
+                skimmer.state(),
+                expanded,
+                window.source instanceof Transcoder decoded && decoded.isConfirmedBefore(offset));
+    window.start = end;
+    return new SourceSlice(bytes, start, end, from, boundary, ending, overdrawnAt);
+  }
+
+  /** The bytes read and not yet handed out, in UTF-8, followed by zero padding. */
+  private static final class Window {
+    /** Larger reads make the JDK allocate a native buffer of that size. */
+    private static final int READ_BYTES = 256 << 10;
+
+    final InputStream source;
+    byte[] bytes = new byte[Bytes.PADDING];
+    int start;
+    int limit;
+    boolean ended;
+
+    Window(InputStream raw, Charset charset, Boundary from) {
+      source = charset.equals(UTF_8) ? raw : new Transcoder(raw, charset, from);
+    }
+
+    void fill(int wanted) throws IOException {
+      while (!ended && limit - start < wanted) {
+        if (limit + Bytes.PADDING == bytes.length) {
+          makeRoom(wanted);
+        }
+        int room = Math.min(bytes.length - Bytes.PADDING - limit, READ_BYTES);
+        int count = source.read(bytes, limit, Math.min(room, wanted - (limit - start) + MARGIN));
+        ended = count < 0;
+        limit += Math.max(0, count);
+      }
+      Arrays.fill(bytes, limit, limit + Bytes.PADDING, (byte) 0);
+    }
+
+    /** Grows by steps, so that a small source never pays for a large slice size. */
+    private void makeRoom(int wanted) {
+      int held = limit - start;
+      int capacity = (int) Math.min(wanted + 2L * MARGIN, Math.max(FIRST_READ_BYTES, 8L * held));
+      byte[] next =
+          capacity + Bytes.PADDING > bytes.length ? new byte[capacity + Bytes.PADDING] : bytes;
+      System.arraycopy(bytes, start, next, 0, held);
+      bytes = next;
+      start = 0;
+      limit = held;
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.spinecut.formats.json;
+
+import io.spinecut.formats.source.Bytes;
+import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.source.Malformed;
+import io.spinecut.formats.source.PendingValue;
+import io.spinecut.formats.source.Utf8;
+
+/** Reads the strings, numbers and literals of RFC 8259. */
+final class JsonScalars {
+  static final String SYNTAX = "MALFORMED_JSON";
+
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
+
+  private JsonScalars() {}
+
+  /** The first quote, backslash, control character or byte outside ASCII. */
+  static int plainEnd(byte[] in, int from) {
+    for (int at = from; ; at += 8) {
+      long word = Bytes.word(in, at);
+      long flags =
+          Bytes.equalTo(word, '"')
+              | Bytes.equalTo(word, '\\')
+              | Bytes.below(word, ' ')
+              | word & Bytes.HIGH_BITS;
+      if (flags != 0) {
+        return at + Bytes.firstFlagged(flags);
+      }
+    }
+  }
+
+  /**
+   * Decodes the inside of a string, and returns where its closing quote is, or else the start of
+   * the first character at or after the limit. Half a surrogate pair becomes U+FFFD.
+   */
+  static int decode(byte[] in, int from, int limit, PendingValue into) {
+    int added = from;
+    int at = from;
+    while (at < limit && in[at] != '"') {
+      byte next = in[at];
+      if (next == '\\') {
+        into.add(in, added, at);
+        at = escape(in, at, into);
+        added = at;
+      } else if (next >= ' ') {
+        at = Math.min(plainEnd(in, at), limit);
+      } else {
+        int length = next < 0 ? Utf8.sequenceLength(in, at) : 0;
+        if (length == 0) {
+          String found = Malformed.describe(in, at);
+          throw new Malformed(
+              at, SYNTAX, "a string holds an unescaped " + found + ", or lacks its closing quote");
+        }
+        at += length;
+      }
+    }
+    into.add(in, added, at);
+    return at;
+  }
+
+  private static int escape(byte[] in, int backslash, PendingValue into) {
+    if (in[backslash + 1] == 'u') {
+      return unicodeEscape(in, backslash, into);
+    }
+    into.addCodePoint(
+        switch (in[backslash + 1]) {
+          case '"', '\\', '/' -> in[backslash + 1];
+          case 'b' -> '\b';
+          case 'f' -> '\f';
+          case 'n' -> '\n';
+          case 'r' -> '\r';
+          case 't' -> '\t';
+          default -> throw expected(in, backslash + 1, "one of \" \\ / b f n r t u after '\\'");
+        });
+    return backslash + 2;
+  }
+
+  private static int unicodeEscape(byte[] in, int backslash, PendingValue into) {
+    char unit = codeUnit(in, backslash + 2);
+    int next = backslash + 6;
+    if (Character.isHighSurrogate(unit) && in[next] == '\\' && in[next + 1] == 'u') {
+      char low = codeUnit(in, next + 2);
+      if (Character.isLowSurrogate(low)) {
+        into.addCodePoint(Character.toCodePoint(unit, low));
+        return next + 6;
+      }
+    }
+    into.addCodePoint(Character.isSurrogate(unit) ? REPLACEMENT_CHARACTER : unit);
+    return next;
+  }
+
+  private static char codeUnit(byte[] in, int from) {
+    int unit = 0;
+    for (int at = from; at < from + 4; at++) {
+      int digit = in[at] > 0 ? Character.digit(in[at], 16) : -1;
+      if (digit < 0) {
+        throw expected(in, at, "a hexadecimal digit");
+      }
+      unit = unit << 4 | digit;
+    }
+    return (char) unit;
+  }
+
+  static int numberEnd(byte[] in, int from) {
+    int first = from + (in[from] == '-' ? 1 : 0);
+    int at = digitsEnd(in, first);
+    if (in[first] == '0' && at > first + 1) {
+      throw new Malformed(first, SYNTAX, "a number may not have a leading zero");
+    }
+    if (in[at] == '.') {
+      at = digitsEnd(in, at + 1);
+    }
+    if ((in[at] | 0x20) == 'e') {
+      at = digitsEnd(in, at + (in[at + 1] == '+' || in[at + 1] == '-' ? 2 : 1));
+    }
+    if (at - from > Limits.NAME_BYTES) {
+      throw new Malformed(from, "TOO_LONG", "a number is longer than 16 KiB");
+    }
+    return at;
+  }
+
+  /** Where a run of one or more digits ends. */
+  private static int digitsEnd(byte[] in, int from) {
+    int at = from;
+    int digits;
+    do {
+      long values = Bytes.word(in, at) ^ '0' * Bytes.ONES;
+      digits = Bytes.firstFlagged((values + (0x80 - 10) * Bytes.ONES | values) & Bytes.HIGH_BITS);
+      at += digits;
+    } while (digits == 8);
+    if (at == from) {
+      throw expected(in, at, "a digit");
+    }
+    return at;
+  }
+
+  static int literalEnd(byte[] in, int from, String literal) {
+    for (int i = 1; i < literal.length(); i++) {
+      if (in[from + i] != literal.charAt(i)) {
+        throw expected(in, from + i, "the rest of '" + literal + "'");
+      }
+    }
+    return from + literal.length();
+  }
+
+  static Malformed expected(byte[] in, int at, String what) {
+    return new Malformed(
+        at, SYNTAX, "expected " + what + " but found " + Malformed.describe(in, at));
+  }
+}

@@ -1,0 +1,200 @@
+package io.spinecut.formats.json;
+
+import io.spinecut.formats.source.Block;
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Bytes;
+import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.source.Skimmer;
+import io.spinecut.formats.source.Utf8;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Skims JSON by masks of quotes and brackets, in the manner of simdjson (Langdale and Lemire 2019).
+ * A cut falls after an opening bracket, before a comma or a closing bracket, after a line of JSON
+ * Lines, or far enough into a string that it can't be a key.
+ */
+public final class JsonSkimmer implements Skimmer {
+  /** Before the document's value, or at the start of a line of JSON Lines. */
+  static final int AT_TOP = 0;
+
+  static final int AFTER_OPEN = 1;
+  static final int AFTER_VALUE = 2;
+  static final int IN_STRING = 3;
+
+  private final boolean lines;
+  private int state;
+  private long depth;
+  private boolean inString;
+  private boolean escaped;
+  private int lastQuote;
+
+  public JsonSkimmer(boolean lines) {
+    this.lines = lines;
+  }
+
+  @Override
+  public int findCut(byte[] bytes, int start, int target, int limit, int from, long fromDepth) {
+    depth = fromDepth;
+    inString = from == IN_STRING;
+    escaped = false;
+    lastQuote = start;
+    int at = start;
+    // The byte before the target decides whether the target is a cut, so blocks stop short of it.
+    int blocks = (target - 1 - start) / Block.BYTES;
+    if (blocks > 0) {
+      at += blocks * Block.BYTES;
+      skimBlocks(bytes, start, at);
+    }
+    return stepToCut(bytes, at, target, limit);
+  }
+
+  private void skimBlocks(byte[] bytes, int from, int to) {
+    long inside = inString ? -1L : 0;
+    long escapedFirst = 0;
+    long level = depth;
+    int quoteAt = lastQuote;
+    for (int at = from; at < to; at += Block.BYTES) {
+      long quotes = Block.mask(bytes, at, '"') & ~escapedFirst;
+      long backslashes = Block.mask(bytes, at, '\\') & ~escapedFirst;
+      long opens = Block.mask(bytes, at, '[') | Block.mask(bytes, at, '{');
+      long closes = Block.mask(bytes, at, ']') | Block.mask(bytes, at, '}');
+      escapedFirst = 0;
+      while (backslashes != 0) {
+        long escape = backslashes & -backslashes;
+        quotes &= ~(escape << 1);
+        backslashes &= ~(escape | escape << 1);
+        escapedFirst = escape >>> 63;
+      }
+      long strings = runningParity(quotes) ^ inside;
+      inside = strings >> 63;
+      level += Long.bitCount(opens & ~strings) - Long.bitCount(closes & ~strings);
+      quoteAt = quotes == 0 ? quoteAt : at + 63 - Long.numberOfLeadingZeros(quotes);
+    }
+    inString = inside != 0;
+    escaped = escapedFirst != 0;
+    depth = level;
+    lastQuote = quoteAt;
+  }
+
+  private static long runningParity(long bits) {
+    long parity = bits ^ bits << 1;
+    parity ^= parity << 2;
+    parity ^= parity << 4;
+    parity ^= parity << 8;
+    parity ^= parity << 16;
+    return parity ^ parity << 32;
+  }
+
+  private int stepToCut(byte[] bytes, int from, int target, int limit) {
+    for (int at = from; at < limit; at++) {
+      byte next = bytes[at];
+      if (escaped) {
+        escaped = false;
+      } else if (inString) {
+        if (at >= target
+            && at - lastQuote > Limits.UNCUT_VALUE_BYTES
+            && startsCharacter(bytes, at)) {
+          return cut(at, IN_STRING);
+        }
+        escaped = next == '\\';
+        inString = next != '"';
+      } else if (next == '"') {
+        inString = true;
+        lastQuote = at;
+      } else if (next == '[' || next == '{') {
+        depth++;
+        if (at + 1 >= target && at + 1 < limit) {
+          return cut(at + 1, AFTER_OPEN);
+        }
+      } else if (followsValue(next)) {
+        if (at >= target) {
+          return cut(at, AFTER_VALUE);
+        }
+        depth -= next == ',' ? 0 : 1;
+      } else if (next == '\n' && lines && depth == 0 && at + 1 >= target && at + 1 < limit) {
+        return cut(at + 1, AT_TOP);
+      }
+    }
+    return -1;
+  }
+
+  private int cut(int at, int cutState) {
+    state = cutState;
+    return at;
+  }
+
+  private static boolean followsValue(byte next) {
+    return next == ',' || next == ']' || next == '}';
+  }
+
+  /** Whether an unescaped byte in a string is outside any sequence, escape or surrogate pair. */
+  private static boolean startsCharacter(byte[] bytes, int at) {
+    if (bytes[at] == '\\') {
+      return !isSurrogate(bytes, at, 0xc) || !isSurrogate(bytes, at - 6, 0x8);
+    }
+    return bytes[at] != '"'
+        && !Utf8.isContinuation(bytes[at])
+        && Bytes.lastIndexOf(bytes, at - 5, at, '\\') < 0;
+  }
+
+  private static boolean isSurrogate(byte[] bytes, int at, int half) {
+    return bytes[at] == '\\'
+        && bytes[at + 1] == 'u'
+        && (bytes[at + 2] | 0x20) == 'd'
+        && (Character.digit(bytes[at + 3], 16) & 0x1c) == half;
+  }
+
+  @Override
+  public int state() {
+    return state;
+  }
+
+  @Override
+  public long depth() {
+    return depth;
+  }
+
+  /** Reads the window both as if it began inside a string and outside, and trusts the saner. */
+  @Override
+  public @Nullable Boundary guess(byte[] window, int length, long offset) {
+    int lineFeed = lines ? Bytes.indexOf(window, 0, length, '\n') : length;
+    if (lineFeed + 1 < length) {
+      return Boundary.guessed(offset + lineFeed + 1, 0, AT_TOP);
+    }
+    int start = 1;
+    while (start < length && window[start - 1] == '\\') {
+      start++;
+    }
+    int outside = plausibleUntil(window, start, length, false);
+    int inside = plausibleUntil(window, start, length, true);
+    inString = inside > outside;
+    escaped = false;
+    lastQuote = length;
+    depth = Boundary.UNKNOWN_DEPTH;
+    // Starting one byte early shows whether the first candidate follows an opening bracket.
+    int cut = stepToCut(window, start, start + 1, length);
+    return cut < 0 ? null : Boundary.guessed(offset + cut, Boundary.UNKNOWN_DEPTH, state);
+  }
+
+  private static int plausibleUntil(byte[] window, int from, int to, boolean startsInString) {
+    boolean quoted = startsInString;
+    for (int at = from; at < to; at++) {
+      byte next = window[at];
+      if (next == '"') {
+        quoted = !quoted;
+        if (!quoted && ",:]}\0".indexOf(window[Bytes.skipSpace(window, at + 1)]) < 0) {
+          return at;
+        }
+      } else if (quoted && next == '\\') {
+        at++;
+      } else if (quoted ? next >= 0 && next < ' ' : !occursOutsideStrings(next)) {
+        return at;
+      }
+    }
+    return to;
+  }
+
+  private static boolean occursOutsideStrings(byte next) {
+    return Bytes.isSpace(next) || "{}[],:0123456789+-.Etruefalsn".indexOf(next) >= 0;
+  }
+}

@@ -1,0 +1,38 @@
+package io.spinecut.formats.source;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Classifies 64 bytes at a time into a mask, with the first byte in the lowest bit. */
+public final class Block {
+  public static final int BYTES = 64;
+
+  private static final VectorSpecies<Byte> SPECIES =
+      ByteVector.SPECIES_PREFERRED.length() > BYTES
+          ? ByteVector.SPECIES_512
+          : ByteVector.SPECIES_PREFERRED;
+  private static final int LANES = SPECIES.length();
+
+  private Block() {}
+
+  public static long mask(byte[] bytes, int at, char value) {
+    long mask = 0;
+    for (int lane = 0; lane < BYTES; lane += LANES) {
+      mask |= ByteVector.fromArray(SPECIES, bytes, at + lane).eq((byte) value).toLong() << lane;
+    }
+    return mask;
+  }
+
+  /** The mask of a block's bytes that lie before {@code to}. */
+  public static long before(int at, int to) {
+    return to - at >= BYTES ? -1L : (1L << (to - at)) - 1;
+  }
+
+  public static int count(byte[] bytes, int from, int to, char value) {
+    int count = 0;
+    for (int at = from; at < to; at += BYTES) {
+      count += Long.bitCount(mask(bytes, at, value) & before(at, to));
+    }
+    return count;
+  }
+}

@@ -1,0 +1,74 @@
+package io.spinecut.formats.source;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.tree.SpinecutException;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Which encoding a source states, by the rules of the XML specification's appendix F. */
+public final class Encodings {
+  /** These keep no shift state, so decoding can start at any character. */
+  private static final Set<String> MULTI_BYTE =
+      Set.of("Shift_JIS", "windows-31j", "EUC-JP", "EUC-KR", "GB2312", "GBK", "GB18030", "Big5");
+
+  private Encodings() {}
+
+  /** What a byte-order mark, or a first character two bytes wide, settles; otherwise null. */
+  public static @Nullable Charset marked(byte[] head) {
+    byte[] first = Arrays.copyOf(head, 8);
+    if (head.length >= 4 && (first[0] | first[1]) * (first[2] | first[3]) == 0) {
+      throw unsupported("the source is in UTF-32, or isn't text");
+    }
+    if (Utf8.markLength(first, 0) > 0) {
+      return UTF_8;
+    }
+    if (head.length < 2) {
+      return null;
+    }
+    if ((first[0] == -1 && first[1] == -2) || (first[0] > 0 && first[1] == 0)) {
+      return UTF_16LE;
+    }
+    return (first[0] == -2 && first[1] == -1) || (first[0] == 0 && first[1] > 0) ? UTF_16BE : null;
+  }
+
+  /** The charset for a name that was itself read as ASCII, in a source with no byte-order mark. */
+  public static Charset declared(String name) {
+    Charset charset = Charset.forName(name, null);
+    if (charset == null) {
+      throw unsupported("the declared encoding \"" + name + "\" is unknown");
+    }
+    if (charset.name().contains("UTF") || charset.equals(US_ASCII)) {
+      // A declaration readable as ASCII isn't in UTF-16, whatever it says.
+      return UTF_8;
+    }
+    if (charset.equals(ISO_8859_1)) {
+      // As browsers do: the two differ only where one has control codes and the other punctuation.
+      return Charset.forName("windows-1252");
+    }
+    boolean singleByte = charset.canEncode() && charset.newEncoder().maxBytesPerChar() == 1;
+    if (MULTI_BYTE.contains(charset.name())
+        || (singleByte && Arrays.equals("<?xml".getBytes(charset), "<?xml".getBytes(US_ASCII)))) {
+      return charset;
+    }
+    throw unsupported("the declared encoding \"" + name + "\" isn't supported");
+  }
+
+  /** How many bytes of the source some whole characters in UTF-8 came from. */
+  public static int sourceLength(Charset charset, byte[] utf8, int from, int to) {
+    return charset.equals(UTF_8)
+        ? to - from
+        : new String(utf8, from, to - from, UTF_8).getBytes(charset).length;
+  }
+
+  private static SpinecutException unsupported(String cause) {
+    return new SourceError("UNSUPPORTED_ENCODING", 0, 1, cause + "; save it as UTF-8")
+        .toException();
+  }
+}

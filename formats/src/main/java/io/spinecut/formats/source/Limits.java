@@ -1,0 +1,29 @@
+package io.spinecut.formats.source;
+
+/** The stated limits on a source. Sizes count UTF-8 bytes. */
+public final class Limits {
+  /** The longest XML name or reference, and the longest JSON key or number. */
+  public static final int NAME_BYTES = 16 << 10;
+
+  /** No text, comment or string is cut within this many bytes of its start. */
+  public static final int UNCUT_VALUE_BYTES = 64 << 10;
+
+  /** The longest tag with its attributes, the longest prolog, and the largest DTD file. */
+  public static final int MARKUP_BYTES = 16 << 20;
+
+  /** The longest run of white space between two JSON tokens. */
+  public static final int JSON_SPACE_BYTES = 4 << 20;
+
+  /** The most that one reference expands to, and the allowance on top of the ratio. */
+  public static final int EXPANSION_BYTES = 8 << 20;
+
+  /** How many times its own size any prefix of a document may expand to. */
+  public static final int EXPANSION_RATIO = 100;
+
+  public static final int ENTITY_NESTING = 64;
+
+  /** The most that a DTD's default attributes add to one element. */
+  public static final int DEFAULT_ATTRIBUTE_BYTES = 4 << 10;
+
+  private Limits() {}
+}

@@ -1,0 +1,72 @@
+package io.spinecut.formats.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+
+/**
+ * Turns places in a slice into source offsets and lines. Moving forward costs only the distance.
+ */
+public final class Locator {
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
+  private final Boundary from;
+  private final Charset charset;
+  private int at;
+  private int nextLineFeed;
+  private long offset;
+  private long line;
+
+  public Locator(byte[] bytes, int start, int end, Boundary from, Charset charset) {
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+    this.from = from;
+    this.charset = charset;
+    at = Integer.MAX_VALUE;
+  }
+
+  public void moveTo(int place) {
+    if (place < at) {
+      at = start;
+      offset = from.offset();
+      line = from.line();
+      nextLineFeed = Bytes.indexOf(bytes, start, end, '\n');
+    }
+    while (nextLineFeed < place && nextLineFeed < end) {
+      line++;
+      nextLineFeed = Bytes.indexOf(bytes, nextLineFeed + 1, end, '\n');
+    }
+    offset += Encodings.sourceLength(charset, bytes, at, place);
+    at = place;
+  }
+
+  public long offset() {
+    return offset;
+  }
+
+  public long line() {
+    return line;
+  }
+
+  public SourceError error(int place, String code, String cause) {
+    moveTo(place);
+    return new SourceError(code, offset, line, cause);
+  }
+
+  /** The error for a place that doesn't hold well-formed UTF-8. */
+  public SourceError encodingError(int place) {
+    String cause;
+    if (charset.equals(UTF_8)) {
+      cause =
+          "byte 0x%02X isn't valid UTF-8 here; the file seems to be saved in another encoding"
+              .formatted(bytes[place]);
+    } else if (bytes[place] == Transcoder.REALLY_UTF_8) {
+      cause = "the file declares another encoding but is saved as UTF-8; correct the declaration";
+    } else {
+      cause = "the bytes here aren't valid in the file's encoding, " + charset;
+    }
+    return error(place, "BAD_ENCODING", cause);
+  }
+}

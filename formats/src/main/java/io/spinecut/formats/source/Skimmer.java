@@ -1,0 +1,33 @@
+package io.spinecut.formats.source;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows just enough of a format to know the lexical state and the depth everywhere, far faster
+ * than a tokenizer. It checks nothing, and has to be right only up to a source's first error. The
+ * legal cuts between tokens don't depend on where earlier cuts fell.
+ */
+public interface Skimmer {
+  /**
+   * Finds the first legal cut at or after the target, which lies after the start.
+   *
+   * @param start where a legal cut with the given state and depth is
+   * @param limit where the known bytes end
+   * @return the cut, or -1 if there is none before the limit
+   */
+  int findCut(byte[] bytes, int start, int target, int limit, int state, long depth);
+
+  /** The state at the cut just found. */
+  int state();
+
+  /** The depth at the cut just found, or else at the limit. */
+  long depth();
+
+  /**
+   * Guesses at the first legal cut in a window from the middle of a source.
+   *
+   * @param offset where the window starts in the source
+   * @return null if the window gives no ground for a guess
+   */
+  @Nullable Boundary guess(byte[] window, int length, long offset);
+}

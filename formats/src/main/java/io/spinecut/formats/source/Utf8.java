@@ -1,0 +1,57 @@
+package io.spinecut.formats.source;
+
+/** UTF-8 one character at a time, for loops that have just met a byte outside ASCII. */
+public final class Utf8 {
+  private Utf8() {}
+
+  /** The length of the well-formed sequence of two to four bytes that starts here, or 0. */
+  public static int sequenceLength(byte[] bytes, int at) {
+    int lead = bytes[at] & 0xff;
+    if (lead < 0xc2 || !isContinuation(bytes[at + 1])) {
+      return 0;
+    }
+    if (lead < 0xe0) {
+      return 2;
+    }
+    if (!isContinuation(bytes[at + 2])) {
+      return 0;
+    }
+    int second = bytes[at + 1] & 0xff;
+    if (lead < 0xf0) {
+      return (lead == 0xe0 && second < 0xa0) || (lead == 0xed && second > 0x9f) ? 0 : 3;
+    }
+    boolean inRange =
+        lead == 0xf0 ? second >= 0x90 : lead < 0xf4 || (lead == 0xf4 && second < 0x90);
+    return inRange && isContinuation(bytes[at + 3]) ? 4 : 0;
+  }
+
+  /** Decodes a sequence that {@link #sequenceLength} has measured. */
+  public static int codePoint(byte[] bytes, int at, int length) {
+    int codePoint = bytes[at] & (0x7f >> length);
+    for (int i = 1; i < length; i++) {
+      codePoint = codePoint << 6 | bytes[at + i] & 0x3f;
+    }
+    return codePoint;
+  }
+
+  public static boolean isContinuation(byte value) {
+    return value < (byte) 0xc0;
+  }
+
+  /** Where the first malformed sequence that starts in the range is, or -1. */
+  public static int firstMalformed(byte[] bytes, int from, int to) {
+    for (int at = from; at < to; ) {
+      int length = bytes[at] >= 0 ? 1 : sequenceLength(bytes, at);
+      if (length == 0) {
+        return at;
+      }
+      at += length;
+    }
+    return -1;
+  }
+
+  /** The length of the byte-order mark that starts here: 3 or 0. */
+  public static int markLength(byte[] bytes, int at) {
+    return (Bytes.word(bytes, at) & 0xffffff) == 0xbfbbef ? 3 : 0;
+  }
+}

@@ -1,0 +1,48 @@
+package io.spinecut.formats.source;
+
+import java.util.Arrays;
+
+/** A growing UTF-8 buffer for values that differ from their source bytes. */
+public final class ValueBuffer {
+  private byte[] bytes = new byte[2 * Bytes.PADDING];
+  private int length;
+
+  /** The content, followed by at least {@link Bytes#PADDING} spare bytes. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  public void truncate(int newLength) {
+    length = newLength;
+  }
+
+  public void append(byte[] source, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(source, from, bytes, length, to - from);
+    length += to - from;
+  }
+
+  public void appendCodePoint(int codePoint) {
+    reserve(4);
+    if (codePoint < 0x80) {
+      bytes[length++] = (byte) codePoint;
+      return;
+    }
+    int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    bytes[length++] = (byte) (0xff80 >> following | codePoint >> 6 * following);
+    while (following-- > 0) {
+      bytes[length++] = (byte) (0x80 | codePoint >> 6 * following & 0x3f);
+    }
+  }
+
+  private void reserve(int more) {
+    int needed = length + more + Bytes.PADDING;
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 2));
+    }
+  }
+}

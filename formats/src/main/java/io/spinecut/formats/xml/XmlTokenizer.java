@@ -1,0 +1,320 @@
+package io.spinecut.formats.xml;
+
+import static io.spinecut.formats.xml.XmlCharacters.SYNTAX;
+import static io.spinecut.formats.xml.XmlCharacters.expected;
+import static io.spinecut.formats.xml.XmlSkimmer.IN_CDATA;
+import static io.spinecut.formats.xml.XmlSkimmer.IN_COMMENT;
+import static io.spinecut.formats.xml.XmlSkimmer.IN_INSTRUCTION;
+import static io.spinecut.formats.xml.XmlSkimmer.IN_TEXT;
+import static io.spinecut.formats.xml.XmlSkimmer.ROOT_SEEN;
+
+import io.spinecut.formats.source.Bytes;
+import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.source.Malformed;
+import io.spinecut.formats.source.SourceError;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.formats.source.Tokenizer;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Mismatch;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.TokenSink;
+import java.nio.charset.Charset;
+
+/**
+ * Tokenizes a slice of XML 1.0. Methods take the bytes they read, because an entity's text goes
+ * through the same code; that is the only recursion, and it is limited.
+ */
+public final class XmlTokenizer extends Tokenizer {
+  private static final String MISMATCH = "MISMATCHED_TAG";
+
+  private final XmlHeader header;
+  private final References references;
+  private final AttributeReader attributes;
+  private final References.Expansion expansion = this::entityContent;
+  private boolean rootSeen;
+
+  /** Elements open in this slice that the entity being read may not close. */
+  private int openedOutsideEntity;
+
+  public XmlTokenizer(SourceSlice slice, Charset charset, XmlHeader header, TokenSink sink) {
+    super(slice, charset, sink);
+    this.header = header;
+    references = new References(header.dtd(), slice);
+    attributes = new AttributeReader(sink, header.dtd(), references);
+    rootSeen = slice.from().state() >= ROOT_SEEN;
+  }
+
+  /** Words what sealing found just as a mismatch within one slice is worded. */
+  public static SourceError explain(Mismatch mismatch) {
+    String cause = mismatchCause(mismatch.open().name(), mismatch.expected().name());
+    return new SourceError(MISMATCH, mismatch.offset(), mismatch.line(), cause);
+  }
+
+  private static String mismatchCause(String open, String close) {
+    return "the end tag </%s> doesn't match the start tag <%s>"
+        .formatted(Malformed.quote(close), Malformed.quote(open));
+  }
+
+  @Override
+  protected void tokenize() {
+    byte[] in = slice.bytes();
+    int end = slice.end();
+    int at = slice.start() + (slice.isFirst() ? header.declarationEnd() : 0);
+    int lexical = slice.from().state() & ~ROOT_SEEN;
+    if (lexical == IN_COMMENT || lexical == IN_INSTRUCTION) {
+      pending.resume(lexical == IN_COMMENT ? NodeKind.COMMENT : NodeKind.PROCESSING_INSTRUCTION);
+    } else if (lexical >= IN_TEXT && depth() > 0) {
+      pending.resume(NodeKind.TEXT);
+    }
+    content(in, lexical > IN_TEXT ? section(in, at, end, lexical) : at, end);
+    if (slice.isLast()) {
+      if (depth() != 0 || !rootSeen) {
+        String cause = rootSeen ? "with elements still open: " + depth() : "without a root element";
+        throw new Malformed(end, "TRUNCATED", "the input ends " + cause);
+      }
+      return;
+    }
+    lexical = slice.to().state() & ~ROOT_SEEN;
+    if (lexical > IN_TEXT || (lexical == IN_TEXT && depth() > 0)) {
+      pending.suspend();
+    } else {
+      pending.finish();
+    }
+  }
+
+  private void content(byte[] in, int from, int end) {
+    int at = from;
+    while (at < end) {
+      if (in[at] != '<') {
+        at = opened > 0 || depth() > 0 ? text(in, at, end) : spaceOutsideRoot(in, at, end);
+      } else if (in[at + 1] == '!' || in[at + 1] == '?') {
+        at = otherMarkup(in, at, end);
+      } else {
+        pending.finish();
+        at = tag(in, at);
+      }
+    }
+  }
+
+  private void entityContent(byte[] text, int length) {
+    int enclosing = openedOutsideEntity;
+    openedOutsideEntity = opened;
+    content(text, 0, length);
+    if (opened != openedOutsideEntity) {
+      throw new Malformed(0, SYNTAX, "an element starts and doesn't end");
+    }
+    openedOutsideEntity = enclosing;
+  }
+
+  private int tag(byte[] in, int open) {
+    int end;
+    try {
+      end = in[open + 1] == '/' ? endTag(in, open) : startTag(in, open);
+    } catch (Malformed failure) {
+      throw failure.place() - open > Limits.MARKUP_BYTES ? tagTooLong(open) : failure;
+    }
+    if (end - open > Limits.MARKUP_BYTES) {
+      throw tagTooLong(open);
+    }
+    return end;
+  }
+
+  private static Malformed tagTooLong(int open) {
+    return new Malformed(open, "TOO_LONG", "a tag is longer than 16 MiB");
+  }
+
+  private int startTag(byte[] in, int open) {
+    int nameEnd = XmlCharacters.nameEnd(in, open + 1);
+    if (opened == 0 && depth() == 0) {
+      if (rootSeen) {
+        throw new Malformed(open, SYNTAX, "a second root element starts; XML allows only one");
+      }
+      rootSeen = true;
+    }
+    sink.openElement(in, open + 1, nameEnd, JsonType.NONE);
+    int at = attributes.read(in, open + 1, nameEnd);
+    if (in[at] == '>') {
+      opened++;
+      return at + 1;
+    }
+    if (in[at + 1] != '>') {
+      throw expected(in, at + 1, "'>'");
+    }
+    sink.closeNode();
+    return at + 2;
+  }
+
+  private int endTag(byte[] in, int open) {
+    int name = open + 2;
+    int nameEnd = XmlCharacters.nameEnd(in, name);
+    int close = Bytes.skipSpace(in, nameEnd);
+    if (in[close] != '>') {
+      throw expected(in, close, "'>'");
+    }
+    if (opened > openedOutsideEntity && sink.innermostIsNamed(in, name, nameEnd)) {
+      sink.closeNode();
+      opened--;
+    } else if (opened > openedOutsideEntity) {
+      String cause = mismatchCause(sink.innermost().name(), Malformed.quote(in, name, nameEnd));
+      throw new Malformed(open, MISMATCH, cause);
+    } else if (references.inEntity() || depth() <= 0) {
+      String cause = "the end tag </" + Malformed.quote(in, name, nameEnd) + "> has no start tag";
+      throw new Malformed(open, MISMATCH, cause);
+    } else {
+      locator.moveTo(open);
+      sink.closeOuter(
+          NodeKind.ELEMENT, JsonType.NONE, in, name, nameEnd, locator.offset(), locator.line());
+      closedOuter++;
+    }
+    return close + 1;
+  }
+
+  private int text(byte[] in, int from, int end) {
+    int added = from;
+    int at = from;
+    while (at < end) {
+      long word = Bytes.word(in, at);
+      long flags = XmlCharacters.flagSpecial(word) | Bytes.equalTo(word, ']');
+      if (flags == 0) {
+        at += 8;
+        continue;
+      }
+      at += Bytes.firstFlagged(flags);
+      byte next = in[at];
+      if (next == '<' || at >= end) {
+        break;
+      }
+      if (next == '&' || next == '\r') {
+        pending.add(in, added, at);
+        at = next == '&' ? reference(in, at) : carriageReturn(in, at);
+        added = at;
+      } else if (next == ']' && Bytes.startsWith(in, at, "]]>")) {
+        throw new Malformed(at, SYNTAX, "text may not hold ']]>'; write ']]&gt;'");
+      } else {
+        at = skipCharacter(in, at, end);
+      }
+    }
+    at = Math.min(at, end);
+    if (at < end && !pending.isStarted() && in[at + 1] != '!') {
+      sink.text(in, added, at);
+    } else {
+      pending.add(in, added, at);
+    }
+    return at;
+  }
+
+  private static int skipCharacter(byte[] in, int at, int end) {
+    if (in[at] < 0) {
+      return XmlCharacters.skipWide(in, at, end);
+    }
+    if (in[at] < ' ' && !Bytes.isSpace(in[at])) {
+      throw XmlCharacters.illegal(in, at);
+    }
+    return at + 1;
+  }
+
+  private int carriageReturn(byte[] in, int at) {
+    if (references.inEntity()) {
+      pending.addCodePoint('\r');
+    } else if (in[at + 1] != '\n') {
+      pending.addCodePoint('\n');
+    }
+    return at + 1;
+  }
+
+  private int reference(byte[] in, int ampersand) {
+    int codePoint = references.character(in, ampersand);
+    if (codePoint == References.ENTITY) {
+      references.expand(in, ampersand, expansion);
+    } else {
+      pending.addCodePoint(codePoint);
+    }
+    return references.end();
+  }
+
+  private int spaceOutsideRoot(byte[] in, int from, int end) {
+    int at = Math.min(Bytes.skipSpace(in, from), end);
+    if (at < end && in[at] != '<') {
+      String hint = rootSeen || (in[at] != '{' && in[at] != '[') ? "" : "; for JSON give --format";
+      String found = Malformed.describe(in, at);
+      throw new Malformed(at, SYNTAX, "found " + found + " outside the root element" + hint);
+    }
+    return at;
+  }
+
+  private int otherMarkup(byte[] in, int open, int end) {
+    if (Bytes.startsWith(in, open, "<![CDATA[")) {
+      if (depth() <= 0) {
+        throw new Malformed(open, SYNTAX, "found a CDATA section outside the root element");
+      }
+      return section(in, open + 9, end, IN_CDATA);
+    }
+    pending.finish();
+    if (in[open + 1] == '?') {
+      return instruction(in, open, end);
+    }
+    if (Bytes.startsWith(in, open, "<!--")) {
+      pending.begin(NodeKind.COMMENT, in, 0, 0);
+      return section(in, open + 4, end, IN_COMMENT);
+    }
+    if (slice.isFirst()
+        && !references.inEntity()
+        && open - slice.start() == header.doctypeStart()) {
+      return slice.start() + header.end();
+    }
+    throw new Malformed(
+        open, SYNTAX, "'<!' must start a comment, a CDATA section, or one DOCTYPE before the root");
+  }
+
+  private int instruction(byte[] in, int open, int end) {
+    int target = open + 2;
+    int targetEnd = XmlCharacters.nameEnd(in, target);
+    if (targetEnd - target == 3 && Malformed.quote(in, target, targetEnd).equalsIgnoreCase("xml")) {
+      throw new Malformed(
+          open, SYNTAX, "an XML declaration must be at the very start, as <?xml version=...?>");
+    }
+    if (!Bytes.isSpace(in[targetEnd]) && !Bytes.startsWith(in, targetEnd, "?>")) {
+      throw expected(in, targetEnd, "a space or '?>'");
+    }
+    pending.begin(NodeKind.PROCESSING_INSTRUCTION, in, target, targetEnd);
+    return section(in, Bytes.skipSpace(in, targetEnd), end, IN_INSTRUCTION);
+  }
+
+  /** Reads the inside of a CDATA section, comment or instruction, to its end or the slice's. */
+  private int section(byte[] in, int from, int end, int lexical) {
+    String terminator = XmlSkimmer.terminator(lexical);
+    char first = terminator.charAt(0);
+    int added = from;
+    int at = from;
+    while (at < end) {
+      long word = Bytes.word(in, at);
+      long flags = Bytes.equalTo(word, first) | Bytes.below(word, ' ') | word & Bytes.HIGH_BITS;
+      at += Bytes.firstFlagged(flags);
+      if (flags == 0 || at >= end) {
+        continue;
+      }
+      if (Bytes.startsWith(in, at, terminator)) {
+        pending.add(in, added, at);
+        if (lexical != IN_CDATA) {
+          pending.finish();
+        }
+        return at + terminator.length();
+      }
+      if (lexical == IN_COMMENT && in[at] == '-' && in[at + 1] == '-' && in[at + 2] != 0) {
+        throw new Malformed(at, SYNTAX, "a comment may not hold '--'");
+      }
+      if (in[at] == '\r') {
+        pending.add(in, added, at);
+        at = carriageReturn(in, at);
+        added = at;
+      } else {
+        at = skipCharacter(in, at, end);
+      }
+    }
+    if (slice.isLast() || references.inEntity()) {
+      throw new Malformed(end, "TRUNCATED", "the input ends before '" + terminator + "'");
+    }
+    pending.add(in, Math.min(added, end), end);
+    return end;
+  }
+}

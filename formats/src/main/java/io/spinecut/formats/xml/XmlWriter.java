@@ -1,0 +1,75 @@
+package io.spinecut.formats.xml;
+
+import io.spinecut.formats.source.Output;
+import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
+
+/** Writes nodes as XML that reads back as the same nodes. It keeps no stack. */
+public final class XmlWriter implements DocumentVisitor {
+  private static final String[] NO_ESCAPES = new String[128];
+  private static final String[] TEXT_ESCAPES = new String[128];
+  private static final String[] ATTRIBUTE_ESCAPES = new String[128];
+
+  static {
+    TEXT_ESCAPES['&'] = ATTRIBUTE_ESCAPES['&'] = "&amp;";
+    TEXT_ESCAPES['<'] = ATTRIBUTE_ESCAPES['<'] = "&lt;";
+    TEXT_ESCAPES['\r'] = ATTRIBUTE_ESCAPES['\r'] = "&#13;";
+    TEXT_ESCAPES['>'] = "&gt;";
+    ATTRIBUTE_ESCAPES['"'] = "&quot;";
+    ATTRIBUTE_ESCAPES['\t'] = "&#9;";
+    ATTRIBUTE_ESCAPES['\n'] = "&#10;";
+  }
+
+  private final Output out;
+  private boolean inStartTag;
+  private boolean inText;
+
+  public XmlWriter(Output out) {
+    this.out = out;
+  }
+
+  @Override
+  public void open(Label label) {
+    if (inStartTag) {
+      out.write('>');
+    }
+    inStartTag = label.kind() == NodeKind.ELEMENT;
+    inText = label.kind() == NodeKind.TEXT;
+    switch (label.kind()) {
+      case ELEMENT -> out.write('<').write(label.name());
+      case COMMENT -> out.write("<!--");
+      case PROCESSING_INSTRUCTION -> out.write("<?").write(label.name()).write(' ');
+      default -> {}
+    }
+  }
+
+  @Override
+  public void attribute(String name, Slice value) {
+    out.write(' ').write(name).write('=').write('"').write(value, ATTRIBUTE_ESCAPES).write('"');
+  }
+
+  @Override
+  public void content(Slice part) {
+    out.write(part, inText ? TEXT_ESCAPES : NO_ESCAPES);
+  }
+
+  @Override
+  public void close(Label label) {
+    switch (label.kind()) {
+      case ELEMENT -> {
+        if (inStartTag) {
+          out.write('/').write('>');
+        } else {
+          out.write('<').write('/').write(label.name()).write('>');
+        }
+      }
+      case COMMENT -> out.write("-->");
+      case PROCESSING_INSTRUCTION -> out.write("?>");
+      case DOCUMENT -> out.write('\n');
+      default -> {}
+    }
+    inStartTag = false;
+  }
+}

@@ -1,0 +1,2 @@
+/** XML to tokens and back. */
+package io.spinecut.formats.xml;
