@@ -36,34 +36,29 @@ public final class NodeConfig {
     }
   }
 
-  /** One entry of {@code catalog}: {@code id@host:port:consensusPort}. */
-  public record Voter(String id, String host, int port, int consensusPort) {
+  /** One entry of {@code catalog}: {@code id@host:port}. */
+  public record Voter(String id, String host, int port) {
     private static final Pattern FORM =
-        Pattern.compile("([\\w.-]+)@(?:\\[([\\w:.]+)]|([\\w.-]+)):(\\d{1,5}):(\\d{1,5})");
+        Pattern.compile("([\\w.-]+)@(?:\\[([\\w:.]+)]|([\\w.-]+)):(\\d{1,5})(?::\\d+)?");
 
     public static Voter parse(String text) {
       Matcher parts = FORM.matcher(text.strip());
       if (!parts.matches()) {
-        throw bad("a catalog node is written id@host:port:consensusPort, not '" + text + "'");
+        throw bad("a catalog node is written id@host:port, not '" + text + "'");
       }
       return new Voter(
           parts.group(1),
           parts.group(2) != null ? parts.group(2) : parts.group(3),
-          Integer.parseInt(parts.group(4)),
-          Integer.parseInt(parts.group(5)));
+          Integer.parseInt(parts.group(4)));
     }
 
     public String address() {
       return Channels.address(host, port);
     }
 
-    public String consensusAddress() {
-      return Channels.address(host, consensusPort);
-    }
-
     @Override
     public String toString() {
-      return id + "@" + address() + ":" + consensusPort;
+      return id + "@" + address();
     }
   }
 

@@ -1,0 +1,60 @@
+package io.spinecut.cluster.scheduler;
+
+import java.util.Collection;
+
+/**
+ * Chooses a copy for each task so that the workers finish together. Every task starts on the copy
+ * that is likeliest to be cached, and leaves it only to relieve a worker that would finish late.
+ */
+final class Balancer {
+  private static final int PASSES = 6;
+
+  private Balancer() {}
+
+  /**
+   * Sets each slot's {@code chosen}, which holds the preferred copy at first.
+   *
+   * @param slack how far past the ideal finish a worker may be, as a share, and keep its tasks
+   */
+  static void balance(Slot[] slots, Collection<Share> shares, double slack) {
+    double cost = 0;
+    for (Slot slot : slots) {
+      if (slot.copies[slot.chosen].worker.suspect) {
+        slot.chosen = slot.bestUntried();
+      }
+      Share share = slot.copies[slot.chosen];
+      share.load = slot.finishOn(share);
+      cost += slot.cost;
+    }
+    double speed = 0;
+    for (Share share : shares) {
+      speed += share.worker.suspect ? 0 : 1 / share.pace;
+    }
+    double limit = cost / speed * (1 + slack);
+    boolean moved = true;
+    for (int pass = 0; pass < PASSES && moved; pass++) {
+      moved = false;
+      for (Slot slot : slots) {
+        moved |= relieve(slot, limit, slack);
+      }
+    }
+    shares.forEach(share -> share.load = 0);
+  }
+
+  private static boolean relieve(Slot slot, double limit, double slack) {
+    Share from = slot.copies[slot.chosen];
+    if (from.load <= limit) {
+      return false;
+    }
+    int best = slot.bestUntried();
+    Share to = slot.copies[best];
+    double gain = from.load - slot.finishOn(to);
+    if (gain <= Math.max(slack, 0.25) * slot.cost * from.pace) {
+      return false;
+    }
+    from.load -= slot.cost * from.pace;
+    to.load = slot.finishOn(to);
+    slot.chosen = best;
+    return true;
+  }
+}

@@ -1,0 +1,64 @@
+package io.spinecut.cluster.scheduler;
+
+import io.spinecut.query.Superstep;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One request to one worker, carrying many tasks of one superstep. */
+public final class Call {
+  /** From best to worst; see {@link HedgePolicy}. */
+  enum Lateness {
+    ON_TIME,
+    SLOW,
+    SILENT,
+    LOST,
+    HOPELESS
+  }
+
+  final SuperstepRun run;
+  final Share share;
+  final boolean first;
+  final List<Slot> slots = new ArrayList<>();
+
+  long sentNanos;
+  long heardNanos;
+  long progressNanos;
+  Lateness lateness = Lateness.ON_TIME;
+
+  /** Attempts whose result is still of use. The call is closed at zero. */
+  int awaited;
+
+  int reported;
+  long awaitedCost;
+  long doneCost;
+
+  Call(SuperstepRun run, Share share, boolean first, long now) {
+    this.run = run;
+    this.share = share;
+    this.first = first;
+    sentNanos = now;
+    heardNanos = now;
+    progressNanos = now;
+  }
+
+  public String worker() {
+    return share.worker.id;
+  }
+
+  public Job job() {
+    return run.job;
+  }
+
+  public Superstep superstep() {
+    return run.superstep;
+  }
+
+  /** Indexes into the superstep's tasks, in the order in which to start them. */
+  public int[] tasks() {
+    int[] tasks = new int[slots.size()];
+    for (int i = 0; i < tasks.length; i++) {
+      tasks[i] = slots.get(i).index;
+    }
+    return tasks;
+  }
+}

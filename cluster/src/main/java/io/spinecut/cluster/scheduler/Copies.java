@@ -1,0 +1,18 @@
+package io.spinecut.cluster.scheduler;
+
+import java.util.List;
+
+/** Where one version's chunks are, and what they cost to read. */
+public interface Copies {
+  /** A worker, and how many tasks it runs at once. */
+  record Holder(String worker, int threads) {}
+
+  /** Names the version's files on the workers. */
+  String upload();
+
+  /** Positive, and roughly in proportion to the time of a task on the chunk. */
+  long cost(int chunk);
+
+  /** The workers with a copy, alive or not. The first is preferred, so keep the order stable. */
+  List<Holder> holders(int chunk);
+}

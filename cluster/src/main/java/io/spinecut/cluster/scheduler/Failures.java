@@ -1,0 +1,22 @@
+package io.spinecut.cluster.scheduler;
+
+import io.spinecut.cluster.scheduler.proto.Failure;
+import io.spinecut.tree.SpinecutException;
+
+/** A {@link SpinecutException} as part of a message. */
+public final class Failures {
+  private Failures() {}
+
+  public static Failure encode(SpinecutException error) {
+    return Failure.newBuilder()
+        .setKind(error.kind().name())
+        .setCode(error.code())
+        .setMessage(String.valueOf(error.getMessage()))
+        .build();
+  }
+
+  public static SpinecutException decode(Failure failure) {
+    return new SpinecutException(
+        SpinecutException.Kind.valueOf(failure.getKind()), failure.getCode(), failure.getMessage());
+  }
+}

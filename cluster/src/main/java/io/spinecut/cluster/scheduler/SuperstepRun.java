@@ -1,0 +1,134 @@
+package io.spinecut.cluster.scheduler;
+
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.query.Superstep;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** One superstep of one query, from its first calls until every slot is filled. */
+public final class SuperstepRun {
+  private static final int LISTED_WORKERS = 64;
+
+  /** Shorter tasks say more about fixed costs than about a worker's speed. */
+  private static final long MEASURABLE_TASK_NANOS = 200_000;
+
+  final Job job;
+  final Superstep superstep;
+  final long startNanos;
+  final Slot[] slots;
+  final Map<String, Share> shares = new LinkedHashMap<>();
+  final Set<Call> open = new LinkedHashSet<>();
+
+  int filled;
+  int retried;
+  int hedged;
+  long summaryBytes;
+  int firstCalls;
+  int completedFirstCalls;
+
+  /** How long the median first call took; -1 until half of them have completed. */
+  long medianCallNanos = -1;
+
+  private final CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
+  private long endNanos;
+
+  SuperstepRun(Job job, Superstep superstep, long now) {
+    this.job = job;
+    this.superstep = superstep;
+    this.startNanos = now;
+    this.slots = new Slot[superstep.tasks().size()];
+  }
+
+  /** One result for each task, or a {@link SpinecutException}. */
+  public CompletableFuture<List<byte[]>> result() {
+    return result;
+  }
+
+  /** Hands over the results, or the error of the first task that has one. */
+  void complete(long now) {
+    endNanos = now;
+    List<byte[]> outputs = new ArrayList<>(slots.length);
+    for (Slot slot : slots) {
+      switch (slot.outcome) {
+        case Outcome.Output output -> outputs.add(output.bytes());
+        case Outcome.Failed failed -> {
+          result.completeExceptionally(failed.error());
+          return;
+        }
+        case null -> {
+          result.completeExceptionally(new IllegalStateException("empty slot " + slot.index));
+          return;
+        }
+      }
+    }
+    result.complete(outputs);
+  }
+
+  void fail(SpinecutException error, long now) {
+    endNanos = now;
+    result.completeExceptionally(error);
+  }
+
+  /** Compares each worker's time for a unit of cost with the median worker's. */
+  void learnSpeeds(long now) {
+    List<Share> measured =
+        shares.values().stream()
+            .filter(share -> share.measuredTasks > 0)
+            .sorted(Comparator.comparingDouble(SuperstepRun::nanosPerCost))
+            .toList();
+    if (measured.size() < 2) {
+      return;
+    }
+    Share median = measured.get((measured.size() - 1) / 2);
+    if (median.measuredNanos < MEASURABLE_TASK_NANOS * median.measuredTasks) {
+      return;
+    }
+    for (Share share : shares.values()) {
+      if (share.measuredNanos > 0) {
+        share.worker.observe(nanosPerCost(share) / nanosPerCost(median), now);
+      } else if (share.wasSlow) {
+        share.worker.observe(4 * share.worker.slowness(now), now);
+      }
+    }
+  }
+
+  private static double nanosPerCost(Share share) {
+    return (double) share.measuredNanos / share.measuredCost;
+  }
+
+  SuperstepStats stats(long now) {
+    open.forEach(call -> call.share.stats.setNanos(now - startNanos));
+    List<SuperstepStats.Worker> workers =
+        shares.values().stream()
+            .map(share -> share.stats.build())
+            .filter(each -> each.getTasks() + each.getRetries() + each.getHedges() > 0)
+            .sorted(
+                Comparator.comparing(SuperstepRun::hadTrouble)
+                    .thenComparingLong(SuperstepStats.Worker::getNanos)
+                    .reversed())
+            .toList();
+    return SuperstepStats.newBuilder()
+        .setNumber(superstep.number())
+        .setStartNanos(startNanos - job.startNanos())
+        .setNanos((result.isDone() ? endNanos : now) - startNanos)
+        .setTasks(slots.length)
+        .setDoneTasks(filled)
+        .setRetriedTasks(retried)
+        .setHedgedTasks(hedged)
+        .setSummaryBytes(summaryBytes)
+        .setWorkerCount(workers.size())
+        .addAllWorkers(workers.subList(0, Math.min(workers.size(), LISTED_WORKERS)))
+        .build();
+  }
+
+  private static boolean hadTrouble(SuperstepStats.Worker worker) {
+    return worker.getFailures() > 0 || worker.getResults() < worker.getTasks();
+  }
+}

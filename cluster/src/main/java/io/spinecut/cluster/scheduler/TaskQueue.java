@@ -1,0 +1,121 @@
+package io.spinecut.cluster.scheduler;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which task a worker starts next. It has no thread or clock, and its caller makes one call at a
+ * time.
+ *
+ * <p>Calls are served by their query's start plus a multiple of the work they have left. So equal
+ * queries finish in order instead of all late, a short one overtakes a long one, and a long one's
+ * turn always comes. A new call runs one task at once, to learn what its tasks cost.
+ *
+ * <p>A task can't be preempted. So while every thread is held by a long task, one more may run the
+ * tasks of calls that aren't known to be long.
+ */
+final class TaskQueue<C> {
+  static final long LONG_TASK_NANOS = 20_000_000;
+  private static final int WEIGHT_OF_WORK = 10;
+
+  /** One call's tasks, which start in order. */
+  static final class Entry<C> {
+    final C call;
+    private final int tasks;
+    private final long sinceNanos;
+    private int started;
+    private int ended;
+    private long spentNanos;
+    private long firstStartNanos;
+
+    private Entry(C call, int tasks, long sinceNanos) {
+      this.call = call;
+      this.tasks = tasks;
+      this.sinceNanos = sinceNanos;
+    }
+
+    private long taskNanos(long now) {
+      return ended > 0 ? spentNanos / ended : started > 0 ? now - firstStartNanos : 0;
+    }
+  }
+
+  record Turn<C>(Entry<C> entry, int task, long startNanos) {}
+
+  private final int threads;
+  private final List<Entry<C>> waiting = new ArrayList<>();
+  private final List<Turn<C>> running = new ArrayList<>();
+
+  TaskQueue(int threads) {
+    this.threads = threads;
+  }
+
+  /** {@code tasks} is at least 1. */
+  Entry<C> add(C call, int tasks, long sinceNanos) {
+    Entry<C> entry = new Entry<>(call, tasks, sinceNanos);
+    waiting.add(entry);
+    return entry;
+  }
+
+  /** Drops the tasks that have not started. */
+  void remove(Entry<C> entry) {
+    waiting.remove(entry);
+  }
+
+  /** The task to start now, if any may. */
+  @Nullable Turn<C> next(long now) {
+    boolean onlyShort = running.size() >= threads;
+    if (onlyShort && (running.size() > threads || !isHeldByLongTasks(now))) {
+      return null;
+    }
+    Entry<C> best = null;
+    double bestRank = Double.POSITIVE_INFINITY;
+    for (Entry<C> entry : waiting) {
+      double rank = rank(entry, now);
+      if ((best == null || rank < bestRank)
+          && !(onlyShort && entry.taskNanos(now) >= LONG_TASK_NANOS)) {
+        best = entry;
+        bestRank = rank;
+      }
+    }
+    if (best == null) {
+      return null;
+    }
+    if (best.started == 0) {
+      best.firstStartNanos = now;
+    }
+    Turn<C> turn = new Turn<>(best, best.started++, now);
+    if (best.started == best.tasks) {
+      waiting.remove(best);
+    }
+    running.add(turn);
+    return turn;
+  }
+
+  void ended(Turn<C> turn, long now) {
+    running.remove(turn);
+    turn.entry.ended++;
+    turn.entry.spentNanos += now - turn.startNanos;
+  }
+
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  private double rank(Entry<C> entry, long now) {
+    if (entry.started == 0) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    double work = (double) entry.taskNanos(now) * (entry.tasks - entry.started) / threads;
+    return (entry.sinceNanos - now) + WEIGHT_OF_WORK * work;
+  }
+
+  private boolean isHeldByLongTasks(long now) {
+    for (Turn<C> turn : running) {
+      if (Math.max(now - turn.startNanos, turn.entry.taskNanos(now)) < LONG_TASK_NANOS) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,245 @@
+package io.spinecut.cluster.scheduler;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.proto.TaskRequest;
+import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.TasksGrpc;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker's end of a call: runs its tasks on a fixed pool and streams the results in batches. */
+public final class TaskService extends TasksGrpc.TasksImplBase implements AutoCloseable {
+  /** Runs one task on this worker's copy of a chunk. */
+  public interface Engine {
+    byte[] run(String upload, int chunk, byte[] shared, byte[] input, BooleanSupplier cancelled);
+  }
+
+  /** How often an unfinished call sends a batch, which also shows that the worker is alive. */
+  public static final long BATCH_NANOS = 20_000_000;
+
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
+
+  private final Engine engine;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition hasWork = lock.newCondition();
+  private final Condition hasCalls = lock.newCondition();
+  private final TaskQueue<Served> queue;
+  private final Set<Served> calls = new LinkedHashSet<>();
+  private boolean closed;
+
+  public TaskService(Engine engine, int threads) {
+    this.engine = engine;
+    this.queue = new TaskQueue<>(threads);
+    for (int i = 0; i <= threads; i++) {
+      Thread.ofPlatform().daemon().name("task-" + i).start(this::work);
+    }
+    Thread.ofPlatform().daemon().name("task-batches").start(this::sendBatches);
+  }
+
+  @Override
+  public void run(TaskRequest request, StreamObserver<TaskResults> observer) {
+    if (request.getTasksCount() == 0) {
+      observer.onCompleted();
+      return;
+    }
+    Served call = new Served(request, (ServerCallStreamObserver<TaskResults>) observer);
+    call.observer.setOnCancelHandler(() -> forget(call));
+    lock.lock();
+    try {
+      call.entry =
+          queue.add(call, request.getTasksCount(), System.nanoTime() - request.getAgeNanos());
+      calls.add(call);
+      hasWork.signal();
+      hasCalls.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void forget(Served call) {
+    call.over = true;
+    lock.lock();
+    try {
+      calls.remove(call);
+      if (call.entry != null) {
+        queue.remove(call.entry);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void work() {
+    for (var turn = take(null); turn != null; turn = take(turn)) {
+      Served call = turn.entry().call;
+      if (call.add(execute(call, call.request.getTasks(turn.task())))) {
+        forget(call);
+      }
+    }
+  }
+
+  /** Ends the previous turn and waits for the next; null once the service is closed. */
+  private TaskQueue.@Nullable Turn<Served> take(TaskQueue.@Nullable Turn<Served> previous) {
+    lock.lock();
+    try {
+      if (previous != null) {
+        queue.ended(previous, System.nanoTime());
+      }
+      while (!closed) {
+        TaskQueue.Turn<Served> turn = queue.next(System.nanoTime());
+        if (turn != null) {
+          if (queue.hasWaiting()) {
+            hasWork.signal();
+          }
+          return turn;
+        }
+        hasWork.awaitUninterruptibly();
+      }
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private TaskResults.Result execute(Served call, TaskRequest.Task task) {
+    TaskResults.Result.Builder result = TaskResults.Result.newBuilder().setSlot(task.getSlot());
+    long start = System.nanoTime();
+    try {
+      byte[] output =
+          engine.run(
+              call.request.getUpload(),
+              task.getChunk(),
+              call.shared,
+              task.getInput().toByteArray(),
+              () -> call.over);
+      result.setOutput(UnsafeByteOperations.unsafeWrap(output));
+    } catch (OutOfMemoryError e) {
+      result.setFailure(
+          Failures.encode(
+              new SpinecutException(Kind.OVERLOADED, "WORKER_OUT_OF_MEMORY", e.toString())));
+    } catch (RuntimeException | Error e) {
+      SpinecutException error = RpcErrors.fromStatus(e);
+      if (error.kind() == Kind.INTERNAL || error.kind() == Kind.CORRUPT) {
+        LOG.atWarn()
+            .addKeyValue("query", call.request.getQueryId())
+            .addKeyValue("upload", call.request.getUpload())
+            .addKeyValue("chunk", task.getChunk())
+            .setCause(e)
+            .log("a task failed");
+      }
+      result.setFailure(Failures.encode(error));
+    }
+    return result.setNanos(System.nanoTime() - start).build();
+  }
+
+  private void sendBatches() {
+    while (true) {
+      List<Served> unfinished;
+      lock.lock();
+      try {
+        while (calls.isEmpty() && !closed) {
+          hasCalls.awaitUninterruptibly();
+        }
+        if (closed) {
+          return;
+        }
+        unfinished = List.copyOf(calls);
+        if (queue.hasWaiting()) {
+          // Running tasks may have become long enough to let the extra thread in.
+          hasWork.signal();
+        }
+      } finally {
+        lock.unlock();
+      }
+      long wait = BATCH_NANOS;
+      for (Served call : unfinished) {
+        wait = Math.min(wait, call.sendIfDue());
+      }
+      LockSupport.parkNanos(Math.max(wait, BATCH_NANOS / 4));
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      calls.forEach(call -> call.over = true);
+      hasWork.signalAll();
+      hasCalls.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static final class Served {
+    final TaskRequest request;
+    final byte[] shared;
+    final ServerCallStreamObserver<TaskResults> observer;
+    TaskQueue.@Nullable Entry<Served> entry;
+    volatile boolean over;
+
+    private final TaskResults.Builder batch = TaskResults.newBuilder();
+    private long batchBytes;
+    private long sentNanos = System.nanoTime();
+    private int ended;
+
+    Served(TaskRequest request, ServerCallStreamObserver<TaskResults> observer) {
+      this.request = request;
+      this.shared = request.getShared().toByteArray();
+      this.observer = observer;
+    }
+
+    /** Returns whether the call is over. */
+    synchronized boolean add(TaskResults.Result result) {
+      if (!over) {
+        batch.addResults(result);
+        batchBytes += result.getOutput().size();
+        boolean last = ++ended == request.getTasksCount();
+        if (last || result.hasFailure() || batchBytes >= BATCH_BYTES) {
+          send(last);
+        }
+      }
+      return over;
+    }
+
+    /** Returns the time until the next batch is due. */
+    synchronized long sendIfDue() {
+      if (!over && System.nanoTime() - sentNanos >= BATCH_NANOS) {
+        send(false);
+      }
+      return sentNanos + BATCH_NANOS - System.nanoTime();
+    }
+
+    private void send(boolean last) {
+      try {
+        observer.onNext(batch.build());
+        if (last) {
+          over = true;
+          observer.onCompleted();
+        }
+      } catch (RuntimeException | OutOfMemoryError e) {
+        // The call falls silent, and the coordinator turns to other copies.
+        over = true;
+        LOG.atWarn().addKeyValue("query", request.getQueryId()).setCause(e).log("a reply failed");
+      }
+      batch.clear();
+      batchBytes = 0;
+      sentNanos = System.nanoTime();
+    }
+  }
+}

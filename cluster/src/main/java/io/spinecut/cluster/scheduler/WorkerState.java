@@ -1,0 +1,36 @@
+package io.spinecut.cluster.scheduler;
+
+/** What a coordinator has learned about a worker, across queries. */
+final class WorkerState {
+  private static final double LEARNING_RATE = 0.25;
+  private static final double MOST = Math.log(16);
+
+  /** A worker so slow that it gets no tasks gives no news, so an old estimate fades. */
+  private static final double FADE_NANOS = 60e9;
+
+  final String id;
+  int threads = 1;
+
+  /** It gets a task only when no other copy will do. Any word from it ends that. */
+  boolean suspect;
+
+  private double logSlowness;
+  private long observedNanos;
+
+  WorkerState(String id) {
+    this.id = id;
+  }
+
+  /** Its time for a unit of cost on one thread, where the median worker takes 1. */
+  double slowness(long now) {
+    return logSlowness == 0
+        ? 1
+        : Math.exp(logSlowness * Math.exp((observedNanos - now) / FADE_NANOS));
+  }
+
+  void observe(double slowness, long now) {
+    double before = Math.log(slowness(now));
+    logSlowness = before + LEARNING_RATE * (Math.clamp(Math.log(slowness), -MOST, MOST) - before);
+    observedNanos = now;
+  }
+}
