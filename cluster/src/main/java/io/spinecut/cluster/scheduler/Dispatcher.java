@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
-  private static final SpinecutException CUT_SHORT =
-      SpinecutException.unavailable("NODE_UNREACHABLE", "the worker ended the call early");
 
   private final Function<String, Channel> channels;
   private final ReentrantLock lock = new ReentrantLock();
@@ -217,7 +215,7 @@ public final class Dispatcher implements AutoCloseable {
     public void onClose(Status status, Metadata trailers) {
       end(
           status.isOk() || status.getCode() == Status.Code.CANCELLED
-              ? CUT_SHORT
+              ? SpinecutException.unavailable("NODE_UNREACHABLE", "the call ended early")
               : RpcErrors.fromStatus(status.asRuntimeException(trailers)));
     }
 
