@@ -52,8 +52,8 @@ public final class Dispatcher implements AutoCloseable {
   }
 
   /** The executor of one query. */
-  public ClusterExecutor executor(String queryId, Copies copies) {
-    return new ClusterExecutor(this, new Job(queryId, copies, System.nanoTime()));
+  public ClusterExecutor executor(String queryId, Locations locations) {
+    return new ClusterExecutor(this, new Job(queryId, locations, System.nanoTime()));
   }
 
   /** See {@link Scheduler#setReachable}. */
@@ -184,7 +184,7 @@ public final class Dispatcher implements AutoCloseable {
       TaskRequest.Builder request =
           TaskRequest.newBuilder()
               .setQueryId(job.queryId())
-              .setUpload(job.copies().upload())
+              .setUpload(job.locations().upload())
               .setShared(UnsafeByteOperations.unsafeWrap(call.superstep().shared()))
               .setAgeNanos(System.nanoTime() - job.startNanos());
       for (int slot : call.tasks()) {
@@ -193,6 +193,7 @@ public final class Dispatcher implements AutoCloseable {
             TaskRequest.Task.newBuilder()
                 .setSlot(slot)
                 .setChunk(task.chunk())
+                .setChecksum(job.locations().checksum(task.chunk()))
                 .setInput(UnsafeByteOperations.unsafeWrap(task.input())));
       }
       return request.build();

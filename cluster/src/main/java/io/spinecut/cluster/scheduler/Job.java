@@ -6,15 +6,15 @@ import java.util.Map;
 /** What the scheduler keeps about a query from one superstep to the next. */
 public final class Job {
   private final String queryId;
-  private final Copies copies;
+  private final Locations locations;
   private final long startNanos;
 
   /** Who gave each chunk's latest result, and so has the chunk in its caches. */
   final Map<Integer, WorkerState> lastWorker = new HashMap<>();
 
-  public Job(String queryId, Copies copies, long startNanos) {
+  public Job(String queryId, Locations locations, long startNanos) {
     this.queryId = queryId;
-    this.copies = copies;
+    this.locations = locations;
     this.startNanos = startNanos;
   }
 
@@ -22,8 +22,8 @@ public final class Job {
     return queryId;
   }
 
-  public Copies copies() {
-    return copies;
+  public Locations locations() {
+    return locations;
   }
 
   public long startNanos() {

@@ -46,7 +46,7 @@ public final class Scheduler {
   private long tickNanos;
 
   /** The usual time between a call's batches. It grows when the whole cluster is starved. */
-  private double usualGapNanos;
+  private long usualGapNanos;
 
   /** {@code clock} gives monotonic nanoseconds. */
   public Scheduler(LongSupplier clock, Network network, HedgePolicy policy) {
@@ -187,12 +187,12 @@ public final class Scheduler {
 
   private Slot newSlot(SuperstepRun run, int index, long now) {
     int chunk = run.superstep.tasks().get(index).chunk();
-    List<Copies.Holder> holders = run.job.copies().holders(chunk);
+    List<Locations.Holder> holders = run.job.locations().holders(chunk);
     Share[] copies = new Share[holders.size()];
-    Slot slot = new Slot(index, chunk, run.job.copies().cost(chunk), copies);
+    Slot slot = new Slot(index, chunk, run.job.locations().cost(chunk), copies);
     WorkerState last = run.job.lastWorker.get(chunk);
     for (int copy = 0; copy < copies.length; copy++) {
-      Copies.Holder holder = holders.get(copy);
+      Locations.Holder holder = holders.get(copy);
       Share share = run.shares.get(holder.worker());
       if (share == null) {
         WorkerState worker = workers.computeIfAbsent(holder.worker(), WorkerState::new);

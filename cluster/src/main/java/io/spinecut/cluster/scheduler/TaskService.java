@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class TaskService extends TasksGrpc.TasksImplBase implements AutoCloseable {
   /** Runs one task on this worker's copy of a chunk. */
   public interface Engine {
-    byte[] run(String upload, int chunk, byte[] shared, byte[] input, BooleanSupplier cancelled);
+    byte[] run(String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled);
   }
 
   /** How often an unfinished call sends a batch, which also shows that the worker is alive. */
@@ -119,13 +119,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase implements AutoCl
     TaskResults.Result.Builder result = TaskResults.Result.newBuilder().setSlot(task.getSlot());
     long start = System.nanoTime();
     try {
-      byte[] output =
-          engine.run(
-              call.request.getUpload(),
-              task.getChunk(),
-              call.shared,
-              task.getInput().toByteArray(),
-              () -> call.over);
+      byte[] output = engine.run(call.request.getUpload(), task, call.shared, () -> call.over);
       result.setOutput(UnsafeByteOperations.unsafeWrap(output));
     } catch (OutOfMemoryError e) {
       result.setFailure(

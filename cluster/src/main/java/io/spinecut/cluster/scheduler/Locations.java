@@ -3,12 +3,15 @@ package io.spinecut.cluster.scheduler;
 import java.util.List;
 
 /** Where one version's chunks are, and what they cost to read. */
-public interface Copies {
+public interface Locations {
   /** A worker, and how many tasks it runs at once. */
   record Holder(String worker, int threads) {}
 
   /** Names the version's files on the workers. */
   String upload();
+
+  /** From the manifest. A worker uses no file that has another. */
+  int checksum(int chunk);
 
   /** Positive, and roughly in proportion to the time of a task on the chunk. */
   long cost(int chunk);
