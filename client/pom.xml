@@ -10,5 +10,9 @@
   <description>The Java client of the HTTP API.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.jr</groupId>
+      <artifactId>jackson-jr-objects</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,83 @@
+package io.spinecut.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.cli.output.Printable;
+import io.spinecut.client.ApiException;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Runs a command line, and turns each kind of failure into a message and an exit status. */
+public final class Execution {
+  public static final int WRONG_INPUT = 1;
+  public static final int USAGE = 2;
+  public static final int INTERNAL_ERROR = 70;
+  public static final int TRY_AGAIN = 75;
+  public static final int CLOSED_PIPE = 141;
+
+  private Execution() {}
+
+  /** Call this after the subcommands have been added. */
+  public static int run(CommandLine root, Terminal terminal, String... arguments) {
+    PrintStream err = terminal.err();
+    return root.setOut(new PrintWriter(new OutputStreamWriter(terminal.out(), UTF_8), true))
+        .setErr(new PrintWriter(new OutputStreamWriter(err, UTF_8), true))
+        .setExpandAtFiles(false) // A query may begin with @.
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler((e, _) -> reportUsage(e, err))
+        .setExecutionExceptionHandler((e, _, _) -> report(e, err))
+        .execute(arguments);
+  }
+
+  private static int reportUsage(ParameterException e, PrintStream err) {
+    err.println("spinecut: " + e.getMessage());
+    UnmatchedArgumentException.printSuggestions(e, err);
+    err.println("See '" + e.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
+    return USAGE;
+  }
+
+  private static int report(Exception failure, PrintStream err) {
+    return switch (failure) {
+      case UsageException e -> say(err, e.getMessage(), USAGE);
+      case ApiException e ->
+          say(err, e.code() + ": " + e.getMessage(), status(e.retryable(), e.status() >= 500));
+      case SpinecutException e -> {
+        boolean internal = e.kind() == SpinecutException.Kind.INTERNAL;
+        yield say(err, e.code() + ": " + e.getMessage(), status(e.retryable(), internal));
+      }
+      case UncheckedIOException e when e.getCause() instanceof IOException cause ->
+          report(cause, err);
+      case NoSuchFileException e -> say(err, e.getFile() + ": no such file", WRONG_INPUT);
+      case AccessDeniedException e -> say(err, e.getFile() + ": permission denied", WRONG_INPUT);
+      case IOException e when "Broken pipe".equals(e.getMessage()) -> CLOSED_PIPE;
+      case IOException e -> say(err, e.getMessage(), WRONG_INPUT);
+      default -> {
+        failure.printStackTrace(err);
+        yield INTERNAL_ERROR;
+      }
+    };
+  }
+
+  private static int status(boolean retryable, boolean internal) {
+    if (retryable) {
+      return TRY_AGAIN;
+    }
+    return internal ? INTERNAL_ERROR : WRONG_INPUT;
+  }
+
+  private static int say(PrintStream err, @Nullable String message, int status) {
+    ("spinecut: " + message).lines().map(Printable::of).forEach(err::println);
+    return status;
+  }
+}

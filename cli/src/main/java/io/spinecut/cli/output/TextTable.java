@@ -1,0 +1,62 @@
+package io.spinecut.cli.output;
+
+import io.spinecut.cli.Terminal;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Aligned columns for people to read. Columns of numbers are aligned on the right. */
+public final class TextTable {
+  private final List<List<String>> rows = new ArrayList<>();
+  private final int[] widths;
+  private final boolean[] textual;
+
+  public TextTable(String... headings) {
+    this(List.of(headings));
+  }
+
+  public TextTable(List<String> headings) {
+    widths = new int[headings.size()];
+    textual = new boolean[headings.size()];
+    add(headings);
+    Arrays.fill(textual, false);
+  }
+
+  public void row(Object... cells) {
+    add(Arrays.stream(cells).map(String::valueOf).toList());
+  }
+
+  public void add(List<String> cells) {
+    List<String> row = cells.stream().map(Printable::of).toList();
+    for (int column = 0; column < row.size(); column++) {
+      String cell = row.get(column);
+      widths[column] = Math.max(widths[column], width(cell));
+      textual[column] |= !cell.isEmpty() && "-0123456789∞".indexOf(cell.charAt(0)) < 0;
+    }
+    rows.add(row);
+  }
+
+  /** Prints the rows added since the last call. Columns never get narrower. */
+  public void print(Terminal terminal) throws IOException {
+    if (!rows.isEmpty()) {
+      terminal.println(String.join("\n", rows.stream().map(this::line).toList()));
+      rows.clear();
+    }
+  }
+
+  private String line(List<String> row) {
+    StringBuilder line = new StringBuilder();
+    for (int column = 0; column < row.size(); column++) {
+      String cell = row.get(column);
+      String padding = " ".repeat(widths[column] - width(cell));
+      boolean left = textual[column] || widths.length == 1;
+      line.append(left ? cell + padding : padding + cell).append("  ");
+    }
+    return line.toString().stripTrailing();
+  }
+
+  private static int width(String cell) {
+    return cell.codePointCount(0, cell.length());
+  }
+}

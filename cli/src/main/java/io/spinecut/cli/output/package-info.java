@@ -1,0 +1,2 @@
+/** Prints answers, listings and progress. */
+package io.spinecut.cli.output;

@@ -1,0 +1,154 @@
+package io.spinecut.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** One request sent to one coordinator. Another thread may abort it. */
+final class Attempt {
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  /** Turns the body of a successful reply into a result. */
+  interface Reader<T> {
+    T read(InputStream body) throws IOException;
+  }
+
+  final Endpoint endpoint;
+  private final Request request;
+  private final String token;
+  private final long startNanos = System.nanoTime();
+  private volatile @Nullable HttpURLConnection connection;
+  private volatile boolean connected;
+  private volatile boolean aborted;
+
+  Attempt(Endpoint endpoint, Request request, String token) {
+    this.endpoint = endpoint;
+    this.request = request;
+    this.token = token;
+  }
+
+  /**
+   * Sends the request and reads the reply.
+   *
+   * @throws UncheckedIOException if the request's own body can't be read
+   */
+  <T> T run(Reader<T> reader) {
+    try {
+      HttpURLConnection http = endpoint.open(request.target());
+      connection = http;
+      send(http);
+      int status = http.getResponseCode();
+      endpoint.markHeard();
+      if (status / 100 != 2) {
+        throw refusal(http, status);
+      }
+      return reader.read(http.getInputStream());
+    } catch (IOException e) {
+      if (!aborted) {
+        endpoint.markSuspect();
+      }
+      if (e instanceof SSLHandshakeException
+          && e.getCause() instanceof java.security.GeneralSecurityException) {
+        String message = endpoint + " has a certificate that isn't trusted: " + e.getMessage();
+        throw new ApiException(0, "UNTRUSTED_CERTIFICATE", message, false, e);
+      }
+      throw new ApiException(0, "UNREACHABLE", endpoint + ": " + e.getMessage(), true, e);
+    }
+  }
+
+  private void send(HttpURLConnection http) throws IOException {
+    http.setRequestMethod(request.method);
+    http.setRequestProperty("Authorization", "Bearer " + token);
+    http.setRequestProperty("Accept", "*/*");
+    request.headers.forEach(http::setRequestProperty);
+    http.setDoOutput(request.bytes != null || request.stream != null);
+    if (request.stream != null) {
+      http.setChunkedStreamingMode(BUFFER_BYTES);
+    }
+    http.connect();
+    connected = true;
+    if (aborted) {
+      http.disconnect();
+      throw new IOException("aborted");
+    }
+    if (request.bytes != null) {
+      try (OutputStream out = http.getOutputStream()) {
+        out.write(request.bytes);
+      }
+    } else if (request.stream != null) {
+      stream(request.stream, http);
+    }
+  }
+
+  /** Ends the body only once all of it is sent, so that a part never passes for the whole. */
+  private static void stream(Request.Body body, HttpURLConnection http) throws IOException {
+    OutputStream out = http.getOutputStream();
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (InputStream in = locally(body::open)) {
+      int length;
+      while ((length = locally(() -> in.read(buffer))) >= 0) {
+        out.write(buffer, 0, length);
+      }
+    } catch (IOException | RuntimeException e) {
+      http.disconnect();
+      throw e;
+    }
+    out.close();
+  }
+
+  private interface LocalRead<T> {
+    T get() throws IOException;
+  }
+
+  /** A failure on this side is no reason to try another coordinator. */
+  private static <T> T locally(LocalRead<T> read) {
+    try {
+      return read.get();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private ApiException refusal(HttpURLConnection http, int status) {
+    JsonObject error;
+    try (InputStream body = http.getErrorStream()) {
+      error =
+          body == null ? JsonObject.EMPTY : JsonObject.parse(body.readAllBytes()).object("error");
+    } catch (IOException | ClassCastException notFromSpinecut) {
+      error = JsonObject.EMPTY;
+    }
+    if (error.has("code")) {
+      return new ApiException(
+          status, error.text("code"), error.text("message"), error.flag("retryable"), null);
+    }
+    if (status == 401) {
+      return new ApiException(status, "UNAUTHENTICATED", "the token was refused", false, null);
+    }
+    boolean retryable = status == 429 || (status >= 502 && status <= 504);
+    return new ApiException(
+        status, "HTTP_" + status, endpoint + " replied with status " + status, retryable, null);
+  }
+
+  /** How long the coordinator has shown no sign of life since this attempt began. */
+  long silentNanos() {
+    return Math.min(endpoint.silentNanos(), System.nanoTime() - startNanos);
+  }
+
+  /** Whether the coordinator may have seen the request. */
+  boolean connected() {
+    return connected;
+  }
+
+  /** Closes the connection, which may block. */
+  void abort() {
+    aborted = true;
+    HttpURLConnection http = connection;
+    if (http != null && connected) {
+      http.disconnect();
+    }
+  }
+}

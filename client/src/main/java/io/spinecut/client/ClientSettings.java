@@ -1,0 +1,54 @@
+package io.spinecut.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLSocketFactory;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param urls the coordinators; any of them serves any request
+ * @param patience how long a request is retried after its first failure
+ * @param tls what to trust for https, if not the JVM's own authorities; see {@link Authority}
+ */
+public record ClientSettings(
+    List<URI> urls, String token, Duration patience, Optional<SSLSocketFactory> tls) {
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+
+  public ClientSettings {
+    urls = List.copyOf(urls);
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("no coordinator's URL was given");
+    }
+    for (URI url : urls) {
+      boolean http = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+      if (!http || url.getHost() == null) {
+        throw new IllegalArgumentException(url + " is not a URL like https://host:7420");
+      }
+    }
+    if (!token.chars().allMatch(c -> c > ' ' && c <= '~')) {
+      throw new IllegalArgumentException("a token has only visible ASCII characters");
+    }
+  }
+
+  public static ClientSettings of(List<String> urls, String token) {
+    List<URI> parsed = urls.stream().map(url -> URI.create(url.strip())).toList();
+    return new ClientSettings(parsed, token.strip(), DEFAULT_PATIENCE, Optional.empty());
+  }
+
+  public ClientSettings withPatience(Duration newPatience) {
+    return new ClientSettings(urls, token, newPatience, tls);
+  }
+
+  public ClientSettings withTls(SSLSocketFactory sockets) {
+    return new ClientSettings(urls, token, patience, Optional.of(sockets));
+  }
+
+  /** Leaves the token out, so that it reaches no log. */
+  @Override
+  public String toString() {
+    return "ClientSettings" + urls;
+  }
+}

@@ -1,0 +1,83 @@
+package io.spinecut.client;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.HttpsURLConnection;
+
+/** One coordinator, and what all of a client's requests together know about its health. */
+final class Endpoint {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int PROBE_TIMEOUT_MILLIS = 2_000;
+  private static final long PROBE_GAP_NANOS = 100_000_000;
+
+  private final String base;
+  private final ClientSettings settings;
+  private final AtomicBoolean probing = new AtomicBoolean();
+  private volatile long heardNanos = System.nanoTime();
+  private volatile long probedNanos = System.nanoTime();
+  private volatile boolean suspect;
+
+  Endpoint(URI url, ClientSettings settings) {
+    String text = url.toString();
+    this.base = text.endsWith("/") ? text.substring(0, text.length() - 1) : text;
+    this.settings = settings;
+  }
+
+  HttpURLConnection open(String target) throws IOException {
+    var connection = (HttpURLConnection) URI.create(base + target).toURL().openConnection();
+    if (settings.tls().isPresent() && connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(settings.tls().get());
+    }
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    return connection;
+  }
+
+  void markHeard() {
+    heardNanos = System.nanoTime();
+    suspect = false;
+  }
+
+  void markSuspect() {
+    suspect = true;
+  }
+
+  /** Whether it has failed or fallen silent since it last answered. */
+  boolean suspect() {
+    return suspect;
+  }
+
+  long silentNanos() {
+    return System.nanoTime() - heardNanos;
+  }
+
+  /** Asks in the background whether it is alive, unless that is being asked already. */
+  void probe(Executor executor) {
+    if (System.nanoTime() - probedNanos > PROBE_GAP_NANOS && probing.compareAndSet(false, true)) {
+      executor.execute(this::checkHealth);
+    }
+  }
+
+  private void checkHealth() {
+    try {
+      HttpURLConnection connection = open("/health");
+      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      connection.getInputStream().close();
+      markHeard();
+    } catch (IOException e) {
+      markSuspect();
+    } finally {
+      probedNanos = System.nanoTime();
+      probing.set(false);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return base;
+  }
+}

@@ -1,0 +1,104 @@
+package io.spinecut.client;
+
+import com.fasterxml.jackson.jr.ob.JSON;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** A JSON object of the API, with typed access to its members, which keep their order. */
+public record JsonObject(Map<String, ?> members) {
+  public static final JsonObject EMPTY = new JsonObject(Map.of());
+
+  private static final JSON CODEC =
+      JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.WRITE_NULL_PROPERTIES);
+
+  /** Reads one object. */
+  public static JsonObject parse(byte[] json) throws IOException {
+    Map<String, Object> members = CODEC.mapFrom(json);
+    if (members == null) {
+      throw new IOException("expected a JSON object, found null");
+    }
+    return new JsonObject(members);
+  }
+
+  /** Wraps a member's or an array item's value, which must be an object. */
+  @SuppressWarnings("unchecked") // JSON keys are strings.
+  public static JsonObject of(Object value) {
+    return new JsonObject((Map<String, ?>) value);
+  }
+
+  /** Writes maps, lists, strings, numbers and booleans as one line of JSON. */
+  public static String write(Object value) {
+    return write(CODEC, value);
+  }
+
+  private static String write(JSON codec, Object value) {
+    try {
+      return codec.asString(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether the member is there and isn't null. */
+  public boolean has(String name) {
+    return members.get(name) != null;
+  }
+
+  /** The value of a member that must be there. */
+  public Object get(String name) {
+    return Objects.requireNonNull(members.get(name), () -> "the JSON object lacks " + name);
+  }
+
+  public String text(String name) {
+    return get(name).toString();
+  }
+
+  public Optional<String> optionalText(String name) {
+    return has(name) ? Optional.of(text(name)) : Optional.empty();
+  }
+
+  public long number(String name) {
+    return ((Number) get(name)).longValue();
+  }
+
+  /** A number, or 0 if it is absent. */
+  public long count(String name) {
+    return has(name) ? number(name) : 0;
+  }
+
+  /** A boolean, or false if it is absent. */
+  public boolean flag(String name) {
+    return has(name) && (Boolean) get(name);
+  }
+
+  /** An object, or an empty one if it is absent. */
+  public JsonObject object(String name) {
+    return has(name) ? of(get(name)) : EMPTY;
+  }
+
+  /** An array, or an empty one if it is absent. */
+  public List<?> list(String name) {
+    return has(name) ? (List<?>) get(name) : List.of();
+  }
+
+  public List<JsonObject> objects(String name) {
+    return list(name).stream().map(JsonObject::of).toList();
+  }
+
+  public List<String> texts(String name) {
+    return list(name).stream().map(String::valueOf).toList();
+  }
+
+  public String toIndentedString() {
+    return write(CODEC.with(JSON.Feature.PRETTY_PRINT_OUTPUT), members);
+  }
+
+  @Override
+  public String toString() {
+    return write(members);
+  }
+}

@@ -1,0 +1,85 @@
+package io.spinecut.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One call of the HTTP API. It must be safe to repeat, since it may reach several coordinators. */
+public final class Request {
+  /** Opens a streamed body from its first byte, once for each attempt. */
+  public interface Body {
+    InputStream open() throws IOException;
+  }
+
+  final String method;
+  final Map<String, String> headers = new LinkedHashMap<>();
+  private final StringBuilder target = new StringBuilder();
+  private char separator = '?';
+  byte @Nullable [] bytes;
+  @Nullable Body stream;
+  boolean repeatable = true;
+
+  /** A request for /v1/SEGMENT/SEGMENT...; the segments are escaped here. */
+  public Request(String method, String... segments) {
+    this.method = method;
+    target.append("/v1");
+    for (String segment : segments) {
+      if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
+        throw new ApiException(0, "BAD_NAME", "'" + segment + "' can't be a name", false, null);
+      }
+      target.append('/').append(escape(segment));
+    }
+  }
+
+  /** Adds a query parameter, unless its value is null. */
+  public Request parameter(String name, @Nullable Object value) {
+    if (value != null) {
+      target.append(separator).append(name).append('=').append(escape(value.toString()));
+      separator = '&';
+    }
+    return this;
+  }
+
+  /** Adds a header, unless its value is null. */
+  public Request header(String name, @Nullable Object value) {
+    if (value != null) {
+      headers.put(name, value.toString());
+    }
+    return this;
+  }
+
+  public Request json(Map<String, ?> members) {
+    bytes = JsonObject.write(members).getBytes(UTF_8);
+    return header("Content-Type", "application/json");
+  }
+
+  public Request bytes(byte[] body) {
+    bytes = body;
+    return header("Content-Type", "application/octet-stream");
+  }
+
+  /** Streams the body, to one coordinator at a time. */
+  public Request stream(Body body) {
+    stream = body;
+    return header("Content-Type", "application/octet-stream");
+  }
+
+  /** Gives up, where others would retry, once a coordinator has accepted the connection. */
+  public Request once() {
+    repeatable = false;
+    return this;
+  }
+
+  String target() {
+    return target.toString();
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

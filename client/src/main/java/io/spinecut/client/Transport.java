@@ -1,0 +1,206 @@
+package io.spinecut.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a request answered by some coordinator.
+ *
+ * <p>A paused coordinator accepts connections and says nothing, just as one does that is working on
+ * a long query. So while a reply is late, the coordinator's health endpoint is probed. If that
+ * answers, the request waits. If not, the request also goes to the next coordinator, and the first
+ * reply wins. A slow query is therefore never run twice merely for being slow.
+ */
+final class Transport {
+  private static final long TICK_MILLIS = 50;
+  private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
+  private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(600);
+
+  /** Starting a streamed body again is costly, so it waits longer for a silent coordinator. */
+  private static final long STREAM_SILENT_AFTER_NANOS = MILLISECONDS.toNanos(10_000);
+
+  private static final long LONGEST_BACKOFF_MILLIS = 500;
+
+  private final ClientSettings settings;
+  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("spinecut-", 0).daemon().factory());
+
+  Transport(ClientSettings settings) {
+    this.settings = settings;
+    settings.urls().forEach(url -> endpoints.add(new Endpoint(url, settings)));
+  }
+
+  JsonObject call(Request request) {
+    return new Call<>(
+            request,
+            body -> {
+              try (body) {
+                byte[] json = body.readAllBytes();
+                return json.length == 0 ? JsonObject.EMPTY : JsonObject.parse(json);
+              }
+            })
+        .run();
+  }
+
+  /** Fails over only until the reply begins. The caller closes the stream. */
+  InputStream download(Request request) {
+    return new Call<>(request, body -> body).run();
+  }
+
+  private record Outcome<T>(Attempt attempt, Supplier<T> result) {}
+
+  /** The attempts of one request. */
+  private final class Call<T> {
+    private final Request request;
+    private final Attempt.Reader<T> reader;
+    private final BlockingQueue<Outcome<T>> outcomes = new LinkedBlockingQueue<>();
+    private final List<Attempt> running = new ArrayList<>();
+    private final long silentAfterNanos;
+    private int position = turn.getAndIncrement();
+    private int failures;
+    private long troubleNanos;
+    private @Nullable ApiException failure;
+
+    Call(Request request, Attempt.Reader<T> reader) {
+      this.request = request;
+      this.reader = reader;
+      boolean costly = request.stream != null || !request.repeatable;
+      this.silentAfterNanos = costly ? STREAM_SILENT_AFTER_NANOS : SILENT_AFTER_NANOS;
+    }
+
+    T run() {
+      try {
+        while (true) {
+          if (!anyAlive()) {
+            startAnother();
+          }
+          Outcome<T> outcome = outcomes.poll(TICK_MILLIS, MILLISECONDS);
+          if (outcome != null && running.remove(outcome.attempt())) {
+            try {
+              return outcome.result().get();
+            } catch (ApiException e) {
+              fail(outcome.attempt(), e);
+              backOff();
+            }
+          }
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new ApiException(0, "INTERRUPTED", "the request was interrupted", true, e);
+      } finally {
+        abortRunning();
+      }
+    }
+
+    private boolean anyAlive() {
+      boolean alive = false;
+      for (Attempt attempt : running) {
+        long silent = attempt.silentNanos();
+        if (silent > PROBE_AFTER_NANOS) {
+          attempt.endpoint.probe(threads);
+        }
+        if (silent <= silentAfterNanos) {
+          alive = true;
+        } else {
+          attempt.endpoint.markSuspect();
+          String message = attempt.endpoint + " does not answer";
+          fail(attempt, new ApiException(0, "UNREACHABLE", message, true, null));
+        }
+      }
+      return alive;
+    }
+
+    /** Notes a failure, and throws it unless the request may be tried again. */
+    private void fail(Attempt attempt, ApiException cause) {
+      if (!cause.retryable() || (!request.repeatable && attempt.connected())) {
+        throw cause;
+      }
+      if (failure == null) {
+        troubleNanos = System.nanoTime();
+      }
+      // What a coordinator said is more use to a reader than that another one was silent.
+      if (failure == null || failure.status() == 0 || cause.status() != 0) {
+        failure = cause;
+      }
+    }
+
+    private void startAnother() {
+      if (failure != null && System.nanoTime() - troubleNanos >= settings.patience().toNanos()) {
+        throw failure;
+      }
+      if (request.stream != null) {
+        abortRunning();
+      }
+      Endpoint endpoint = choose();
+      if (endpoint != null) {
+        Attempt attempt = new Attempt(endpoint, request, settings.token());
+        running.add(attempt);
+        threads.execute(() -> outcomes.add(new Outcome<>(attempt, outcomeOf(attempt))));
+      }
+    }
+
+    private Supplier<T> outcomeOf(Attempt attempt) {
+      try {
+        T result = attempt.run(reader);
+        return () -> result;
+      } catch (RuntimeException | Error e) {
+        return () -> {
+          throw e;
+        };
+      }
+    }
+
+    /** The next coordinator that isn't working on this request, a healthy one if there is one. */
+    private @Nullable Endpoint choose() {
+      Endpoint fallback = null;
+      for (int step = 0; step < endpoints.size(); step++) {
+        Endpoint endpoint = endpoints.get(Math.floorMod(position++, endpoints.size()));
+        if (isRunningOn(endpoint)) {
+          continue;
+        }
+        if (!endpoint.suspect()) {
+          return endpoint;
+        }
+        endpoint.probe(threads);
+        fallback = fallback == null ? endpoint : fallback;
+      }
+      position++;
+      return fallback;
+    }
+
+    private boolean isRunningOn(Endpoint endpoint) {
+      for (Attempt attempt : running) {
+        if (attempt.endpoint.equals(endpoint)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** The first retry goes at once; later ones wait longer and longer, at random. */
+    private void backOff() throws InterruptedException {
+      if (failures++ > 0) {
+        long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, 10L << Math.min(failures, 10));
+        Thread.sleep(ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling));
+      }
+    }
+
+    private void abortRunning() {
+      running.forEach(attempt -> threads.execute(attempt::abort));
+      running.clear();
+    }
+  }
+}
