@@ -24,6 +24,9 @@ public final class Request {
   @Nullable Body stream;
   boolean repeatable = true;
 
+  /** Who answered it last, and so is asked first if it is sent again. */
+  @Nullable Endpoint answeredBy;
+
   /** A request for /v1/SEGMENT/SEGMENT...; the segments are escaped here. */
   public Request(String method, String... segments) {
     this.method = method;

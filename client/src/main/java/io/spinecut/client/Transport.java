@@ -69,7 +69,7 @@ final class Transport {
     private final BlockingQueue<Outcome<T>> outcomes = new LinkedBlockingQueue<>();
     private final List<Attempt> running = new ArrayList<>();
     private final long silentAfterNanos;
-    private int position = turn.getAndIncrement();
+    private int position;
     private int failures;
     private long troubleNanos;
     private @Nullable ApiException failure;
@@ -77,6 +77,8 @@ final class Transport {
     Call(Request request, Attempt.Reader<T> reader) {
       this.request = request;
       this.reader = reader;
+      int last = endpoints.indexOf(request.answeredBy);
+      this.position = last >= 0 ? last : turn.getAndIncrement();
       boolean costly = request.stream != null || !request.repeatable;
       this.silentAfterNanos = costly ? STREAM_SILENT_AFTER_NANOS : SILENT_AFTER_NANOS;
     }
@@ -90,7 +92,9 @@ final class Transport {
           Outcome<T> outcome = outcomes.poll(TICK_MILLIS, MILLISECONDS);
           if (outcome != null && running.remove(outcome.attempt())) {
             try {
-              return outcome.result().get();
+              T result = outcome.result().get();
+              request.answeredBy = outcome.attempt().endpoint;
+              return result;
             } catch (ApiException e) {
               fail(outcome.attempt(), e);
               backOff();

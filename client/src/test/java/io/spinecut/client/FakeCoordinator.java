@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -40,8 +41,8 @@ final class FakeCoordinator implements AutoCloseable {
   }
 
   static Reply error(int status, String code, boolean retryable) {
-    String json = "{\"error\":{\"code\":\"%s\",\"message\":\"why\",\"retryable\":%b}}";
-    return new Reply(status, json.formatted(code, retryable));
+    var error = Map.of("code", code, "message", "why", "retryable", retryable);
+    return new Reply(status, JsonObject.write(Map.of("error", error)));
   }
 
   private void serve(HttpExchange exchange, Script script) throws IOException {

@@ -1,0 +1,56 @@
+package io.spinecut.cli.launch;
+
+import io.spinecut.cli.Terminal;
+import io.spinecut.client.ClientSettings;
+import io.spinecut.client.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** {@code cluster.json}, which tells clients and scripts about a local cluster. */
+public final class ClusterFile {
+  private ClusterFile() {}
+
+  /** The folder of the cluster that commands mean when they are told of no other. */
+  public static Path defaultDir(Terminal terminal) {
+    String home = terminal.variable("HOME").orElse(System.getProperty("user.home"));
+    return Path.of(terminal.variable("SPINECUT_DIR").orElse(home + "/.spinecut"));
+  }
+
+  public static Path in(Path dir) {
+    return dir.resolve("cluster.json");
+  }
+
+  public static ClientSettings read(Path dir) throws IOException {
+    JsonObject cluster = JsonObject.parse(Files.readAllBytes(in(dir)));
+    return ClientSettings.of(cluster.texts("urls"), cluster.text("token"));
+  }
+
+  static void write(Path dir, List<String> urls, String token, List<NodeProcess> nodes)
+      throws IOException {
+    List<Map<String, Object>> entries = new ArrayList<>();
+    for (NodeProcess node : nodes) {
+      Map<String, Object> entry = new LinkedHashMap<>();
+      entry.put("id", node.id());
+      entry.put("role", node.role().toString());
+      entry.put("machine", node.config().machine());
+      entry.put("pid", node.pid());
+      entry.put("dir", node.config().dir().normalize().toString());
+      entry.put("log", node.log().toString());
+      entries.add(entry);
+    }
+    Map<String, Object> cluster = new LinkedHashMap<>();
+    cluster.put("urls", urls);
+    cluster.put("token", token);
+    cluster.put("nodes", entries);
+    // A temporary file is readable by its owner alone from the start.
+    Path draft = Files.createTempFile(dir, "cluster", ".draft");
+    Files.writeString(draft, new JsonObject(cluster).toIndentedString() + "\n");
+    Files.move(draft, in(dir), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,227 @@
+package io.spinecut.cli.launch;
+
+import io.spinecut.cli.UsageException;
+import io.spinecut.client.ApiException;
+import io.spinecut.client.ClientSettings;
+import io.spinecut.client.ClusterStatus;
+import io.spinecut.client.SpinecutClient;
+import io.spinecut.cluster.node.Node;
+import io.spinecut.cluster.node.NodeConfig;
+import io.spinecut.cluster.node.NodeConfig.Role;
+import io.spinecut.cluster.node.NodeConfig.Voter;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * A whole cluster on this host: five catalog nodes and some workers, each a process of its own on
+ * loopback, and each labelled as a machine of its own.
+ */
+public final class LocalCluster {
+  private static final int VOTERS = 5;
+  private static final String HOST = "127.0.0.1";
+  private static final Duration STALLED_AFTER = Duration.ofMinutes(3);
+
+  private final NodeGroup group;
+  private final ClusterPlan plan;
+
+  /** Starts nothing yet. */
+  public LocalCluster(Path dir, ClusterPlan plan) throws IOException {
+    this.group = new NodeGroup(dir);
+    this.plan = plan;
+  }
+
+  /** The nodes, to kill, pause or stop. */
+  public NodeGroup group() {
+    return group;
+  }
+
+  public ClientSettings clientSettings() throws IOException {
+    return ClusterFile.read(group.dir());
+  }
+
+  public SpinecutClient client() throws IOException {
+    return new SpinecutClient(clientSettings());
+  }
+
+  /**
+   * Makes the cluster if it is new, starts the nodes that are down, and returns once all are ready.
+   *
+   * @return the nodes that it started
+   */
+  public List<NodeProcess> up() throws IOException, InterruptedException {
+    try (var _ = group.lock()) {
+      define();
+      List<NodeProcess> started = start(group.nodes());
+      awaitReady();
+      return started;
+    }
+  }
+
+  /** Starts one node again on its data, if it is down, and doesn't wait for it. */
+  public void restart(String id) throws IOException, InterruptedException {
+    start(List.of(group.node(id)));
+  }
+
+  private synchronized List<NodeProcess> start(List<NodeProcess> nodes)
+      throws IOException, InterruptedException {
+    try {
+      return group.start(nodes, plan.sizing(), plan.detached());
+    } finally {
+      writeClusterFile();
+    }
+  }
+
+  private void writeClusterFile() throws IOException {
+    String token = Files.readString(secrets().resolve(ClusterSecrets.ADMIN_TOKEN)).strip();
+    List<String> urls = coordinators().stream().map(LocalCluster::url).toList();
+    ClusterFile.write(group.dir(), urls, token, group.nodes());
+  }
+
+  /** The nodes that serve the API, in the order of their URLs in {@link #clientSettings}. */
+  public List<NodeProcess> coordinators() throws IOException {
+    return group.nodes().stream().filter(node -> node.config().servesApi()).toList();
+  }
+
+  private static String url(NodeProcess node) {
+    return "http://" + HOST + ":" + node.config().apiPort();
+  }
+
+  private Path secrets() {
+    return group.dir().resolve("secrets");
+  }
+
+  private void define() throws IOException {
+    Ports ports = new Ports();
+    Path bootstrapped = group.dir().resolve("config/bootstrapped");
+    boolean isNew = !Files.exists(bootstrapped);
+    if (isNew && !group.nodes(Role.WORKER).isEmpty()) {
+      throw new UsageException(group.dir() + " holds workers of another cluster");
+    }
+    int firstPort = isNew ? firstPort(ports) : 0;
+    if (isNew) {
+      defineCatalog(ports, firstPort);
+      Files.createFile(bootstrapped);
+    }
+    List<Voter> voters = group.nodes(Role.CATALOG).getFirst().config().catalog();
+    for (int i = 1; i <= plan.coordinators(); i++) {
+      if (!group.has("q" + i)) {
+        int port = isNew && i == 1 ? firstPort : ports.next();
+        define("q" + i, Role.COORDINATOR, voters, Map.of("api.port", Integer.toString(port)));
+      }
+    }
+    boolean hasWorkers = !group.nodes(Role.WORKER).isEmpty();
+    int workers =
+        Objects.requireNonNullElse(plan.workers(), hasWorkers ? 0 : ClusterPlan.DEFAULT_WORKERS);
+    for (int i = 1; i <= workers; i++) {
+      if (!group.has("w" + i)) {
+        define("w" + i, Role.WORKER, voters, Map.of());
+      }
+    }
+  }
+
+  private int firstPort(Ports ports) throws IOException {
+    int wanted = Objects.requireNonNullElse(plan.port(), ClusterPlan.DEFAULT_PORT);
+    if (wanted != 0 && ports.claim(wanted)) {
+      return wanted;
+    }
+    if (wanted != 0 && plan.port() != null) {
+      throw new UsageException("port " + wanted + " is in use, or not open to this user");
+    }
+    return ports.next();
+  }
+
+  private void defineCatalog(Ports ports, int firstPort) throws IOException {
+    if (!Files.exists(secrets().resolve(ClusterSecrets.AUTHORITY))) {
+      ClusterSecrets.create(secrets(), List.of());
+    }
+    List<Voter> voters = new ArrayList<>();
+    for (int i = 1; i <= VOTERS; i++) {
+      voters.add(new Voter("c" + i, HOST, ports.next(), ports.next()));
+    }
+    for (Voter voter : voters) {
+      int port = voter.equals(voters.getFirst()) ? firstPort : ports.next();
+      Map<String, String> api =
+          plan.coordinators() > 0 ? Map.of("api", "off") : Map.of("api.port", "" + port);
+      Node.bootstrap(define(voter.id(), Role.CATALOG, voters, api).config());
+    }
+  }
+
+  private NodeProcess define(String id, Role role, List<Voter> voters, Map<String, String> more)
+      throws IOException {
+    Map<String, String> settings = new HashMap<>(more);
+    settings.put("role", role.toString());
+    settings.put("machine", "machine-" + id);
+    settings.put("secrets", "../secrets");
+    settings.put("catalog", voters.stream().map(Voter::toString).collect(Collectors.joining(",")));
+    settings.put("warmup", plan.warmup() ? "on" : "off");
+    return group.define(id, settings);
+  }
+
+  /** Returns once every coordinator answers, and each of them sees every node up. */
+  public void awaitReady() throws IOException, InterruptedException {
+    List<NodeProcess> nodes = group.nodes();
+    String token = clientSettings().token();
+    for (NodeProcess coordinator : coordinators()) {
+      var settings = ClientSettings.of(List.of(url(coordinator)), token);
+      awaitReady(new SpinecutClient(settings.withPatience(Duration.ZERO)), nodes);
+    }
+  }
+
+  private void awaitReady(SpinecutClient client, List<NodeProcess> nodes)
+      throws IOException, InterruptedException {
+    int fewestMissing = Integer.MAX_VALUE;
+    long progressNanos = System.nanoTime();
+    while (true) {
+      NodeGroup.requireRunning(nodes);
+      String trouble;
+      try {
+        Set<String> missing = missing(client.status(), nodes);
+        if (missing.isEmpty()) {
+          return;
+        }
+        if (missing.size() < fewestMissing) {
+          fewestMissing = missing.size();
+          progressNanos = System.nanoTime();
+        }
+        trouble = "still waiting for " + String.join(", ", missing);
+      } catch (ApiException e) {
+        trouble = e.getMessage();
+      }
+      if (System.nanoTime() - progressNanos > STALLED_AFTER.toNanos()) {
+        throw SpinecutException.unavailable(
+            "NOT_READY", trouble + "; the logs are in " + group.dir().resolve("logs"));
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  private static Set<String> missing(ClusterStatus status, List<NodeProcess> nodes) {
+    Set<String> missing = new TreeSet<>();
+    for (NodeProcess node : nodes) {
+      if (node.role() != NodeConfig.Role.COORDINATOR) {
+        missing.add(node.id());
+      }
+    }
+    for (ClusterStatus.Member member : status.nodes()) {
+      if (!member.state().equals("down")) {
+        missing.remove(member.id());
+      }
+    }
+    if (status.leader().isEmpty()) {
+      missing.add("a catalog leader");
+    }
+    return missing;
+  }
+}

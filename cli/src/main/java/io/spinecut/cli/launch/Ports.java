@@ -1,0 +1,38 @@
+package io.spinecut.cli.launch;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Picks loopback ports that a node keeps for life. They lie below the range that the system hands
+ * to outgoing connections, one of which could otherwise hold the port when the node restarts.
+ */
+final class Ports {
+  private static final int LOWEST = 16_384;
+  private static final int END = 32_768;
+
+  private final Set<Integer> taken = new HashSet<>();
+
+  int next() throws IOException {
+    for (int tries = 0; tries < 1_000; tries++) {
+      int port = ThreadLocalRandom.current().nextInt(LOWEST, END);
+      if (claim(port)) {
+        return port;
+      }
+    }
+    throw new IOException("found no free port from " + LOWEST + " to " + END);
+  }
+
+  /** Whether the port is free and wasn't picked before. */
+  boolean claim(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return taken.add(port);
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

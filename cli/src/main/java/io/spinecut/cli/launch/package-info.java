@@ -1,0 +1,2 @@
+/** Starts, stops and disturbs node processes on this host. */
+package io.spinecut.cli.launch;

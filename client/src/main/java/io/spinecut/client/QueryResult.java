@@ -1,0 +1,46 @@
+package io.spinecut.client;
+
+import java.util.List;
+
+/** A finished query. {@code json} is the whole reply, as docs/api.md describes it. */
+public record QueryResult(JsonObject json) {
+  /** What it took to answer. */
+  public record Stats(
+      long supersteps, long tasks, long retriedTasks, long hedgedTasks, long summaryBytes, long millis) {}
+
+  public String id() {
+    return json.text("id");
+  }
+
+  public long version() {
+    return json.number("version");
+  }
+
+  public Answer answer() {
+    return Answer.of(json);
+  }
+
+  /** The answer of a query that gives one value, as the command line prints it. */
+  public String scalar() {
+    if (answer() instanceof Answer.Scalar scalar) {
+      return scalar.text();
+    }
+    throw new IllegalStateException("the answer to " + id() + " is a table");
+  }
+
+  /** Remarks for the analyst, such as that a name occurs nowhere in the document. */
+  public List<String> hints() {
+    return json.texts("hints");
+  }
+
+  public Stats stats() {
+    JsonObject stats = json.object("stats");
+    return new Stats(
+        stats.count("supersteps"),
+        stats.count("tasks"),
+        stats.count("retriedTasks"),
+        stats.count("hedgedTasks"),
+        stats.count("summaryBytes"),
+        stats.count("millis"));
+  }
+}

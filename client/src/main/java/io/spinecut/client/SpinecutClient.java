@@ -1,0 +1,126 @@
+package io.spinecut.client;
+
+import java.io.InputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one cluster. It is safe for many threads, and needs no closing.
+ *
+ * <p>Each method retries retryable errors under the same ID, and fails over from a coordinator that
+ * is down or paused. It throws {@link ApiException} on a refusal, or when its patience ends.
+ *
+ * {@snippet :
+ * var client = new SpinecutClient(ClientSettings.of(List.of(url), token));
+ * client.ingest(Upload.of("forum", "xml", Source.of(Path.of("forum.xml"))));
+ * String posts = client.query("forum", "count(//post)").scalar();
+ * }
+ */
+public final class SpinecutClient {
+  private static final int WAIT_MILLIS = 1_000;
+
+  private final Transport transport;
+
+  public SpinecutClient(ClientSettings settings) {
+    this.transport = new Transport(settings);
+  }
+
+  /** Runs a query on the latest version, and waits for its answer. */
+  public QueryResult query(String document, String query) {
+    return query(QueryRequest.of(document, query));
+  }
+
+  public QueryResult query(QueryRequest request) {
+    return query(request, _ -> {});
+  }
+
+  /** Waits for the answer, and reports progress about once a second. */
+  public QueryResult query(QueryRequest query, Consumer<Progress> progress) {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("document", query.document());
+    body.put("query", query.query());
+    if (query.version() != null) {
+      body.put("version", query.version());
+    }
+    if (query.limit() != null) {
+      body.put("limit", query.limit());
+    }
+    return await(new Request("PUT", "queries", query.id()).json(body), progress);
+  }
+
+  /** Another page of a finished query's table, from the same version. */
+  public QueryResult page(String id, long offset, int limit) {
+    return await(
+        new Request("GET", "queries", id).parameter("offset", offset).parameter("limit", limit),
+        _ -> {});
+  }
+
+  /** Stays with the coordinator that runs the query, since any other would adopt it. */
+  private QueryResult await(Request request, Consumer<Progress> progress) {
+    request.parameter("wait", WAIT_MILLIS);
+    while (true) {
+      JsonObject reply = transport.call(request);
+      if (!reply.text("state").equals("running")) {
+        return new QueryResult(reply);
+      }
+      progress.accept(Progress.of(reply.object("progress")));
+    }
+  }
+
+  /** Returns the query's state afterwards: cancelled, or done or failed if it had ended. */
+  public String cancel(String id) {
+    return transport.call(new Request("DELETE", "queries", id)).text("state");
+  }
+
+  /** Returns once the version is saved. */
+  public DocumentVersion ingest(Upload upload) {
+    return ingest(upload, _ -> {});
+  }
+
+  /** The same, and reports how many bytes of the source have been sent so far. */
+  public DocumentVersion ingest(Upload upload, LongConsumer sentBytes) {
+    return new Uploader(transport).send(upload, sentBytes);
+  }
+
+  /** The latest version of each document. */
+  public List<DocumentVersion> documents() {
+    return transport.call(new Request("GET", "documents")).objects("documents").stream()
+        .map(DocumentVersion::new)
+        .toList();
+  }
+
+  /** A version, or the latest, with its names and their counts. */
+  public DocumentVersion describe(String document, @Nullable Long version) {
+    return new DocumentVersion(
+        transport.call(new Request("GET", "documents", document).parameter("version", version)));
+  }
+
+  /** The text of a version, or of the latest. Reading fails if it is cut short. */
+  public InputStream export(String document, @Nullable Long version) {
+    return download(
+        new Request("GET", "documents", document, "content").parameter("version", version));
+  }
+
+  /** Removes every version. It isn't repeated, since that could remove one stored meanwhile. */
+  public void remove(String document) {
+    transport.call(new Request("DELETE", "documents", document).once());
+  }
+
+  public ClusterStatus status() {
+    return new ClusterStatus(transport.call(new Request("GET", "status")));
+  }
+
+  /** Any other request of the API, such as those under /v1/admin. */
+  public JsonObject call(Request request) {
+    return transport.call(request);
+  }
+
+  /** Any request whose reply isn't JSON. The caller closes the stream. */
+  public InputStream download(Request request) {
+    return transport.download(request);
+  }
+}
