@@ -16,14 +16,7 @@ public record QueryRequest(
 
   /** A query of the latest version, under a new ID. */
   public static QueryRequest of(String document, String query) {
-    return new QueryRequest(newId(), document, query, null, null);
-  }
-
-  /** An ID for a query or an upload, with 128 random bits. */
-  public static String newId() {
-    byte[] bits = new byte[16];
-    new SecureRandom().nextBytes(bits);
-    return HexFormat.of().formatHex(bits);
+    return new QueryRequest(Ids.next(), document, query, null, null);
   }
 
   public QueryRequest withId(String newId) {

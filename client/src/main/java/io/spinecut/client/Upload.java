@@ -20,7 +20,7 @@ public record Upload(
 
   /** An upload under a new ID. */
   public static Upload of(String document, String format, Source source) {
-    return new Upload(QueryRequest.newId(), document, format, source, null, null);
+    return new Upload(Ids.next(), document, format, source, null, null);
   }
 
   public Upload withId(String newId) {

@@ -26,6 +26,11 @@ public final class ClusterFile {
     return dir.resolve("cluster.json");
   }
 
+  /** Exists after {@code down}, so that a client needn't wait for nodes that won't come. */
+  public static Path stoppedMark(Path dir) {
+    return dir.resolve("run/stopped");
+  }
+
   public static ClientSettings read(Path dir) throws IOException {
     JsonObject cluster = JsonObject.parse(Files.readAllBytes(in(dir)));
     return ClientSettings.of(cluster.texts("urls"), cluster.text("token"));

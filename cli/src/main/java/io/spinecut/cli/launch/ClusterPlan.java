@@ -1,5 +1,6 @@
 package io.spinecut.cli.launch;
 
+import io.spinecut.cli.UsageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,15 @@ public record ClusterPlan(
     boolean warmup) {
   public static final int DEFAULT_WORKERS = 4;
   public static final int DEFAULT_PORT = 7_400;
+
+  public ClusterPlan {
+    if ((workers != null && workers < 3) || coordinators < 0) {
+      throw new UsageException("a cluster needs 3 workers or more, since each chunk has 3 copies");
+    }
+    if (port != null && (port < 0 || port > 65_535)) {
+      throw new UsageException("a port is from 0 to 65535");
+    }
+  }
 
   /** A cluster on any free ports that its starter will stop. */
   public static ClusterPlan ofWorkers(int workers) {

@@ -63,6 +63,7 @@ public final class LocalCluster {
   public List<NodeProcess> up() throws IOException, InterruptedException {
     try (var _ = group.lock()) {
       define();
+      Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       List<NodeProcess> started = start(group.nodes());
       awaitReady();
       return started;

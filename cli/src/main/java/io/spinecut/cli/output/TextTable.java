@@ -1,5 +1,6 @@
 package io.spinecut.cli.output;
 
+import io.spinecut.client.JsonObject;
 import io.spinecut.cli.Terminal;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,15 @@ public final class TextTable {
     textual = new boolean[headings.size()];
     add(headings);
     Arrays.fill(textual, false);
+  }
+
+  /** A column for each of these members. */
+  public static TextTable of(List<JsonObject> objects, String... members) {
+    TextTable table = new TextTable(members);
+    for (JsonObject object : objects) {
+      table.add(Arrays.stream(members).map(name -> object.optionalText(name).orElse("")).toList());
+    }
+    return table;
   }
 
   public void row(Object... cells) {

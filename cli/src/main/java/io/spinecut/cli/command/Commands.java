@@ -1,0 +1,55 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.Terminal;
+import java.util.List;
+import picocli.CommandLine;
+
+/** The list of commands. */
+public final class Commands {
+  /** In the order of the help page. */
+  static final List<String> NAMES =
+      List.of(
+          "demo", "up", "down", "ingest", "query", "eval", "explain", "describe", "cancel", "export",
+          "ls", "rm", "status", "generate", "bench", "init", "node", "workers", "token", "drain",
+          "completion");
+
+  private Commands() {}
+
+  /** Inspecting a command takes picocli a while, so only the one that is wanted is added. */
+  public static void addTo(CommandLine root, Terminal terminal, String wanted) {
+    for (String name : NAMES.contains(wanted) ? List.of(wanted) : NAMES) {
+      root.addSubcommand(name, create(name, terminal));
+    }
+  }
+
+  private static Object create(String name, Terminal terminal) {
+    return switch (name) {
+      case "demo" -> new DemoCommand(terminal);
+      case "up" -> new UpCommand(terminal);
+      case "down" -> new DownCommand(terminal);
+      case "ingest" -> new IngestCommand(terminal);
+      case "query" -> new QueryCommand(terminal);
+      case "eval" -> new EvalCommand(terminal);
+      case "explain" -> new ExplainCommand(terminal);
+      case "describe" -> new DescribeCommand(terminal);
+      case "cancel" -> new CancelCommand(terminal);
+      case "export" -> new ExportCommand(terminal);
+      case "ls" -> new ListCommand(terminal);
+      case "rm" -> new RemoveCommand(terminal);
+      case "status" -> new StatusCommand(terminal);
+      case "generate" -> new GenerateCommand(terminal);
+      case "bench" -> new BenchEntry();
+      case "init" -> new InitCommand(terminal);
+      case "node" -> new NodeCommand(terminal);
+      case "workers" -> new WorkersCommand(terminal);
+      case "token" -> TokenCommands.create(terminal);
+      case "drain" -> new DrainCommand(terminal);
+      case "completion" -> new CompletionCommand(terminal);
+      default -> throw new IllegalArgumentException(name);
+    };
+  }
+
+  /** A line in the help. The launch script sends this command to the bench module. */
+  @CommandLine.Command(description = "Measure a cluster, checking every answer.")
+  private static final class BenchEntry {}
+}

@@ -1,0 +1,70 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.UsageException;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "Write a synthetic document to standard output.",
+    footer = {
+      "  spinecut generate --shape caterpillar --size 1GB > deep.xml",
+      "  spinecut generate --shape threads --size 100MB --format jsonl --seed 7"
+    })
+final class GenerateCommand extends BaseCommand {
+  @Option(names = "--shape", required = true, paramLabel = "SHAPE", description = "One of ${COMPLETION-CANDIDATES}.")
+  Shape shape;
+
+  @ArgGroup(multiplicity = "1")
+  Extent extent;
+
+  static final class Extent {
+    @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "About this many bytes, such as 20GB.")
+    long bytes;
+
+    @Option(names = "--items", paramLabel = "N", description = "Exactly N elements, or records.")
+    @Nullable Long items;
+  }
+
+  @Option(names = "--depth", paramLabel = "N", description = "At most N levels.")
+  long depth = SyntheticDocument.NATURAL_DEPTH;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
+  long seed = 1;
+
+  @Option(names = "--format", paramLabel = "xml|json|jsonl", description = "Default: xml.")
+  Notation notation = Notation.XML;
+
+  @Option(names = "--offset", paramLabel = "BYTES", converter = ByteSize.class, description = "Start at this byte of the document.")
+  long offset;
+
+  GenerateCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    try (InputStream text = document().open(offset, threads)) {
+      text.transferTo(terminal.out());
+    }
+  }
+
+  private SyntheticDocument document() {
+    try {
+      return extent.items != null
+          ? new SyntheticDocument(shape, notation, extent.items, depth, seed)
+          : SyntheticDocument.ofSize(shape, notation, extent.bytes, depth, seed);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Meter;
+import io.spinecut.client.ApiException;
+import io.spinecut.client.DocumentVersion;
+import io.spinecut.client.Ids;
+import io.spinecut.client.Source;
+import io.spinecut.client.Upload;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Store a file as a new version of a document, on three machines.",
+    footer = {
+      "  spinecut ingest forum forum.xml",
+      "  spinecut ingest dblp dblp.xml.gz --dtd dblp.dtd --id dblp-january",
+      "  spinecut generate --shape chain --size 1GB | spinecut ingest chain -"
+    })
+final class IngestCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
+  String document;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = SourceOptions.HELP)
+  Path file;
+
+  @Mixin SourceOptions input;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "The same ID resumes an upload, and never makes a second version.")
+  @Nullable String id;
+
+  @Option(
+      names = "--if-version",
+      paramLabel = "N",
+      description = "Store it only if N is still the latest version.")
+  @Nullable Long ifVersion;
+
+  @Option(names = "--json", description = "Print the API's reply.")
+  boolean json;
+
+  IngestCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    Source source = SourceOptions.open(file, terminal);
+    String uploadId = id != null ? id : Ids.next();
+    var upload = new Upload(uploadId, document, input.format(file), source, input.dtd(), ifVersion);
+    long size = source.size().orElse(Meter.UNKNOWN);
+    DocumentVersion saved;
+    try (Meter meter = Meter.ofBytes(terminal)) {
+      saved = client().ingest(upload, sent -> meter.update(sent, size, ""));
+    } catch (ApiException e) {
+      if (e.retryable() && id == null) {
+        terminal.err().println("spinecut: to resume, run this again with --id " + uploadId);
+      }
+      throw e;
+    }
+    terminal.println(json ? saved.json().toString() : summary(saved));
+  }
+
+  private static String summary(DocumentVersion saved) {
+    return "%s version %d: %d nodes, depth %d, %d chunks"
+        .formatted(saved.document(), saved.version(), saved.nodes(), saved.depth(), saved.chunks());
+  }
+}

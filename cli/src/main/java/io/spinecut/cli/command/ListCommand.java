@@ -1,0 +1,56 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.TextTable;
+import io.spinecut.client.JsonObject;
+import io.spinecut.client.Request;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "List the documents, or your recent queries.",
+    footer = {"  spinecut ls", "  spinecut ls --queries"})
+final class ListCommand extends ClientCommand {
+  @Option(names = "--queries", description = "List your recent queries, newest first.")
+  boolean queries;
+
+  @Option(names = "--json", description = "Print the API's reply.")
+  boolean json;
+
+  ListCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    JsonObject reply = client().call(new Request("GET", queries ? "queries" : "documents"));
+    if (json) {
+      terminal.println(reply.toString());
+    } else {
+      (queries ? queryTable(reply) : documentTable(reply)).print(terminal);
+    }
+  }
+
+  private static TextTable queryTable(JsonObject reply) {
+    return TextTable.of(
+        reply.objects("queries"), "id", "state", "document", "version", "submitted", "query");
+  }
+
+  private static TextTable documentTable(JsonObject reply) {
+    var table =
+        new TextTable("document", "version", "format", "nodes", "depth", "source", "stored");
+    for (JsonObject each : reply.objects("documents")) {
+      table.row(
+          each.text("document"),
+          each.text("version"),
+          each.text("format"),
+          each.text("nodes"),
+          each.text("depth"),
+          ByteSize.format(each.count("sourceBytes")),
+          ByteSize.format(each.count("storedBytes")));
+    }
+    return table;
+  }
+}

@@ -1,0 +1,29 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.UsageException;
+import io.spinecut.cli.launch.JvmSizing;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** How much of this host the nodes that a command starts may use. */
+public final class SizingOptions {
+  private static final long SMALLEST_HEAP_BYTES = 32L << 20;
+
+  @Option(names = "--cores", paramLabel = "N", description = "The cores that the workers share. Default: all.")
+  int cores = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--worker-heap", paramLabel = "SIZE", converter = ByteSize.class, description = "Each worker's largest heap. Default: 256MiB.")
+  long workerHeap = JvmSizing.DEFAULT_WORKER_HEAP_BYTES;
+
+  @Option(names = "--jvm-option", paramLabel = "FLAG", description = "Pass a flag to each node's JVM. Repeatable.")
+  List<String> flags = new ArrayList<>();
+
+  public JvmSizing sizing() {
+    if (cores < 1 || workerHeap < SMALLEST_HEAP_BYTES) {
+      throw new UsageException("--cores is at least 1, and --worker-heap at least 32MiB");
+    }
+    return new JvmSizing(cores, JvmSizing.forThisHost().memoryBytes(), workerHeap, flags);
+  }
+}
