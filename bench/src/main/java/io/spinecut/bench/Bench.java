@@ -1,0 +1,26 @@
+package io.spinecut.bench;
+
+import io.spinecut.bench.load.BusyHourCommand;
+import io.spinecut.bench.load.ShapesCommand;
+import io.spinecut.bench.load.StandardRun;
+import io.spinecut.cli.Execution;
+import io.spinecut.cli.Terminal;
+import picocli.CommandLine;
+
+/** {@code spinecut bench}. Add a benchmark as a subcommand here; don't change existing flags. */
+public final class Bench {
+  private Bench() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(Terminal.system(), arguments));
+  }
+
+  /** Runs one benchmark and returns the exit status. */
+  public static int run(Terminal terminal, String... arguments) {
+    CommandLine root =
+        new CommandLine(new StandardRun(terminal))
+            .addSubcommand("shapes", new ShapesCommand(terminal))
+            .addSubcommand("busy-hour", new BusyHourCommand(terminal));
+    return Execution.run(root, terminal, arguments);
+  }
+}

@@ -1,0 +1,177 @@
+package io.spinecut.bench.load;
+
+import static io.spinecut.synthetic.Notation.JSON;
+import static io.spinecut.synthetic.Notation.XML;
+
+import io.spinecut.bench.load.Arrival.Outcome;
+import io.spinecut.bench.load.BusyHourReport.Injected;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.launch.LocalCluster;
+import io.spinecut.cli.launch.NodeProcess;
+import io.spinecut.cli.trial.Specimen;
+import io.spinecut.client.ApiException;
+import io.spinecut.client.QueryResult;
+import io.spinecut.client.SpinecutClient;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** Plays a busy hour against a cluster. */
+final class BusyHour {
+  private static final int ANALYSTS = 250;
+
+  private record Kind(Shape shape, Notation notation) {}
+
+  /** The most popular is the largest, and has the shape that is hardest to cut. */
+  private static final List<Kind> BY_POPULARITY =
+      List.of(
+          new Kind(Shape.CATERPILLAR, XML),
+          new Kind(Shape.VERSIONS, JSON),
+          new Kind(Shape.BALANCED, XML),
+          new Kind(Shape.CHAIN, JSON),
+          new Kind(Shape.THREADS, XML),
+          new Kind(Shape.LEFT_COMB, JSON),
+          new Kind(Shape.RECORDS, JSON),
+          new Kind(Shape.RIGHT_COMB, XML),
+          new Kind(Shape.RANDOM, XML));
+
+  private final Testbed testbed;
+  private final BusyHourOptions options;
+  private final Terminal terminal;
+  private long startNanos;
+
+  BusyHour(Testbed testbed, BusyHourOptions options, Terminal terminal) {
+    this.testbed = testbed;
+    this.options = options;
+    this.terminal = terminal;
+  }
+
+  void run() throws IOException, InterruptedException {
+    long largest =
+        options.bytes != null ? options.bytes : Math.min(10, testbed.cores()) * 100_000_000L;
+    if (!options.faults.isEmpty()) {
+      testbed.processes().awaitReady();
+    }
+    List<Specimen> specimens = testbed.store(documents(largest));
+    if (testbed.ingestOnly()) {
+      return;
+    }
+    Schedule schedule = new Schedule(specimens, options, testbed.seed());
+    terminal.err().println("Warming up...");
+    askInTurn(schedule.oneOfEach());
+    List<Outcome> idle = askInTurn(schedule.oneOfEach());
+    List<Arrival> arrivals = schedule.draw();
+
+    terminal.err().println(arrivals.size() + " queries in " + options.endTime() + " s...");
+    Reingest reingest = new Reingest(testbed.client(), specimens.getFirst());
+    if (!options.noReingest) {
+      reingest.start();
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    List<Injected> faults = play(arrivals, outcomes);
+    terminal.println(
+        String.format(
+            Locale.ROOT,
+            "\n%s queries/s for %d s; the largest document has %.2f GB a core; %s",
+            options.rate,
+            options.seconds,
+            largest / 1e9 / testbed.cores(),
+            options.noReingest ? "no re-ingest" : reingest.finish()));
+    new BusyHourReport(options, idle, outcomes, faults).print(terminal);
+  }
+
+  /** Sizes fall evenly, by ratio, to a quarter of the largest. */
+  private List<SyntheticDocument> documents(long largest) {
+    List<SyntheticDocument> documents = new ArrayList<>();
+    for (Kind kind : BY_POPULARITY) {
+      double share = Math.pow(0.25, documents.size() / (BY_POPULARITY.size() - 1.0));
+      long bytes = Math.round(largest * share);
+      // Another seed than the comparison of shapes has, so that none of its queries repeats here.
+      documents.add(
+          SyntheticDocument.ofSize(kind.shape(), kind.notation(), bytes, 0, testbed.seed() + 1));
+    }
+    return documents;
+  }
+
+  private List<Outcome> askInTurn(List<Arrival> arrivals) {
+    return arrivals.stream()
+        .map(a -> new Outcome(a, a.specimen().ask(testbed.client(), a.query()).millis(), 0, 0, ""))
+        .toList();
+  }
+
+  private List<Injected> play(List<Arrival> arrivals, List<Outcome> outcomes)
+      throws IOException, InterruptedException {
+    // A client each, since what one analyst learns of a dead coordinator doesn't help the next.
+    List<SpinecutClient> analysts =
+        Stream.generate(() -> new SpinecutClient(testbed.settings())).limit(ANALYSTS).toList();
+    List<Future<Outcome>> pending = new ArrayList<>();
+    startNanos = System.nanoTime();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<Injected>> faults = threads.submit(this::injectFaults);
+      for (Arrival arrival : arrivals) {
+        SpinecutClient analyst = analysts.get(pending.size() % ANALYSTS);
+        sleepUntil(arrival.time());
+        pending.add(threads.submit(() -> ask(analyst, arrival)));
+      }
+      for (Future<Outcome> outcome : pending) {
+        outcomes.add(outcome.get());
+      }
+      return faults.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      }
+      throw new IOException(e.getCause());
+    }
+  }
+
+  private Outcome ask(SpinecutClient analyst, Arrival arrival) {
+    try {
+      QueryResult.Stats stats = arrival.specimen().ask(analyst, arrival.query()).result().stats();
+      double millis = (now() - arrival.time()) * 1e3;
+      return new Outcome(arrival, millis, stats.retriedTasks(), stats.hedgedTasks(), "");
+    } catch (ApiException e) {
+      return new Outcome(arrival, Double.POSITIVE_INFINITY, 0, 0, e.code());
+    }
+  }
+
+  private List<Injected> injectFaults() throws IOException, InterruptedException {
+    Random random = new Random(testbed.seed());
+    List<Injected> injected = new ArrayList<>();
+    for (Fault fault : options.faults) {
+      LocalCluster cluster = testbed.processes();
+      double planned = options.faultTime(injected.size());
+      sleepUntil(planned - 0.5);
+      NodeProcess victim = fault.victim(cluster, random);
+      sleepUntil(planned);
+      double from = now();
+      fault.inject(victim);
+      try {
+        sleepUntil(from + options.faultSeconds);
+        injected.add(new Injected(fault, victim.id(), from, now()));
+      } finally {
+        fault.undo(cluster, victim);
+      }
+      cluster.awaitReady();
+    }
+    return injected;
+  }
+
+  private double now() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private void sleepUntil(double time) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(Math.round((time - now()) * 1e9)));
+  }
+}

@@ -1,0 +1,64 @@
+package io.spinecut.bench.load;
+
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.UsageException;
+import io.spinecut.reference.workload.QueryClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The load of a busy hour, and when it is disturbed. Times are seconds from its start. */
+final class BusyHourOptions {
+  static final int DEFAULT_SECONDS = 60;
+  static final int BURST_RATE = 20;
+  static final int BURST_SECONDS = 30;
+
+  /** A burst's queries are reported apart until this long after it, the time it has to drain. */
+  static final int DRAIN_SECONDS = 30;
+
+  @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "Of the largest of nine documents; the smallest is a quarter. Default: 100MB a core, at most 1GB. The target is set at 1GB a core.")
+  @Nullable Long bytes;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Of arrivals. Default: 60.")
+  int seconds = DEFAULT_SECONDS;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Queries a second. Default: 4.")
+  double rate = 4;
+
+  @Option(names = "--queries", paramLabel = "CLASS", split = ",", description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  List<QueryClass> classes = List.of(QueryClass.values());
+
+  @Option(names = "--burst", description = "Then go on for 60 s, with 20 more queries a second in the first 30.")
+  boolean burst;
+
+  @Option(names = "--fault", paramLabel = "FAULT", split = ",", description = "Of ${COMPLETION-CANDIDATES}; spread evenly over the run.")
+  List<Fault> faults = List.of();
+
+  @Option(names = "--fault-seconds", paramLabel = "N", description = "Until the node is restarted or resumed. Default: 8.")
+  int faultSeconds = 8;
+
+  @Option(names = "--no-reingest", description = "Run no ingest beside the queries.")
+  boolean noReingest;
+
+  void check() {
+    if (seconds < 1 || !(rate > 0) || faultSeconds < 1) {
+      throw new UsageException("--seconds, --rate and --fault-seconds must be positive");
+    }
+    if (classes.stream().noneMatch(queryClass -> queryClass.compareTo(QueryClass.Q6) <= 0)) {
+      throw new UsageException("--queries needs one of Q1 to Q6, which every shape has");
+    }
+    int needed = 2 * faults.size() * faultSeconds;
+    if (seconds < needed) {
+      throw new UsageException("these faults need --seconds " + needed + " or more");
+    }
+  }
+
+  /** Each fault has an equal share of the run, and comes a quarter of the way into it. */
+  double faultTime(int index) {
+    return (index + 0.25) * seconds / faults.size();
+  }
+
+  int endTime() {
+    return burst ? seconds + BURST_SECONDS + DRAIN_SECONDS : seconds;
+  }
+}

@@ -1,0 +1,44 @@
+package io.spinecut.bench.load;
+
+import io.spinecut.cli.UsageException;
+import io.spinecut.cli.trial.Specimen;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Hands out queries so that no document is asked the same text twice. */
+public final class QuerySupply {
+  private record Key(String document, QueryClass queryClass) {}
+
+  private final Map<Key, Iterator<Integer>> unused = new HashMap<>();
+  private final long seed;
+
+  public QuerySupply(long seed) {
+    this.seed = seed;
+  }
+
+  /** The reference query first, then its variants in an order that all documents share. */
+  public CheckedQuery next(Specimen specimen, QueryClass queryClass) {
+    int count = specimen.workload().variants(queryClass);
+    Iterator<Integer> variants =
+        unused.computeIfAbsent(new Key(specimen.name(), queryClass), _ -> shuffled(count));
+    if (!variants.hasNext()) {
+      throw new UsageException(
+          "this run needs more than the " + count + " distinct texts of " + queryClass);
+    }
+    return specimen.workload().query(queryClass, variants.next());
+  }
+
+  private Iterator<Integer> shuffled(int count) {
+    List<Integer> variants = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    Collections.shuffle(variants.subList(1, count), new Random(seed));
+    return variants.iterator();
+  }
+}

@@ -1,0 +1,115 @@
+package io.spinecut.bench.load;
+
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.TextTable;
+import io.spinecut.cli.trial.Specimen;
+import io.spinecut.client.DocumentVersion;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.synthetic.Shape;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalDouble;
+
+/** Times each class of query on each document, one query at a time. */
+final class ShapeComparison {
+  private record Cell(Specimen specimen, QueryClass queryClass, List<Specimen.Reply> replies) {}
+
+  private final Testbed testbed;
+  private final QuerySupply supply;
+  private final int warmups;
+  private final List<Cell> cells = new ArrayList<>();
+
+  ShapeComparison(Testbed testbed, int warmups) {
+    this.testbed = testbed;
+    this.supply = new QuerySupply(testbed.seed());
+    this.warmups = warmups;
+  }
+
+  /** The documents take turns, so that drift in the host's speed favours none of them. */
+  void measure(List<Specimen> specimens, QueryClass queryClass, int runs) {
+    List<Cell> row =
+        specimens.stream()
+            .filter(specimen -> specimen.workload().classes().contains(queryClass))
+            .map(specimen -> new Cell(specimen, queryClass, new ArrayList<>()))
+            .toList();
+    for (int run = 0; run < warmups + runs; run++) {
+      for (Cell cell : row) {
+        Specimen specimen = cell.specimen();
+        cell.replies().add(specimen.ask(testbed.client(), supply.next(specimen, queryClass)));
+      }
+    }
+    cells.addAll(row);
+  }
+
+  void report(Terminal terminal) throws IOException {
+    var table =
+        new TextTable(
+            "query", "document", "first ms", "median ms", "worst ms", "M nodes/s a core",
+            "÷ balanced", "supersteps", "bytes a chunk");
+    Map<String, DocumentVersion> versions = new LinkedHashMap<>();
+    for (Cell cell : cells) {
+      DocumentVersion version =
+          versions.computeIfAbsent(
+              cell.specimen().name(), name -> testbed.client().describe(name, null));
+      var stats = cell.replies().getLast().result().stats();
+      Waits waits = waits(cell);
+      OptionalDouble ratio = ratio(cell);
+      table.row(
+          cell.queryClass(),
+          Testbed.label(cell.specimen()),
+          Waits.format(cell.replies().getFirst().millis()),
+          Waits.format(waits.median()),
+          Waits.format(waits.worst()),
+          Math.round(version.nodes() / waits.median() / 1e3 / testbed.cores()),
+          ratio.isPresent() ? String.format(Locale.ROOT, "%.2f", ratio.getAsDouble()) : "",
+          stats.supersteps(),
+          stats.summaryBytes() / version.chunks());
+    }
+    terminal.println("");
+    table.print(terminal);
+    terminal.println("");
+    printWorstRatio(terminal, "Q1 to Q4", true);
+    printWorstRatio(terminal, "other classes", false);
+    double slowest = new Waits(cells.stream().mapToDouble(cell -> waits(cell).median())).worst();
+    terminal.println("slowest median: " + Waits.format(slowest) + " ms");
+  }
+
+  private void printWorstRatio(Terminal terminal, String title, boolean firstFour)
+      throws IOException {
+    var worst =
+        cells.stream()
+            .filter(cell -> cell.queryClass().compareTo(QueryClass.Q4) <= 0 == firstFour)
+            .filter(cell -> cell.specimen().document().shape().isDeep() && ratio(cell).isPresent())
+            .max(Comparator.comparingDouble(cell -> ratio(cell).orElseThrow()));
+    if (worst.isPresent()) {
+      Cell cell = worst.get();
+      terminal.println(
+          String.format(
+              Locale.ROOT,
+              "worst deep ÷ balanced, %s: %.2f (%s on %s)",
+              title,
+              ratio(cell).orElseThrow(),
+              cell.queryClass(),
+              Testbed.label(cell.specimen())));
+    }
+  }
+
+  private Waits waits(Cell cell) {
+    return new Waits(cell.replies().stream().skip(warmups).mapToDouble(Specimen.Reply::millis));
+  }
+
+  /** The median over that of the balanced document in the same format. */
+  private OptionalDouble ratio(Cell cell) {
+    return cells.stream()
+        .filter(other -> other.queryClass() == cell.queryClass())
+        .filter(other -> other.specimen().document().shape() == Shape.BALANCED)
+        .filter(o -> o.specimen().document().notation() == cell.specimen().document().notation())
+        .mapToDouble(balanced -> waits(cell).median() / waits(balanced).median())
+        .findFirst();
+  }
+}

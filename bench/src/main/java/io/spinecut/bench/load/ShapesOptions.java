@@ -1,0 +1,77 @@
+package io.spinecut.bench.load;
+
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.UsageException;
+import io.spinecut.cli.trial.Specimen;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What the comparison of shapes measures. */
+final class ShapesOptions {
+  @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "Of each document. Default: 100MB a core, at most 1GB.")
+  @Nullable Long bytes;
+
+  @Option(names = "--items", paramLabel = "N", description = "Elements in each document, in place of --size.")
+  @Nullable Long items;
+
+  @Option(names = "--depth", paramLabel = "N", description = "At most N levels in the deep shapes.")
+  long depth = SyntheticDocument.NATURAL_DEPTH;
+
+  @Option(names = "--shapes", paramLabel = "SHAPE", split = ",", description = "Default: balanced,random,chain,caterpillar,left-comb,right-comb,versions.")
+  List<Shape> shapes =
+      List.of(
+          Shape.BALANCED, Shape.RANDOM, Shape.CHAIN, Shape.CATERPILLAR, Shape.LEFT_COMB,
+          Shape.RIGHT_COMB, Shape.VERSIONS);
+
+  @Option(names = "--formats", paramLabel = "FORMAT", split = ",", description = "Default: xml.")
+  List<Notation> notations = List.of(Notation.XML);
+
+  @Option(names = "--queries", paramLabel = "CLASS", split = ",", description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  List<QueryClass> classes = List.of(QueryClass.values());
+
+  @Option(names = "--runs", paramLabel = "N", description = "Timed queries a cell. Default: 7.")
+  int runs = 7;
+
+  @Option(names = "--warmups", paramLabel = "N", description = "Untimed ones before. Default: 3.")
+  int warmups = 3;
+
+  void run(Testbed testbed, Terminal terminal) throws IOException {
+    if (runs < 1 || warmups < 0) {
+      throw new UsageException("--runs is at least 1, and --warmups at least 0");
+    }
+    List<Specimen> specimens = testbed.store(documents(testbed));
+    if (testbed.ingestOnly()) {
+      return;
+    }
+    var comparison = new ShapeComparison(testbed, warmups);
+    for (QueryClass queryClass : classes) {
+      comparison.measure(specimens, queryClass, runs);
+    }
+    comparison.report(terminal);
+  }
+
+  private List<SyntheticDocument> documents(Testbed testbed) {
+    long size = bytes != null ? bytes : Math.min(10, testbed.cores()) * 100_000_000L;
+    List<SyntheticDocument> documents = new ArrayList<>();
+    for (Notation notation : notations) {
+      for (Shape shape : shapes) {
+        long levels = shape.isDeep() ? depth : SyntheticDocument.NATURAL_DEPTH;
+        if (shape.supports(notation)) {
+          documents.add(
+              items != null
+                  ? new SyntheticDocument(shape, notation, items, levels, testbed.seed())
+                  : SyntheticDocument.ofSize(shape, notation, size, levels, testbed.seed()));
+        }
+      }
+    }
+    return documents;
+  }
+}
