@@ -77,7 +77,9 @@ public sealed interface Answer {
 
   private static Node node(JsonObject node) {
     SequencedMap<String, String> attributes = new LinkedHashMap<>();
-    node.object("attributes").members().forEach((key, text) -> attributes.put(key, text.toString()));
+    node.object("attributes")
+        .members()
+        .forEach((key, text) -> attributes.put(key, text.toString()));
     return new Node(
         node.number("position"),
         node.number("depth"),

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,7 @@ final class Attempt {
       if (!aborted) {
         endpoint.markSuspect();
       }
-      if (e instanceof SSLHandshakeException
-          && e.getCause() instanceof java.security.GeneralSecurityException) {
+      if (e instanceof SSLHandshakeException && e.getCause() instanceof GeneralSecurityException) {
         String message = endpoint + " has a certificate that isn't trusted: " + e.getMessage();
         throw new ApiException(0, "UNTRUSTED_CERTIFICATE", message, false, e);
       }

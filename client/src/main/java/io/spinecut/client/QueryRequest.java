@@ -1,7 +1,5 @@
 package io.spinecut.client;
 
-import java.util.HexFormat;
-import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,12 @@ import java.util.List;
 public record QueryResult(JsonObject json) {
   /** What it took to answer. */
   public record Stats(
-      long supersteps, long tasks, long retriedTasks, long hedgedTasks, long summaryBytes, long millis) {}
+      long supersteps,
+      long tasks,
+      long retriedTasks,
+      long hedgedTasks,
+      long summaryBytes,
+      long millis) {}
 
   public String id() {
     return json.text("id");

@@ -19,10 +19,10 @@ final class Uploader {
     }
     Request request =
         new Request("PUT", "documents", upload.document())
-            .parameter("format", upload.format())
-            .header("Idempotency-Key", upload.id())
-            .header("If-Match", upload.ifVersion())
-            .stream(() -> counting(upload.source().open(0), sentBytes));
+                .parameter("format", upload.format())
+                .header("Idempotency-Key", upload.id())
+                .header("If-Match", upload.ifVersion())
+                .stream(() -> counting(upload.source().open(0), sentBytes));
     return new DocumentVersion(
         transport.call(upload.source().repeatable() ? request : request.once()));
   }

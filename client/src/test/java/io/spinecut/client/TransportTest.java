@@ -34,7 +34,8 @@ class TransportTest {
   @Test
   void repeatsTheSameRequestAfterRetryableErrors() throws IOException {
     try (var server =
-        new FakeCoordinator((self, _) -> self.requests.size() < 3 ? error(503, "BUSY", true) : OK)) {
+        new FakeCoordinator(
+            (self, _) -> self.requests.size() < 3 ? error(503, "BUSY", true) : OK)) {
       assertThat(transport(server.url()).call(request()).flag("ok")).isTrue();
       assertThat(server.requests)
           .hasSize(3)
@@ -81,11 +82,10 @@ class TransportTest {
   @Test
   void waitsForASlowReplyWhileTheCoordinatorIsHealthy() throws IOException {
     try (var server =
-        new FakeCoordinator(
-            (self, _) -> {
-              self.probes.acquire(5);
-              return OK;
-            })) {
+        new FakeCoordinator((self, _) -> {
+          self.probes.acquire(5);
+          return OK;
+        })) {
       assertThat(transport(server.url()).call(request()).flag("ok")).isTrue();
       assertThat(server.requests).hasSize(1);
     }

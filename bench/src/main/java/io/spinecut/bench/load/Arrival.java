@@ -11,7 +11,8 @@ record Arrival(double time, Specimen specimen, CheckedQuery query) {
    * @param millis from the planned time, not from when it was sent; infinite for a refusal
    * @param error the refusal's code, or ""
    */
-  record Outcome(Arrival arrival, double millis, long retriedTasks, long hedgedTasks, String error) {
+  record Outcome(
+      Arrival arrival, double millis, long retriedTasks, long hedgedTasks, String error) {
     double end() {
       return arrival.time() + millis / 1e3;
     }

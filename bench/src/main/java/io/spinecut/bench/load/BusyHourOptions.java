@@ -16,7 +16,12 @@ final class BusyHourOptions {
   /** A burst's queries are reported apart until this long after it, the time it has to drain. */
   static final int DRAIN_SECONDS = 30;
 
-  @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "Of the largest of nine documents; the smallest is a quarter. Default: 100MB a core, at most 1GB. The target is set at 1GB a core.")
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description =
+          "Of the largest of nine documents; the smallest is a quarter. Default: 100MB a core, at most 1GB. The target is set at 1GB a core.")
   @Nullable Long bytes;
 
   @Option(names = "--seconds", paramLabel = "N", description = "Of arrivals. Default: 60.")
@@ -25,16 +30,29 @@ final class BusyHourOptions {
   @Option(names = "--rate", paramLabel = "N", description = "Queries a second. Default: 4.")
   double rate = 4;
 
-  @Option(names = "--queries", paramLabel = "CLASS", split = ",", description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  @Option(
+      names = "--queries",
+      paramLabel = "CLASS",
+      split = ",",
+      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
   List<QueryClass> classes = List.of(QueryClass.values());
 
-  @Option(names = "--burst", description = "Then go on for 60 s, with 20 more queries a second in the first 30.")
+  @Option(
+      names = "--burst",
+      description = "Then go on for 60 s, with 20 more queries a second in the first 30.")
   boolean burst;
 
-  @Option(names = "--fault", paramLabel = "FAULT", split = ",", description = "Of ${COMPLETION-CANDIDATES}; spread evenly over the run.")
+  @Option(
+      names = "--fault",
+      paramLabel = "FAULT",
+      split = ",",
+      description = "Of ${COMPLETION-CANDIDATES}; spread evenly over the run.")
   List<Fault> faults = List.of();
 
-  @Option(names = "--fault-seconds", paramLabel = "N", description = "Until the node is restarted or resumed. Default: 8.")
+  @Option(
+      names = "--fault-seconds",
+      paramLabel = "N",
+      description = "Until the node is restarted or resumed. Default: 8.")
   int faultSeconds = 8;
 
   @Option(names = "--no-reingest", description = "Run no ingest beside the queries.")

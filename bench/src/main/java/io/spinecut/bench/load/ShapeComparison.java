@@ -49,8 +49,15 @@ final class ShapeComparison {
   void report(Terminal terminal) throws IOException {
     var table =
         new TextTable(
-            "query", "document", "first ms", "median ms", "worst ms", "M nodes/s a core",
-            "÷ balanced", "supersteps", "bytes a chunk");
+            "query",
+            "document",
+            "first ms",
+            "median ms",
+            "worst ms",
+            "M nodes/s a core",
+            "÷ balanced",
+            "supersteps",
+            "bytes a chunk");
     Map<String, DocumentVersion> versions = new LinkedHashMap<>();
     for (Cell cell : cells) {
       DocumentVersion version =

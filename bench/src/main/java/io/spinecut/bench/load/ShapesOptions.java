@@ -16,25 +16,45 @@ import picocli.CommandLine.Option;
 
 /** What the comparison of shapes measures. */
 final class ShapesOptions {
-  @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "Of each document. Default: 100MB a core, at most 1GB.")
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Of each document. Default: 100MB a core, at most 1GB.")
   @Nullable Long bytes;
 
-  @Option(names = "--items", paramLabel = "N", description = "Elements in each document, in place of --size.")
+  @Option(
+      names = "--items",
+      paramLabel = "N",
+      description = "Elements in each document, in place of --size.")
   @Nullable Long items;
 
   @Option(names = "--depth", paramLabel = "N", description = "At most N levels in the deep shapes.")
   long depth = SyntheticDocument.NATURAL_DEPTH;
 
-  @Option(names = "--shapes", paramLabel = "SHAPE", split = ",", description = "Default: balanced,random,chain,caterpillar,left-comb,right-comb,versions.")
+  @Option(
+      names = "--shapes",
+      paramLabel = "SHAPE",
+      split = ",",
+      description = "Default: balanced,random,chain,caterpillar,left-comb,right-comb,versions.")
   List<Shape> shapes =
       List.of(
-          Shape.BALANCED, Shape.RANDOM, Shape.CHAIN, Shape.CATERPILLAR, Shape.LEFT_COMB,
-          Shape.RIGHT_COMB, Shape.VERSIONS);
+          Shape.BALANCED,
+          Shape.RANDOM,
+          Shape.CHAIN,
+          Shape.CATERPILLAR,
+          Shape.LEFT_COMB,
+          Shape.RIGHT_COMB,
+          Shape.VERSIONS);
 
   @Option(names = "--formats", paramLabel = "FORMAT", split = ",", description = "Default: xml.")
   List<Notation> notations = List.of(Notation.XML);
 
-  @Option(names = "--queries", paramLabel = "CLASS", split = ",", description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  @Option(
+      names = "--queries",
+      paramLabel = "CLASS",
+      split = ",",
+      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
   List<QueryClass> classes = List.of(QueryClass.values());
 
   @Option(names = "--runs", paramLabel = "N", description = "Timed queries a cell. Default: 7.")

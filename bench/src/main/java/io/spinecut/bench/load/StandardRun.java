@@ -17,7 +17,11 @@ import picocli.CommandLine.Option;
     },
     footer = {"  spinecut bench", "  spinecut bench --size 2GB --workers 8"})
 public final class StandardRun extends BaseCommand {
-  @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "Of each shape, and of the busy hour's largest document.")
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Of each shape, and of the busy hour's largest document.")
   @Nullable Long bytes;
 
   @Option(names = "--seconds", paramLabel = "N", description = "Of the busy hour. Default: 60.")

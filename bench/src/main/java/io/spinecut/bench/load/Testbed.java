@@ -111,7 +111,8 @@ public final class Testbed implements AutoCloseable {
     List<Specimen> specimens = documents.stream().map(d -> new Specimen(name(d), d)).toList();
     Set<String> present =
         client.documents().stream().map(DocumentVersion::document).collect(Collectors.toSet());
-    var table = new TextTable("document", "source", "nodes", "depth", "chunks", "stored", "ingest MB/s");
+    var table =
+        new TextTable("document", "source", "nodes", "depth", "chunks", "stored", "ingest MB/s");
     for (Specimen specimen : specimens) {
       String rate = "";
       if (present.add(specimen.name())) {
@@ -142,7 +143,8 @@ public final class Testbed implements AutoCloseable {
 
   /** Holds everything that decides the content, so a document of this name is the right one. */
   private static String name(SyntheticDocument d) {
-    return "bench-%s-%s-%d-%d-%d".formatted(d.shape(), d.notation(), d.items(), d.depth(), d.seed());
+    return "bench-%s-%s-%d-%d-%d"
+        .formatted(d.shape(), d.notation(), d.items(), d.depth(), d.seed());
   }
 
   public static String label(Specimen specimen) {

@@ -11,24 +11,40 @@ import picocli.CommandLine.Option;
 
 /** Which cluster a benchmark runs on. Mix this into a command, and open a {@link Testbed}. */
 public final class TestbedOptions {
-  @Option(names = "--dir", paramLabel = "DIR", description = "Use the cluster that 'up' started in DIR. Default: SPINECUT_URL's, else a new one.")
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "Use the cluster that 'up' started in DIR. Default: SPINECUT_URL's, else a new one.")
   @Nullable Path dir;
 
   @Option(names = "--workers", paramLabel = "N", description = "In a new cluster. Default: 4.")
   int workers = ClusterPlan.DEFAULT_WORKERS;
 
-  @Option(names = "--coordinators", paramLabel = "N", description = "In a new cluster, apart from the catalog nodes. Default: 0.")
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "In a new cluster, apart from the catalog nodes. Default: 0.")
   int coordinators;
 
-  @Option(names = "--scratch", paramLabel = "DIR", description = "Where a new cluster lives until the end. Default: $TMPDIR.")
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where a new cluster lives until the end. Default: $TMPDIR.")
   Path scratch = TemporaryCluster.defaultParent();
 
   @Mixin SizingOptions sizing;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Of documents and arrivals. Default: fresh. Documents already stored aren't sent again.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description =
+          "Of documents and arrivals. Default: fresh. Documents already stored aren't sent again.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
-  @Option(names = "--ingest-only", description = "Store the documents and stop. Measure later with the same seed and sizes.")
+  @Option(
+      names = "--ingest-only",
+      description = "Store the documents and stop. Measure later with the same seed and sizes.")
   boolean ingestOnly;
 
   @Option(names = "--keep", description = "Leave the documents that this run stores.")

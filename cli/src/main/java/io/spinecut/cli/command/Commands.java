@@ -9,8 +9,24 @@ public final class Commands {
   /** In the order of the help page. */
   static final List<String> NAMES =
       List.of(
-          "demo", "up", "down", "ingest", "query", "eval", "explain", "describe", "cancel", "export",
-          "ls", "rm", "status", "generate", "bench", "init", "node", "workers", "token", "drain",
+          "demo",
+          "up",
+          "down",
+          "ingest",
+          "query",
+          "describe",
+          "cancel",
+          "export",
+          "ls",
+          "rm",
+          "status",
+          "generate",
+          "bench",
+          "init",
+          "node",
+          "workers",
+          "token",
+          "drain",
           "completion");
 
   private Commands() {}
@@ -29,8 +45,7 @@ public final class Commands {
       case "down" -> new DownCommand(terminal);
       case "ingest" -> new IngestCommand(terminal);
       case "query" -> new QueryCommand(terminal);
-      case "eval" -> new EvalCommand(terminal);
-      case "explain" -> new ExplainCommand(terminal);
+
       case "describe" -> new DescribeCommand(terminal);
       case "cancel" -> new CancelCommand(terminal);
       case "export" -> new ExportCommand(terminal);

@@ -25,7 +25,11 @@ import picocli.CommandLine.Option;
 final class DemoCommand extends BaseCommand {
   private static final int RUNS = 7;
 
-  @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "Of each document. Default: 200MB.")
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Of each document. Default: 200MB.")
   long bytes = 200_000_000;
 
   @Option(names = "--workers", paramLabel = "N", description = "Default: 4.")

@@ -20,14 +20,22 @@ import picocli.CommandLine.Option;
       "  spinecut generate --shape threads --size 100MB --format jsonl --seed 7"
     })
 final class GenerateCommand extends BaseCommand {
-  @Option(names = "--shape", required = true, paramLabel = "SHAPE", description = "One of ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--shape",
+      required = true,
+      paramLabel = "SHAPE",
+      description = "One of ${COMPLETION-CANDIDATES}.")
   Shape shape;
 
   @ArgGroup(multiplicity = "1")
   Extent extent;
 
   static final class Extent {
-    @Option(names = "--size", paramLabel = "SIZE", converter = ByteSize.class, description = "About this many bytes, such as 20GB.")
+    @Option(
+        names = "--size",
+        paramLabel = "SIZE",
+        converter = ByteSize.class,
+        description = "About this many bytes, such as 20GB.")
     long bytes;
 
     @Option(names = "--items", paramLabel = "N", description = "Exactly N elements, or records.")
@@ -43,7 +51,11 @@ final class GenerateCommand extends BaseCommand {
   @Option(names = "--format", paramLabel = "xml|json|jsonl", description = "Default: xml.")
   Notation notation = Notation.XML;
 
-  @Option(names = "--offset", paramLabel = "BYTES", converter = ByteSize.class, description = "Start at this byte of the document.")
+  @Option(
+      names = "--offset",
+      paramLabel = "BYTES",
+      converter = ByteSize.class,
+      description = "Start at this byte of the document.")
   long offset;
 
   GenerateCommand(Terminal terminal) {

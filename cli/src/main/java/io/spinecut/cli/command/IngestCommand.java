@@ -54,7 +54,9 @@ final class IngestCommand extends ClientCommand {
   protected void run() throws IOException {
     Source source = SourceOptions.open(file, terminal);
     String uploadId = id != null ? id : Ids.next();
-    var upload = new Upload(uploadId, document, input.format(file), source, input.dtd(), ifVersion);
+    var upload =
+        new Upload(
+            uploadId, document, input.format(file).toString(), source, input.dtd(), ifVersion);
     long size = source.size().orElse(Meter.UNKNOWN);
     DocumentVersion saved;
     try (Meter meter = Meter.ofBytes(terminal)) {

@@ -17,7 +17,11 @@ final class InitCommand extends BaseCommand {
   @Parameters(paramLabel = "DIR", description = "The folder to write them to.")
   Path dir;
 
-  @Option(names = "--host", paramLabel = "HOST", split = ",", description = "A name or address by which clients reach a coordinator. Repeatable.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      split = ",",
+      description = "A name or address by which clients reach a coordinator. Repeatable.")
   List<String> hosts = new ArrayList<>();
 
   @Option(names = "--renew", description = "Issue new certificates from the authority in DIR.")
@@ -38,6 +42,9 @@ final class InitCommand extends BaseCommand {
         .err()
         .printf(
             "Wrote %s. Keep %s and %s off the nodes; give %s to clients.%n",
-            dir, ClusterSecrets.AUTHORITY_KEY, ClusterSecrets.ADMIN_TOKEN, ClusterSecrets.AUTHORITY);
+            dir,
+            ClusterSecrets.AUTHORITY_KEY,
+            ClusterSecrets.ADMIN_TOKEN,
+            ClusterSecrets.AUTHORITY);
   }
 }

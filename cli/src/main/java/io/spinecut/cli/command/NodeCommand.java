@@ -18,7 +18,9 @@ final class NodeCommand extends BaseCommand {
   @Option(names = "--config", required = true, paramLabel = "FILE", description = "Its settings.")
   Path file;
 
-  @Option(names = "--bootstrap", description = "Only prepare the folder of one of a new cluster's five catalog nodes.")
+  @Option(
+      names = "--bootstrap",
+      description = "Only prepare the folder of one of a new cluster's five catalog nodes.")
   boolean bootstrap;
 
   NodeCommand(Terminal terminal) {

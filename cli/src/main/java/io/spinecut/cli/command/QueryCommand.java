@@ -99,7 +99,8 @@ final class QueryCommand extends ClientCommand {
 
   private void cancel(ClientSettings settings, String queryId) {
     try {
-      String state = new SpinecutClient(settings.withPatience(Duration.ofSeconds(2))).cancel(queryId);
+      String state =
+          new SpinecutClient(settings.withPatience(Duration.ofSeconds(2))).cancel(queryId);
       terminal.err().println("spinecut: query " + queryId + " is " + state);
     } catch (ApiException e) {
       terminal.err().println("spinecut: could not cancel " + queryId + ": " + e.getMessage());

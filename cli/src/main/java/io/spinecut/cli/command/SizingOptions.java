@@ -11,13 +11,23 @@ import picocli.CommandLine.Option;
 public final class SizingOptions {
   private static final long SMALLEST_HEAP_BYTES = 32L << 20;
 
-  @Option(names = "--cores", paramLabel = "N", description = "The cores that the workers share. Default: all.")
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "The cores that the workers share. Default: all.")
   int cores = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--worker-heap", paramLabel = "SIZE", converter = ByteSize.class, description = "Each worker's largest heap. Default: 256MiB.")
+  @Option(
+      names = "--worker-heap",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Each worker's largest heap. Default: 256MiB.")
   long workerHeap = JvmSizing.DEFAULT_WORKER_HEAP_BYTES;
 
-  @Option(names = "--jvm-option", paramLabel = "FLAG", description = "Pass a flag to each node's JVM. Repeatable.")
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "FLAG",
+      description = "Pass a flag to each node's JVM. Repeatable.")
   List<String> flags = new ArrayList<>();
 
   public JvmSizing sizing() {

@@ -2,23 +2,16 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
 import io.spinecut.client.Source;
+import io.spinecut.formats.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How to read a FILE argument. */
 final class SourceOptions {
   static final String HELP = "XML, JSON or JSON Lines, compressed or not; - is standard input.";
-
-  /** The values of {@code --format}. */
-  enum Format {
-    XML,
-    JSON,
-    JSONL
-  }
 
   @Option(
       names = "--format",
@@ -33,16 +26,8 @@ final class SourceOptions {
     return file.toString().equals("-") ? Source.of(terminal.in()) : Source.of(file);
   }
 
-  String format(Path file) {
-    if (format != null) {
-      return format.name().toLowerCase(Locale.ROOT);
-    }
-    String name = file.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|bz2|xz|zstd?)$", "");
-    return switch (name.substring(name.lastIndexOf('.') + 1)) {
-      case "json", "geojson" -> "json";
-      case "jsonl", "ndjson" -> "jsonl";
-      default -> "xml";
-    };
+  Format format(Path file) {
+    return format != null ? format : Format.ofFileName(file.toString());
   }
 
   byte @Nullable [] dtd() throws IOException {

@@ -33,7 +33,9 @@ final class StatusCommand extends ClientCommand {
     terminal.println(
         "catalog: %d of %d voters up, leader %s"
             .formatted(
-                catalog.count("votersUp"), catalog.count("voters"), status.leader().orElse("none")));
+                catalog.count("votersUp"),
+                catalog.count("voters"),
+                status.leader().orElse("none")));
     terminal.println(
         "%d documents in %d chunks: %d short of copies, %d out of reach%s\n"
             .formatted(

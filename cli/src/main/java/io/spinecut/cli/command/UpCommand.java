@@ -20,13 +20,22 @@ final class UpCommand extends BaseCommand {
   @Option(names = "--dir", paramLabel = "DIR", description = "Its folder. Default: ~/.spinecut.")
   @Nullable Path dir;
 
-  @Option(names = "--workers", paramLabel = "N", description = "Have at least N workers. Default: 4 in a new cluster.")
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Have at least N workers. Default: 4 in a new cluster.")
   @Nullable Integer workers;
 
-  @Option(names = "--port", paramLabel = "P", description = "A new cluster's first API port; 0 is any. Default: 7400 if it is free.")
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "A new cluster's first API port; 0 is any. Default: 7400 if it is free.")
   @Nullable Integer port;
 
-  @Option(names = "--coordinators", paramLabel = "N", description = "Serve the API from N nodes of their own, not from the catalog nodes.")
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "Serve the API from N nodes of their own, not from the catalog nodes.")
   int coordinators;
 
   @Option(names = "--no-warmup", description = "Start sooner, and answer the first queries slower.")
@@ -52,6 +61,8 @@ final class UpCommand extends BaseCommand {
             """,
             started, cluster.group().nodes().size(), ClusterFile.in(cluster.group().dir()));
     terminal.println(
-        cluster.clientSettings().urls().stream().map(URI::toString).collect(Collectors.joining(",")));
+        cluster.clientSettings().urls().stream()
+            .map(URI::toString)
+            .collect(Collectors.joining(",")));
   }
 }

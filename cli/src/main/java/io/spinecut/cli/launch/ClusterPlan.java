@@ -44,6 +44,10 @@ public record ClusterPlan(
     return new ClusterPlan(workers, coordinators, port, newSizing, detached, warmup);
   }
 
+  public ClusterPlan detach() {
+    return new ClusterPlan(workers, coordinators, port, sizing, true, warmup);
+  }
+
   public ClusterPlan withoutWarmup() {
     return new ClusterPlan(workers, coordinators, port, sizing, detached, false);
   }

@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param extraFlags go last on each node's command line, so they override the others
  */
-public record JvmSizing(int cores, long memoryBytes, long workerHeapBytes, List<String> extraFlags) {
+public record JvmSizing(
+    int cores, long memoryBytes, long workerHeapBytes, List<String> extraFlags) {
   public static final long DEFAULT_WORKER_HEAP_BYTES = 256L << 20;
 
   private static final List<String> COMMON =

@@ -149,15 +149,14 @@ public final class NodeGroup {
     List<Callable<NodeProcess>> stops = new ArrayList<>();
     for (NodeProcess node : nodes()) {
       if (node.isRunning()) {
-        stops.add(
-            () -> {
-              if (grace.isZero()) {
-                node.kill();
-              } else {
-                node.stop(grace);
-              }
-              return node;
-            });
+        stops.add(() -> {
+          if (grace.isZero()) {
+            node.kill();
+          } else {
+            node.stop(grace);
+          }
+          return node;
+        });
       }
     }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {

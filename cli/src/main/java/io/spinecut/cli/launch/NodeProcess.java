@@ -5,6 +5,7 @@ import io.spinecut.cluster.node.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -181,7 +182,7 @@ public final class NodeProcess {
   String logTail() throws IOException {
     try (var in = Files.newInputStream(log)) {
       in.skipNBytes(Math.max(0, Files.size(log) - 1_500));
-      return new String(in.readAllBytes(), java.nio.charset.StandardCharsets.UTF_8).strip();
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8).strip();
     }
   }
 

@@ -1,7 +1,7 @@
 package io.spinecut.cli.output;
 
-import io.spinecut.client.JsonObject;
 import io.spinecut.cli.Terminal;
+import io.spinecut.client.JsonObject;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

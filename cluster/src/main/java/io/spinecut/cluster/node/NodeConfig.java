@@ -140,6 +140,11 @@ public final class NodeConfig {
     }
   }
 
+  /** The keys that were given, as they were given. */
+  public Map<String, String> values() {
+    return Map.copyOf(values);
+  }
+
   public Role role() {
     String name = required("role");
     for (Role role : Role.values()) {
