@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -56,8 +57,7 @@ public final class Execution {
         boolean internal = e.kind() == SpinecutException.Kind.INTERNAL;
         yield say(err, e.code() + ": " + e.getMessage(), status(e.retryable(), internal));
       }
-      case UncheckedIOException e when e.getCause() instanceof IOException cause ->
-          report(cause, err);
+      case UncheckedIOException e -> report(Objects.requireNonNull(e.getCause()), err);
       case NoSuchFileException e -> say(err, e.getFile() + ": no such file", WRONG_INPUT);
       case AccessDeniedException e -> say(err, e.getFile() + ": permission denied", WRONG_INPUT);
       case IOException e when "Broken pipe".equals(e.getMessage()) -> CLOSED_PIPE;
