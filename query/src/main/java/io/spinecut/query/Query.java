@@ -1,0 +1,60 @@
+package io.spinecut.query;
+
+import io.spinecut.query.compile.Compiler;
+import io.spinecut.query.engine.Driver;
+import io.spinecut.query.engine.Explanation;
+import io.spinecut.query.engine.Plan;
+import io.spinecut.tree.Layout;
+import io.spinecut.tree.Profile;
+import java.util.List;
+
+/** An accepted query, which can run on any document. It is immutable. */
+public final class Query {
+  /**
+   * A profile that rules nothing out. The plan made with it is the longest that the query can have.
+   */
+  private static final Profile ANY_DOCUMENT = Recipe.profile(_ -> true);
+
+  /** An answer, the supersteps that it took, and advice for the user. */
+  public record Result(Answer answer, int supersteps, List<String> hints) {}
+
+  private final String text;
+  private final Compiler compiler;
+
+  Query(String text) {
+    this.text = text;
+    this.compiler = Compiler.of(text);
+  }
+
+  /** Throws if the query is malformed, past a limit, or can't run in linear time. */
+  public static Query parse(String text) {
+    Query query = new Query(text);
+    var _ = query.plan(ANY_DOCUMENT, Page.FIRST);
+    return query;
+  }
+
+  public String text() {
+    return text;
+  }
+
+  /** The most that the query takes, on any document. */
+  public String explain() {
+    return explain(ANY_DOCUMENT);
+  }
+
+  /** What the query takes on one document, whose profile may let it leave out checks and passes. */
+  public String explain(Profile profile) {
+    return Explanation.of(plan(profile, Page.FIRST));
+  }
+
+  /** Throws the query's error, if it has one, or whatever the executor throws. */
+  public Result run(Layout layout, Page page, SuperstepExecutor executor) {
+    Recipe recipe = Recipe.write(this, layout.profile(), page);
+    Answer answer = new Driver(recipe.plan(), layout).run(recipe.bytes(), executor);
+    return new Result(answer, recipe.plan().supersteps(), recipe.plan().hints());
+  }
+
+  Plan plan(Profile profile, Page page) {
+    return new Plan(compiler.compile(profile), page);
+  }
+}

@@ -1,0 +1,74 @@
+package io.spinecut.query;
+
+import io.spinecut.query.engine.Messages;
+import io.spinecut.query.engine.Plan;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.SpinecutException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.IOException;
+import java.util.function.Predicate;
+
+/**
+ * A plan, and the few bytes from which a worker makes the same one: the query's text, the page, and
+ * the answers that the document's profile gave the compiler, in the order it asked.
+ */
+record Recipe(Plan plan, byte[] bytes) {
+  /** Rises whenever the same recipe would give another plan, or a task's messages change. */
+  private static final int ENGINE_VERSION = 1;
+
+  static Recipe write(Query query, Profile profile, Page page) {
+    ByteArrayOutputStream answers = new ByteArrayOutputStream();
+    Profile recording =
+        profile(question -> {
+          boolean answer = question.test(profile);
+          answers.write(answer ? 1 : 0);
+          return answer;
+        });
+    Plan plan = query.plan(recording, page);
+    return new Recipe(
+        plan,
+        Messages.encode(out -> {
+          Wire.writeLong(out, ENGINE_VERSION);
+          Wire.writeString(out, query.text());
+          Wire.writeLong(out, page.offset());
+          Wire.writeLong(out, page.limit());
+          Wire.writeBytes(out, answers.toByteArray());
+        }));
+  }
+
+  static Plan follow(byte[] bytes) throws IOException {
+    DataInput in = Messages.reader(bytes);
+    if (Wire.readLong(in) != ENGINE_VERSION) {
+      throw SpinecutException.unavailable(
+          "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
+    }
+    Query query = new Query(Wire.readString(in));
+    Page page = new Page(Wire.readLong(in), Wire.readInt(in));
+    ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
+    return query.plan(profile(_ -> answers.read() == 1), page);
+  }
+
+  /** A profile that hands every question to one function. */
+  static Profile profile(Predicate<Predicate<Profile>> answerer) {
+    return new Profile() {
+      @Override
+      public boolean mayOccur(LabelTest test) {
+        return answerer.test(profile -> profile.mayOccur(test));
+      }
+
+      @Override
+      public boolean mayHaveChildRows(LabelTest test) {
+        return answerer.test(profile -> profile.mayHaveChildRows(test));
+      }
+
+      @Override
+      public boolean mayBeNonNumeric(LabelTest test) {
+        return answerer.test(profile -> profile.mayBeNonNumeric(test));
+      }
+    };
+  }
+}

@@ -1,0 +1,91 @@
+package io.spinecut.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.spinecut.query.engine.Messages;
+import io.spinecut.query.engine.Plan;
+import io.spinecut.query.engine.Sweep;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.Chunk;
+import java.io.DataInput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
+
+/** Runs tasks on a worker. One instance serves every thread; all that it keeps is a cache. */
+public final class TaskRunner {
+  private static final int MAX_PLANS = 128;
+  private static final int MAX_SHARED_BYTES = 4 << 20;
+  private static final long MAX_KEPT_SCRATCH_BYTES = 16 << 20;
+  private static final Duration LIFETIME = Duration.ofSeconds(30);
+
+  /** A plan, and the tile summaries that its passes have left on this worker. */
+  private record Planned(Plan plan, Map<Chunk, Sweep.TileSummaries> summaries) {}
+
+  private record Prepared(Planned planned, Sweep sweep) {}
+
+  private final Cache<ByteBuffer, Planned> plans =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_PLANS)
+          .expireAfterAccess(LIFETIME)
+          .executor(Runnable::run)
+          .build();
+  private final Cache<ByteBuffer, Prepared> sweeps =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_SHARED_BYTES)
+          .<ByteBuffer, Prepared>weigher((key, _) ->
+              Math.clamp(key.capacity(), MAX_SHARED_BYTES / MAX_PLANS, MAX_SHARED_BYTES / 2))
+          .expireAfterAccess(LIFETIME)
+          .executor(Runnable::run)
+          .build();
+  private final Deque<Scratch> idleScratch = new ConcurrentLinkedDeque<>();
+
+  /**
+   * Runs one task of a {@link Superstep}. The result depends on nothing but the bytes and the
+   * chunk's content. Passing the same {@code Chunk} object in later supersteps saves work.
+   *
+   * @param cancelled polled between tiles; if it says so, this throws
+   */
+  public byte[] run(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
+    Prepared prepared = sweeps.get(ByteBuffer.wrap(shared), _ -> prepare(shared));
+    Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
+    Sweep.TileSummaries kept = summaries.computeIfAbsent(chunk, _ -> new Sweep.TileSummaries());
+    Scratch idle = idleScratch.pollFirst();
+    Scratch scratch = idle == null ? new Scratch() : idle;
+    try {
+      return Messages.encode(
+          out -> prepared.sweep.run(chunk, kept, scratch, cancelled, Messages.reader(input), out));
+    } finally {
+      if (prepared.sweep.isLast()) {
+        summaries.remove(chunk);
+      }
+      if (scratch.footprint() <= MAX_KEPT_SCRATCH_BYTES) {
+        idleScratch.addFirst(scratch);
+      }
+    }
+  }
+
+  private Prepared prepare(byte[] shared) {
+    try {
+      DataInput in = Messages.reader(shared);
+      byte[] recipe = Wire.readBytes(in);
+      Planned planned = plans.getIfPresent(ByteBuffer.wrap(recipe));
+      if (planned == null) {
+        planned =
+            new Planned(Recipe.follow(recipe), Collections.synchronizedMap(new WeakHashMap<>()));
+        plans.put(ByteBuffer.wrap(recipe), planned);
+      }
+      return new Prepared(planned, new Sweep(planned.plan, in));
+    } catch (IOException e) {
+      throw new UncheckedIOException("a superstep's message is malformed", e);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Slice;
+import java.util.function.Predicate;
+
+/** One column's strings on the rows of a mask, and another's elsewhere. */
+public final class ChosenTexts extends Texts {
+  private final long[] mask;
+  private final Texts chosen;
+  private final Texts others;
+
+  public ChosenTexts(Scratch scratch, long[] mask, Texts chosen, Texts others) {
+    super(scratch);
+    this.mask = mask;
+    this.chosen = chosen;
+    this.others = others;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    (Bits.get(mask, row) ? chosen : others).read(row, into);
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] rows) {
+    long[] rest = scratch.andNot(rows, mask);
+    Bits.and(rows, mask, rows, scratch.rows());
+    if (!scratch.isEmpty(rows)) {
+      chosen.retain(test, rows);
+    }
+    if (!scratch.isEmpty(rest)) {
+      others.retain(test, rest);
+      Bits.or(rows, rest, rows, scratch.rows());
+    }
+  }
+
+  @Override
+  public Numbers numbers(long[] rows) {
+    return NumberMath.choose(
+        mask, chosen.numbers(scratch.and(rows, mask)), others.numbers(scratch.andNot(rows, mask)));
+  }
+}

@@ -1,0 +1,202 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Lanes;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.ValueColumn;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers as longs over a power of ten, with a bound on their magnitude. A stored column or a
+ * constant is spread into an array only if an operation can't do without.
+ */
+public final class Narrow extends Numbers {
+  /** Magnitudes stay below this, so that two of them always add up safely. */
+  public static final long LIMIT = 1L << 62;
+
+  static final long TOO_LARGE = Long.MIN_VALUE;
+
+  private final int scale;
+  private final Store store;
+  private long bound;
+
+  private Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
+    super(scratch, valid);
+    this.scale = scale;
+    this.bound = bound;
+    this.store = store;
+  }
+
+  /** Wraps an array whose valid rows have a magnitude of at most {@code bound}. */
+  public static Narrow of(Scratch scratch, long[] valid, long[] values, int scale, long bound) {
+    Store store = new Store(null, 0, false);
+    store.values = values;
+    return new Narrow(scratch, valid, scale, bound, store);
+  }
+
+  static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
+    return new Narrow(scratch, valid, scale, Math.abs(unscaled), new Store(null, unscaled, true));
+  }
+
+  static Narrow stored(Scratch scratch, long[] numeric, ValueColumn column) {
+    long bound = Math.max(Math.abs(column.minimum()), Math.abs(column.maximum()));
+    Store store = new Store(column, 0, false);
+    store.nonZero = numeric;
+    return new Narrow(scratch, numeric, column.scale(), bound, store);
+  }
+
+  /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
+  static long unscale(BigDecimal value, int scale) {
+    BigInteger unscaled = value.setScale(scale).unscaledValue();
+    return unscaled.bitLength() < 62 ? unscaled.longValue() : TOO_LARGE;
+  }
+
+  /** The product of two bounds, or {@link #LIMIT} if it is no less. */
+  static long times(long left, long right) {
+    long product = left * right;
+    return Math.multiplyHigh(left, right) != 0 || product < 0 ? LIMIT : Math.min(product, LIMIT);
+  }
+
+  public int scale() {
+    return scale;
+  }
+
+  /** No valid unscaled number has a greater magnitude. */
+  public long bound() {
+    return bound;
+  }
+
+  boolean isConstant() {
+    return store.isConstant;
+  }
+
+  long constantValue() {
+    return store.constant;
+  }
+
+  @Override
+  public BigDecimal get(int row) {
+    return BigDecimal.valueOf(unscaled(row), scale);
+  }
+
+  long unscaled(int row) {
+    return store.isConstant ? store.constant : values()[row];
+  }
+
+  @Override
+  public Narrow where(long[] rows) {
+    return new Narrow(scratch, scratch.and(valid, rows), scale, bound, store);
+  }
+
+  /** The unscaled numbers. Rows that aren't valid hold anything. */
+  public long[] values() {
+    long[] values = store.values;
+    if (values == null) {
+      values = scratch.longs();
+      if (store.column != null) {
+        store.column.unscaled(values);
+      } else {
+        Arrays.fill(values, 0, scratch.rows(), store.constant);
+      }
+      store.values = values;
+    }
+    return values;
+  }
+
+  /** The unscaled numbers, with {@code filler} on the rows that aren't valid, bar the hole. */
+  long[] filled(long filler, long[] real) {
+    if (store.isConstant) {
+      return Lanes.choose(valid, store.constant, filler, scratch.longs(), scratch.rows());
+    }
+    long[] suspect = filler == 0 && store.nonZero != null ? store.nonZero : real;
+    return scratch.isEmpty(scratch.andNot(suspect, valid))
+        ? values()
+        : Lanes.choose(valid, values(), filler, scratch.longs(), scratch.rows());
+  }
+
+  /**
+   * Whether {@code factor} times any magnitude is in range, measuring them if the bound is loose.
+   */
+  boolean hasRoomFor(long factor) {
+    if (times(bound, factor) == LIMIT && !store.isConstant && !scratch.isEmpty(valid)) {
+      bound = Math.max(Math.abs(minimum()), Math.abs(maximum()));
+    }
+    return times(bound, factor) < LIMIT;
+  }
+
+  /** The same numbers at a scale that is no smaller, or null if they don't fit. */
+  @Nullable Narrow atScale(int wanted) {
+    if (wanted == scale) {
+      return this;
+    }
+    if (bound == 0) {
+      return constant(scratch, valid, 0, wanted);
+    }
+    long factor = wanted - scale > 18 ? LIMIT : Math.powExact(10L, wanted - scale);
+    return hasRoomFor(factor) ? affine(factor, 0, wanted) : null;
+  }
+
+  /**
+   * Each unscaled number times {@code factor} plus {@code offset}. The caller knows that it fits.
+   */
+  Narrow affine(long factor, long offset, int newScale) {
+    if (store.isConstant) {
+      return constant(scratch, valid, store.constant * factor + offset, newScale);
+    }
+    long[] values = Lanes.affine(values(), factor, offset, scratch.longs(), scratch.rows());
+    return of(scratch, valid, values, newScale, bound * Math.abs(factor) + Math.abs(offset));
+  }
+
+  /** The valid rows whose unscaled number lies in the closed range. */
+  long[] between(long low, long high) {
+    if (store.isConstant) {
+      return low <= store.constant && store.constant <= high ? valid : scratch.none();
+    }
+    if (low > high || low > bound || high < -bound) {
+      return scratch.none();
+    }
+    long[] into = scratch.mask();
+    if (store.values == null && store.column != null) {
+      store.column.between(low, high, into);
+    } else {
+      Lanes.between(values(), low, high, into, scratch.rows());
+    }
+    return Bits.and(into, valid, into, scratch.rows());
+  }
+
+  /** The sum of the valid unscaled numbers. The caller knows that it fits. */
+  long sum() {
+    if (store.isConstant) {
+      return store.constant * scratch.count(valid);
+    }
+    return store.values == null && store.column != null
+        ? store.column.sum(valid)
+        : Lanes.sum(values(), valid, scratch.rows());
+  }
+
+  long maximum() {
+    return store.isConstant ? store.constant : Lanes.maximum(values(), valid, scratch.rows());
+  }
+
+  long minimum() {
+    return store.isConstant ? store.constant : Lanes.minimum(values(), valid, scratch.rows());
+  }
+
+  /** Where the numbers are, shared by every restriction of one column. */
+  private static final class Store {
+    final @Nullable ValueColumn column;
+    final long constant;
+    final boolean isConstant;
+    long @Nullable [] values;
+    long @Nullable [] nonZero;
+
+    Store(@Nullable ValueColumn column, long constant, boolean isConstant) {
+      this.column = column;
+      this.constant = constant;
+      this.isConstant = isConstant;
+    }
+  }
+}

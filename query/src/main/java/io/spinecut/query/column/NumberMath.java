@@ -1,0 +1,240 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Lanes;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.SpinecutException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Exact row-by-row arithmetic. A result is valid where all of its operands are. */
+public final class NumberMath {
+  /** The most digits that a product may have. */
+  public static final int MAX_DIGITS = 10_000;
+
+  private NumberMath() {}
+
+  /** {@code left + sign * right}, for a sign of 1 or -1. */
+  public static Numbers add(Numbers left, int sign, Numbers right) {
+    Scratch scratch = left.scratch;
+    long[] valid = scratch.and(left.valid, right.valid);
+    if (scratch.isEmpty(valid)) {
+      return Numbers.none(scratch);
+    }
+    if (align(left, right) instanceof Aligned(Narrow a, Narrow b)
+        && a.hasRoomFor(2)
+        && b.hasRoomFor(2)) {
+      if (b.isConstant()) {
+        return a.where(valid).affine(1, sign * b.constantValue(), a.scale());
+      }
+      if (a.isConstant()) {
+        return b.where(valid).affine(sign, a.constantValue(), a.scale());
+      }
+      long[] sums = Lanes.add(a.values(), sign, b.values(), scratch.longs(), scratch.rows());
+      return Narrow.of(scratch, valid, sums, a.scale(), a.bound() + b.bound());
+    }
+    return new Wide(
+        scratch,
+        valid,
+        row ->
+            sign > 0 ? left.get(row).add(right.get(row)) : left.get(row).subtract(right.get(row)));
+  }
+
+  public static Numbers multiply(Numbers left, Numbers right) {
+    Scratch scratch = left.scratch;
+    long[] valid = scratch.and(left.valid, right.valid);
+    if (scratch.isEmpty(valid)) {
+      return Numbers.none(scratch);
+    }
+    if (left instanceof Narrow a
+        && right instanceof Narrow b
+        && a.scale() + b.scale() <= 36
+        && (a.hasRoomFor(b.bound()) || b.hasRoomFor(a.bound()))) {
+      int scale = a.scale() + b.scale();
+      if (b.isConstant()) {
+        return a.where(valid).affine(b.constantValue(), 0, scale);
+      }
+      if (a.isConstant()) {
+        return b.where(valid).affine(a.constantValue(), 0, scale);
+      }
+      long[] products = Lanes.multiply(a.values(), b.values(), scratch.longs(), scratch.rows());
+      return Narrow.of(scratch, valid, products, scale, a.bound() * b.bound());
+    }
+    return new Wide(scratch, valid, row -> limited(left.get(row).multiply(right.get(row))));
+  }
+
+  /** The remainder with the dividend's sign, or with {@code quotient} the truncated quotient. */
+  public static Numbers divideWhole(Numbers left, Numbers right, boolean quotient) {
+    Scratch scratch = left.scratch;
+    long[] valid = scratch.and(left.valid, nonZero(right));
+    if (align(left, right) instanceof Aligned(Narrow a, Narrow b)) {
+      long[] values = scratch.longs();
+      for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
+        long dividend = a.unscaled(row);
+        values[row] = quotient ? dividend / b.unscaled(row) : dividend % b.unscaled(row);
+      }
+      return Narrow.of(scratch, valid, values, quotient ? 0 : a.scale(), a.bound());
+    }
+    return new Wide(
+        scratch,
+        valid,
+        row ->
+            quotient
+                ? left.get(row).divide(right.get(row), 0, RoundingMode.DOWN)
+                : left.get(row).remainder(right.get(row)));
+  }
+
+  /** The quotient rounded half-even to 18 places. It isn't valid where the divisor is 0. */
+  public static Numbers divide(Numbers left, Numbers right) {
+    return new Wide(
+        left.scratch,
+        left.scratch.and(left.valid, nonZero(right)),
+        row -> limited(left.get(row).divide(right.get(row), 18, RoundingMode.HALF_EVEN)));
+  }
+
+  private static long[] nonZero(Numbers numbers) {
+    long[] rows = numbers.scratch.copy(numbers.valid);
+    retain(numbers, Relation.NOT_EQUAL, Numbers.constant(numbers.scratch, BigDecimal.ZERO), rows);
+    return rows;
+  }
+
+  private static BigDecimal limited(BigDecimal value) {
+    if (value.precision() <= MAX_DIGITS && Math.abs(value.scale()) <= MAX_DIGITS) {
+      return value;
+    }
+    BigDecimal shortest = value.stripTrailingZeros();
+    if (shortest.precision() > MAX_DIGITS || Math.abs(shortest.scale()) > MAX_DIGITS) {
+      throw SpinecutException.invalid(
+          "TOO_MANY_DIGITS", "a computed number has more than " + MAX_DIGITS + " digits");
+    }
+    return shortest;
+  }
+
+  /** {@code chosen} on the rows of the mask and {@code others} elsewhere. */
+  public static Numbers choose(long[] mask, Numbers chosen, Numbers others) {
+    Scratch scratch = chosen.scratch;
+    Numbers first = chosen.where(mask);
+    Numbers second = others.where(scratch.andNot(scratch.all(), mask));
+    if (scratch.isEmpty(first.valid)) {
+      return second;
+    }
+    if (scratch.isEmpty(second.valid)) {
+      return first;
+    }
+    long[] valid = scratch.or(first.valid, second.valid);
+    if (align(first, second) instanceof Aligned(Narrow a, Narrow b)) {
+      long[] values =
+          b.isConstant()
+              ? Lanes.choose(mask, a.values(), b.constantValue(), scratch.longs(), scratch.rows())
+              : Lanes.choose(mask, a.values(), b.values(), scratch.longs(), scratch.rows());
+      return Narrow.of(scratch, valid, values, a.scale(), Math.max(a.bound(), b.bound()));
+    }
+    return new Wide(scratch, valid, row -> (Bits.get(mask, row) ? chosen : others).get(row));
+  }
+
+  /** Clears from the mask each row where an operand isn't valid or the relation doesn't hold. */
+  public static void retain(Numbers left, Relation relation, Numbers right, long[] rows) {
+    Scratch scratch = left.scratch;
+    Bits.and(rows, left.valid, rows, scratch.rows());
+    Bits.and(rows, right.valid, rows, scratch.rows());
+    if (scratch.isEmpty(rows)) {
+      return;
+    }
+    if (left instanceof Narrow a && right instanceof Narrow b && b.isConstant()) {
+      retainAgainstConstant(a, relation, b.get(0), rows);
+    } else if (left instanceof Narrow a && right instanceof Narrow b && a.isConstant()) {
+      retainAgainstConstant(b, relation.swapped(), a.get(0), rows);
+    } else if (align(left, right) instanceof Aligned(Narrow a, Narrow b)) {
+      boolean ifEqual = relation.holds(0);
+      long[] differing = scratch.none();
+      if (relation.holds(-1) != ifEqual) {
+        differing = Lanes.less(a.values(), b.values(), scratch.mask(), scratch.rows());
+      }
+      if (relation.holds(1) != ifEqual) {
+        long[] greater = Lanes.less(b.values(), a.values(), scratch.mask(), scratch.rows());
+        differing = scratch.or(differing, greater);
+      }
+      keep(scratch, rows, differing, !ifEqual);
+    } else {
+      scratch.retain(rows, row -> relation.holds(left.get(row).compareTo(right.get(row))));
+    }
+  }
+
+  private static void retainAgainstConstant(
+      Narrow numbers, Relation relation, BigDecimal constant, long[] rows) {
+    BigDecimal scaled = constant.scaleByPowerOfTen(numbers.scale());
+    long floor = clamp(scaled.setScale(0, RoundingMode.FLOOR));
+    long ceiling = clamp(scaled.setScale(0, RoundingMode.CEILING));
+    long[] inRange =
+        switch (relation) {
+          case EQUAL, NOT_EQUAL -> numbers.between(ceiling, floor);
+          case LESS -> numbers.between(-Narrow.LIMIT, ceiling - 1);
+          case LESS_OR_EQUAL -> numbers.between(-Narrow.LIMIT, floor);
+          case GREATER -> numbers.between(floor + 1, Narrow.LIMIT);
+          case GREATER_OR_EQUAL -> numbers.between(ceiling, Narrow.LIMIT);
+        };
+    keep(numbers.scratch, rows, inRange, relation != Relation.NOT_EQUAL);
+  }
+
+  private static long clamp(BigDecimal whole) {
+    return whole
+        .min(BigDecimal.valueOf(Narrow.LIMIT))
+        .max(BigDecimal.valueOf(-Narrow.LIMIT))
+        .longValue();
+  }
+
+  private static void keep(Scratch scratch, long[] rows, long[] mask, boolean inMask) {
+    if (inMask) {
+      Bits.and(rows, mask, rows, scratch.rows());
+    } else {
+      Bits.andNot(rows, mask, rows, scratch.rows());
+    }
+  }
+
+  /** Computes a number, or null for none, on each row of the mask, and narrows them if they fit. */
+  public static Numbers compute(
+      Scratch scratch, long[] rows, IntFunction<@Nullable BigDecimal> compute) {
+    if (scratch.isEmpty(rows)) {
+      return Numbers.none(scratch);
+    }
+    BigDecimal[] computed = new BigDecimal[scratch.rows()];
+    long[] valid = scratch.emptyMask();
+    int scale = 0;
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      BigDecimal value = compute.apply(row);
+      if (value != null) {
+        computed[row] = value;
+        scale = Math.max(scale, value.scale());
+        Bits.set(valid, row);
+      }
+    }
+    long[] values = scratch.longs();
+    long bound = 0;
+    for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
+      values[row] = Narrow.unscale(computed[row], scale);
+      if (values[row] == Narrow.TOO_LARGE) {
+        return new Wide(scratch, valid, at -> computed[at]);
+      }
+      bound = Math.max(bound, Math.abs(values[row]));
+    }
+    return Narrow.of(scratch, valid, values, scale, bound);
+  }
+
+  /** Two narrow columns at one scale. */
+  private record Aligned(Narrow left, Narrow right) {}
+
+  private static @Nullable Aligned align(Numbers left, Numbers right) {
+    if (left instanceof Narrow a && right instanceof Narrow b) {
+      int scale = Math.max(a.scale(), b.scale());
+      Narrow scaledLeft = a.atScale(scale);
+      Narrow scaledRight = scaledLeft == null ? null : b.atScale(scale);
+      if (scaledLeft != null && scaledRight != null) {
+        return new Aligned(scaledLeft, scaledRight);
+      }
+    }
+    return null;
+  }
+}

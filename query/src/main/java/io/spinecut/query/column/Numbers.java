@@ -1,0 +1,63 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Scratch;
+import java.math.BigDecimal;
+
+/**
+ * An exact number on each valid row. {@link Narrow} columns are scaled longs whose range proves
+ * that an operation can't overflow; an operation that can't prove it gives a {@link Wide} one.
+ */
+public abstract sealed class Numbers permits Narrow, Wide {
+  final Scratch scratch;
+  final long[] valid;
+
+  Numbers(Scratch scratch, long[] valid) {
+    this.scratch = scratch;
+    this.valid = valid;
+  }
+
+  public static Numbers constant(Scratch scratch, BigDecimal value) {
+    int scale = Math.max(value.scale(), 0);
+    long unscaled = Narrow.unscale(value, scale);
+    return unscaled == Narrow.TOO_LARGE
+        ? new Wide(scratch, scratch.all(), _ -> value)
+        : Narrow.constant(scratch, scratch.all(), unscaled, scale);
+  }
+
+  /** A column with no valid row. */
+  public static Numbers none(Scratch scratch) {
+    return Narrow.constant(scratch, scratch.none(), 0, 0);
+  }
+
+  /** The mask of the rows that have a number. */
+  public final long[] valid() {
+    return valid;
+  }
+
+  /** The number on a valid row. */
+  public abstract BigDecimal get(int row);
+
+  /** The same numbers, valid only on those rows that are also in the mask. */
+  public abstract Numbers where(long[] rows);
+
+  /**
+   * If the numbers span a small range, writes a code for each of the rows and returns a bound on
+   * the codes; rows with the same code have the same number or none. Otherwise returns -1.
+   */
+  public final int codes(long[] rows, int[] into) {
+    if (!(this instanceof Narrow narrow) || narrow.bound() > scratch.rows()) {
+      return -1;
+    }
+    int bound = (int) narrow.bound();
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      into[row] = Bits.get(valid, row) ? (int) narrow.unscaled(row) + bound + 1 : 0;
+    }
+    return 2 * bound + 2;
+  }
+
+  /** Plain notation with no trailing zeros. */
+  public static String print(BigDecimal number) {
+    return number.stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,80 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.ValueColumn;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The strings of a stored column. Numbers and dictionaries are used without reading the text. */
+public final class StoredTexts extends Texts {
+  private final @Nullable ValueColumn column;
+  private long @Nullable [] present;
+  private @Nullable Numbers numbers;
+
+  public StoredTexts(Scratch scratch, @Nullable ValueColumn column) {
+    super(scratch);
+    this.column = column;
+  }
+
+  /** The rows that have a value. */
+  public long[] present() {
+    if (column == null) {
+      return scratch.none();
+    }
+    if (present == null) {
+      present = scratch.mask();
+      column.present(present);
+    }
+    return present;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    if (column != null && Bits.get(present(), row)) {
+      column.read(row, into);
+    } else {
+      into.clear();
+    }
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] rows) {
+    long[] absent = test.test(new Slice()) ? scratch.andNot(rows, present()) : scratch.none();
+    Bits.and(rows, present(), rows, scratch.rows());
+    if (column != null && !scratch.isEmpty(rows)) {
+      column.retain(test, rows);
+    }
+    Bits.or(rows, absent, rows, scratch.rows());
+  }
+
+  @Override
+  public Numbers numbers(long[] rows) {
+    if (column == null) {
+      return Numbers.none(scratch);
+    }
+    if (numbers == null) {
+      long[] numeric = scratch.mask();
+      column.numeric(numeric);
+      if (scratch.isEmpty(numeric) || !column.isNarrow()) {
+        return super.numbers(scratch.and(numeric, rows));
+      }
+      numbers = Narrow.stored(scratch, numeric, column);
+    }
+    return numbers.where(rows);
+  }
+
+  @Override
+  public int codes(int[] into) {
+    int bound = column == null ? 0 : column.codes(into);
+    if (bound < 0) {
+      return -1;
+    }
+    long[] absent = scratch.andNot(scratch.all(), present());
+    for (int row = scratch.next(absent, 0); row >= 0; row = scratch.next(absent, row + 1)) {
+      into[row] = bound;
+    }
+    return bound + 1;
+  }
+}

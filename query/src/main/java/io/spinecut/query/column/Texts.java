@@ -1,0 +1,172 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * A string on every row, "" where there is nothing else to say. Strings are read or computed only
+ * for the rows that are asked about.
+ */
+public abstract class Texts {
+  protected final Scratch scratch;
+
+  protected Texts(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  /** Reads a row's string. */
+  @FunctionalInterface
+  public interface Reader {
+    void read(int row, Slice into);
+  }
+
+  /** With {@code constant}, the reader gives the same string for every row. */
+  public static Texts of(Scratch scratch, Reader reader, boolean constant) {
+    return new Texts(scratch) {
+      @Override
+      public boolean isConstant() {
+        return constant;
+      }
+
+      @Override
+      public void read(int row, Slice into) {
+        reader.read(row, into);
+      }
+    };
+  }
+
+  public static Texts constant(Scratch scratch, byte[] utf8) {
+    return of(scratch, (_, into) -> into.set(utf8, 0, utf8.length), true);
+  }
+
+  /** Strings computed on demand. The latest is remembered, for an operand that is used twice. */
+  public static Texts computed(Scratch scratch, IntFunction<byte[]> compute) {
+    return new Texts(scratch) {
+      private int lastRow = -1;
+      private byte[] last = {};
+
+      @Override
+      public void read(int row, Slice into) {
+        if (row != lastRow) {
+          last = compute.apply(row);
+          lastRow = row;
+        }
+        into.set(last, 0, last.length);
+      }
+    };
+  }
+
+  /** Strings given by a code below {@code bound} on each row, each computed once. */
+  public static Texts coded(Scratch scratch, int[] codes, int bound, IntFunction<byte[]> decode) {
+    return new Texts(scratch) {
+      private final byte[][] entries = new byte[bound][];
+
+      @Override
+      public void read(int row, Slice into) {
+        int code = codes[row];
+        if (entries[code] == null) {
+          entries[code] = decode.apply(code);
+        }
+        into.set(entries[code], 0, entries[code].length);
+      }
+
+      @Override
+      public int codes(int[] into) {
+        System.arraycopy(codes, 0, into, 0, scratch.rows());
+        return bound;
+      }
+    };
+  }
+
+  /** Points the slice at a row's string. The bytes stay valid while the tile is in hand. */
+  public abstract void read(int row, Slice into);
+
+  /** Whether every row is known to have the same string. */
+  public boolean isConstant() {
+    return false;
+  }
+
+  /** A function of each string. Tests and codes go through to this column. */
+  public final Texts map(UnaryOperator<String> function) {
+    Texts source = this;
+    Texts results =
+        computed(scratch, row -> function.apply(get(row)).getBytes(StandardCharsets.UTF_8));
+    return new Texts(scratch) {
+      @Override
+      public void read(int row, Slice into) {
+        results.read(row, into);
+      }
+
+      @Override
+      public boolean isConstant() {
+        return source.isConstant();
+      }
+
+      @Override
+      public void retain(Predicate<Slice> test, long[] rows) {
+        source.retain(value -> test.test(Slice.of(function.apply(value.toString()))), rows);
+      }
+
+      @Override
+      public int codes(int[] into) {
+        return source.codes(into);
+      }
+    };
+  }
+
+  /** Clears from the mask the rows whose string fails a pure test. */
+  public void retain(Predicate<Slice> test, long[] rows) {
+    Slice slice = new Slice();
+    if (isConstant()) {
+      read(0, slice);
+      if (!test.test(slice)) {
+        Arrays.fill(rows, 0);
+      }
+      return;
+    }
+    scratch.retain(
+        rows,
+        row -> {
+          read(row, slice);
+          return test.test(slice);
+        });
+  }
+
+  /** The numbers that the strings of these rows spell. */
+  public Numbers numbers(long[] rows) {
+    Slice slice = new Slice();
+    if (isConstant()) {
+      read(0, slice);
+      BigDecimal number = Numeral.parse(slice);
+      return number == null ? Numbers.none(scratch) : Numbers.constant(scratch, number).where(rows);
+    }
+    return NumberMath.compute(
+        scratch,
+        rows,
+        row -> {
+          read(row, slice);
+          return Numeral.parse(slice);
+        });
+  }
+
+  /**
+   * If strings repeat, writes a code for every row and returns a bound on the codes; rows with the
+   * same code have the same string. Otherwise returns -1.
+   */
+  public int codes(int[] into) {
+    return -1;
+  }
+
+  public final String get(int row) {
+    Slice slice = new Slice();
+    read(row, slice);
+    return slice.toString();
+  }
+}

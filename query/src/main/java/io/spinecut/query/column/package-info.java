@@ -1,0 +1,2 @@
+/** The values of an operator on the rows of one tile: exact numbers, strings and picked nodes. */
+package io.spinecut.query.column;

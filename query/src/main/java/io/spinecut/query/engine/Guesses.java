@@ -1,0 +1,243 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Homomorphism.Shifting;
+import io.spinecut.query.plan.Homomorphism.TwoValued;
+import io.spinecut.query.plan.Sink;
+import io.spinecut.tree.Skeleton;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the last pass do without boundaries that are a few bits, or that only shift the answer. A
+ * <i>world</i> is one value of those bits. A part reports an outcome for every world: the summaries
+ * of the guessed scans, then the partial results of the sinks that depend on them. Once a
+ * skeleton's outcomes are in, solving it says which world each part is really in.
+ *
+ * <p>Trying every world costs little: only the operators that depend on a bit run again, and those
+ * are mostly operations on masks.
+ */
+final class Guesses {
+  static final int MAX_BITS = 3;
+
+  private final Graph graph;
+  private final int[] scans;
+  private final int[] sinks;
+
+  /** By operator: the bit for each side of its boundary, or 0. */
+  private final int[] outsideBit;
+
+  private final int[] insideBit;
+
+  /** By operator: the bits that its value depends on. */
+  private final int[] dependence;
+
+  private final BitSet shifted = new BitSet();
+  private final BitSet covered = new BitSet();
+  private int bits;
+  private int insideBits;
+  private boolean sound = true;
+
+  private Guesses(Graph graph, BitSet targets) {
+    this.graph = graph;
+    outsideBit = new int[graph.size()];
+    insideBit = new int[graph.size()];
+    dependence = new int[graph.size()];
+    // What follows from a sink of this very pass can't be had until the pass is over.
+    BitSet late = new BitSet();
+    BitSet needed = graph.below(targets);
+    for (int id = 0; id < graph.size(); id++) {
+      for (int input : graph.inputs(id)) {
+        late.set(id, late.get(id) || late.get(input) || graph.isSink(input) && targets.get(input));
+      }
+      if (targets.get(id) || needed.get(id) && !graph.isSink(id)) {
+        sound &= !late.get(id);
+        inherit(id);
+      }
+      if (targets.get(id)) {
+        cover(id);
+      }
+    }
+    scans = covered.stream().filter(graph::isScan).toArray();
+    sinks = covered.stream().filter(graph::isSink).toArray();
+  }
+
+  static Guesses none(Graph graph) {
+    return new Guesses(graph, new BitSet());
+  }
+
+  /** The guesses that settle all these scans and sinks in one pass, or null if there are none. */
+  static @Nullable Guesses covering(Graph graph, BitSet targets) {
+    Guesses guesses = new Guesses(graph, targets);
+    return guesses.sound && guesses.bits <= MAX_BITS ? guesses : null;
+  }
+
+  private void inherit(int id) {
+    List<Integer> inputs = graph.inputs(id);
+    for (int at = 0; at < inputs.size(); at++) {
+      int input = inputs.get(at);
+      if (!graph.isSink(input)) {
+        dependence[id] |= dependence[input];
+        if (shifted.get(input)) {
+          sound &= !shifted.get(id) && graph.operator(id).shiftsWith(at);
+          shifted.set(id);
+        }
+      }
+    }
+  }
+
+  private void cover(int id) {
+    switch (graph.operator(id)) {
+      case Homomorphism<?, ?> scan when scan instanceof TwoValued<?> -> {
+        outsideBit[id] = scan.looksOutside() ? 1 << bits++ : 0;
+        insideBit[id] = scan.looksInside() ? 1 << bits++ : 0;
+        insideBits |= insideBit[id];
+        dependence[id] |= outsideBit[id] | insideBit[id];
+        covered.set(id);
+      }
+      case Shifting<?> _ -> {
+        // A numeric scan is too dear to run once for each world.
+        sound &= shifted.isEmpty() && dependence[id] == 0;
+        shifted.set(id);
+        covered.set(id);
+      }
+      case Sink<?> sink -> {
+        covered.set(id, dependence[id] != 0 || shifted.get(id));
+        sound &= !covered.get(id) || sink.isSmall();
+      }
+      default -> sound = false;
+    }
+  }
+
+  boolean covers(int id) {
+    return covered.get(id);
+  }
+
+  boolean isEmpty() {
+    return covered.isEmpty();
+  }
+
+  int worlds() {
+    return 1 << bits;
+  }
+
+  int dependence(int id) {
+    return dependence[id];
+  }
+
+  /** The boundary that a guessed scan has in a world. */
+  Boundary<Object> boundary(int id, int world) {
+    Homomorphism<Object, ?> scan = graph.scan(id);
+    return scan instanceof TwoValued<?>
+        ? twoValued(id).boundary((world & outsideBit[id]) != 0, (world & insideBit[id]) != 0)
+        : new Boundary<>(scan.hole(), scan.empty());
+  }
+
+  /** A tile's outcome in every world. */
+  Object[][] outcomes(TileFrame frame) {
+    int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
+    Object[][] outcomes = new Object[worlds()][scans.length + sinks.length];
+    for (int world = 0; world < outcomes.length; world++) {
+      frame.enter(world & relevant);
+      for (int at = 0; at < scans.length + sinks.length; at++) {
+        int id = at < scans.length ? scans[at] : sinks[at - scans.length];
+        int same = world & relevant & dependence[id] & ~outsideBit[id] & ~insideBit[id];
+        if (same != world) {
+          outcomes[world][at] = outcomes[same][at];
+        } else if (at < scans.length) {
+          outcomes[world][at] = graph.scan(id).summarize(frame);
+        } else {
+          outcomes[world][at] = graph.sink(id).collect(graph.sink(id).start(), frame);
+        }
+      }
+    }
+    frame.enter(0);
+    return outcomes;
+  }
+
+  /** The outcome of a whole skeleton in one world, from those of its parts in every world. */
+  Object[] resolve(Skeleton skeleton, Object[][][] parts, int world) {
+    int size = skeleton.size();
+    int[] worlds = new int[size];
+    BigDecimal[] shifts = new BigDecimal[size];
+    Object[] outcome = new Object[scans.length + sinks.length];
+    Object[] summaries = new Object[size];
+    for (int at = 0; at < scans.length; at++) {
+      int id = scans[at];
+      for (int part = 0; part < size; part++) {
+        if (part != skeleton.hole()) {
+          summaries[part] = parts[part][worlds[part]][at];
+        }
+      }
+      outcome[at] = Solver.compose(skeleton, graph.scan(id), summaries);
+      List<Boundary<Object>> solved =
+          Solver.solve(skeleton, graph.scan(id), summaries, boundary(id, world));
+      for (int part = 0; part < size; part++) {
+        Boundary<Object> boundary = solved.get(part);
+        if (shifted.get(id)) {
+          shifts[part] = shifting(id).shift(boundary.outside());
+        } else {
+          worlds[part] |= twoValued(id).outsideBit(boundary.outside()) ? outsideBit[id] : 0;
+          worlds[part] |= twoValued(id).insideBit(boundary.inside()) ? insideBit[id] : 0;
+        }
+      }
+    }
+    for (int at = 0; at < sinks.length; at++) {
+      Sink<Object> sink = graph.sink(sinks[at]);
+      Object total = sink.start();
+      for (int part = 0; part < size; part++) {
+        if (part != skeleton.hole()) {
+          Object partial = parts[part][worlds[part]][scans.length + at];
+          total =
+              sink.merge(
+                  total, shifted.get(sinks[at]) ? sink.shift(partial, shifts[part]) : partial);
+        }
+      }
+      outcome[scans.length + at] = total;
+    }
+    return outcome;
+  }
+
+  /** Stores the sinks' results from the outcome of the whole document, by operator. */
+  void storeResults(Object[] outcome, @Nullable Object[] results) {
+    for (int at = 0; at < sinks.length; at++) {
+      results[sinks[at]] = outcome[scans.length + at];
+    }
+  }
+
+  void write(Object[] outcome, DataOutput out) throws IOException {
+    for (int at = 0; at < scans.length; at++) {
+      graph.scan(scans[at]).write(outcome[at], out);
+    }
+    for (int at = 0; at < sinks.length; at++) {
+      graph.sink(sinks[at]).write(outcome[scans.length + at], out);
+    }
+  }
+
+  Object[] read(DataInput in) throws IOException {
+    Object[] outcome = new Object[scans.length + sinks.length];
+    for (int at = 0; at < scans.length; at++) {
+      outcome[at] = graph.scan(scans[at]).read(in);
+    }
+    for (int at = 0; at < sinks.length; at++) {
+      outcome[scans.length + at] = graph.sink(sinks[at]).read(in);
+    }
+    return outcome;
+  }
+
+  @SuppressWarnings("unchecked")
+  private TwoValued<Object> twoValued(int id) {
+    return (TwoValued<Object>) graph.operator(id);
+  }
+
+  @SuppressWarnings("unchecked")
+  private Shifting<Object> shifting(int id) {
+    return (Shifting<Object>) graph.operator(id);
+  }
+}

@@ -1,0 +1,74 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Origin;
+import io.spinecut.query.plan.Wire;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * The parts of the messages between the driver and a task.
+ *
+ * <ul>
+ *   <li>Shared by a superstep: the recipe of the plan, the pass, and the results that it needs.
+ *   <li>A task's input: the number of pieces, then each one's slot, origin and known boundaries.
+ *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results.
+ * </ul>
+ */
+public final class Messages {
+  private Messages() {}
+
+  /** Writes a message. */
+  @FunctionalInterface
+  public interface Writer {
+    void write(DataOutput out) throws IOException;
+  }
+
+  public static byte[] encode(Writer writer) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      writer.write(new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public static DataInput reader(byte[] message) {
+    return new DataInputStream(new ByteArrayInputStream(message));
+  }
+
+  static void writeOrigin(Origin origin, DataOutput out) throws IOException {
+    Wire.writeLong(out, origin.start());
+    Wire.writeLong(out, origin.skipped());
+    Wire.writeLong(out, origin.depth());
+  }
+
+  static Origin readOrigin(DataInput in) throws IOException {
+    return new Origin(Wire.readLong(in), Wire.readLong(in), Wire.readLong(in));
+  }
+
+  static void writeBoundary(Homomorphism<Object, ?> scan, Boundary<Object> boundary, DataOutput out)
+      throws IOException {
+    if (scan.looksOutside()) {
+      scan.write(boundary.outside(), out);
+    }
+    if (scan.looksInside()) {
+      scan.write(boundary.inside(), out);
+    }
+  }
+
+  static Boundary<Object> readBoundary(Homomorphism<Object, ?> scan, DataInput in)
+      throws IOException {
+    return new Boundary<>(
+        scan.looksOutside() ? scan.read(in) : scan.hole(),
+        scan.looksInside() ? scan.read(in) : scan.empty());
+  }
+}

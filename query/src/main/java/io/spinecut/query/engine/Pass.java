@@ -1,0 +1,13 @@
+package io.spinecut.query.engine;
+
+/**
+ * One sweep over the document and the driver's work after it: two supersteps. Numbers are those of
+ * the {@link Graph}, ascending.
+ *
+ * @param known the scans whose boundaries it needs, from earlier passes
+ * @param results the sinks whose results it needs
+ * @param summarized the scans that it summarizes
+ * @param collected the sinks that it collects
+ * @param guesses the scans and sinks that it settles without knowing their boundaries
+ */
+record Pass(int[] known, int[] results, int[] summarized, int[] collected, Guesses guesses) {}

@@ -1,0 +1,134 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.Answer;
+import io.spinecut.query.Page;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.operator.Datum;
+import io.spinecut.query.operator.Listing;
+import io.spinecut.query.operator.Logic;
+import io.spinecut.query.operator.Scans;
+import io.spinecut.query.operator.Totals;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Output;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
+public final class Plan {
+  /** A part's first rows, how many it has in all, and how many before the first were left out. */
+  private record Listed(Listing listing, Operator<Numbers> total, long omitted) {}
+
+  private final Output output;
+  private final Page page;
+  private final List<Listing> checks = new ArrayList<>();
+  private final List<Listed> parts = new ArrayList<>();
+  private final Graph graph;
+  private final List<Pass> passes;
+
+  public Plan(Output output, Page page) {
+    this.output = output;
+    this.page = page;
+    for (Output.Check check : output.checks()) {
+      checks.add(
+          new Listing(new Output.Part(check.failing(), List.of(check.subject()), List.of()), 1));
+    }
+    switch (output.result()) {
+      case Output.Scalar scalar ->
+          list(new Output.Part(Logic.TRUE, List.of(scalar.value()), List.of()), 1);
+      case Output.Table table ->
+          table.parts().forEach(part -> listPage(part, table.parts().size() == 1));
+    }
+    List<Operator<?>> roots = new ArrayList<>(checks);
+    for (Listed part : parts) {
+      roots.add(part.listing);
+      roots.add(part.total);
+    }
+    graph = new Graph(roots);
+    passes = Schedule.of(graph);
+  }
+
+  private void listPage(Output.Part part, boolean alone) {
+    long end = page.offset() + Math.min(page.limit(), Long.MAX_VALUE - page.offset());
+    if (part.rows().scope() != Operator.Scope.DOCUMENT) {
+      list(part, Math.clamp(end, 0, Integer.MAX_VALUE));
+    } else if (alone && part.order().isEmpty()) {
+      Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);
+      Listing listing =
+          new Listing(new Output.Part(window, part.fields(), List.of()), page.limit());
+      parts.add(new Listed(listing, Totals.count(part.rows()), page.offset()));
+    } else if (end <= Listing.MAX_ROWS) {
+      list(part, (int) end);
+    } else {
+      throw SpinecutException.invalid(
+          "PAGE_TOO_FAR",
+          "only the first "
+              + Listing.MAX_ROWS
+              + " rows of a sorted or concatenated result can be"
+              + " listed; filter on the sort key to see later ones");
+    }
+  }
+
+  private void list(Output.Part part, int keep) {
+    parts.add(new Listed(new Listing(part, keep), Totals.count(part.rows()), 0));
+  }
+
+  Graph graph() {
+    return graph;
+  }
+
+  List<Pass> passes() {
+    return passes;
+  }
+
+  boolean isExpanded() {
+    return output.expanded();
+  }
+
+  public int supersteps() {
+    return 2 * passes.size();
+  }
+
+  public List<String> hints() {
+    return output.hints();
+  }
+
+  /** The answer or the error, once every pass has run. */
+  Answer answer(Frame frame) {
+    raiseEarliestError(frame);
+    if (!(output.result() instanceof Output.Table table)) {
+      Datum value = frame.get(parts.getFirst().listing).first().values().getFirst();
+      return new Answer.Scalar((Answer.Atom) value.cell());
+    }
+    List<List<Answer.Cell>> rows = new ArrayList<>();
+    long total = 0;
+    for (Listed part : parts) {
+      long index = total + part.omitted;
+      for (Listing.Entry entry : frame.get(part.listing)) {
+        if (index++ >= page.offset() && rows.size() < page.limit()) {
+          rows.add(entry.values().stream().map(Datum::cell).toList());
+        }
+      }
+      total += frame.get(part.total).get(0).longValueExact();
+    }
+    return new Answer.Table(table.columns(), rows, page.offset(), total);
+  }
+
+  private void raiseEarliestError(Frame frame) {
+    Listing.Entry earliest = null;
+    Output.Check failed = null;
+    for (int at = 0; at < checks.size(); at++) {
+      for (Listing.Entry entry : frame.get(checks.get(at))) {
+        if (earliest == null || entry.position() < earliest.position()) {
+          earliest = entry;
+          failed = output.checks().get(at);
+        }
+      }
+    }
+    if (earliest != null && failed != null) {
+      throw SpinecutException.invalid(
+          failed.code(), failed.message().apply(earliest.values().getFirst().cell()));
+    }
+  }
+}

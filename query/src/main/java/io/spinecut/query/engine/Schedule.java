@@ -1,0 +1,83 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Puts each scan and sink into the first pass that has its inputs, then merges as many of the last
+ * passes as {@link Guesses} allows.
+ */
+final class Schedule {
+  static final int MAX_PASSES = 48;
+
+  private final Graph graph;
+
+  /** The first pass in which all of an operator's inputs can be evaluated. */
+  private final int[] earliest;
+
+  private Schedule(Graph graph) {
+    this.graph = graph;
+    this.earliest = new int[graph.size()];
+    for (int id = 0; id < earliest.length; id++) {
+      for (int input : graph.inputs(id)) {
+        earliest[id] = Math.max(earliest[id], earliest[input] + (takesPass(input) ? 1 : 0));
+      }
+    }
+  }
+
+  static List<Pass> of(Graph graph) {
+    return new Schedule(graph).passes();
+  }
+
+  private boolean takesPass(int id) {
+    return graph.isScan(id) || graph.isDocumentSink(id);
+  }
+
+  private List<Pass> passes() {
+    List<Pass> passes = new ArrayList<>();
+    while (true) {
+      int pass = passes.size();
+      BitSet remaining = select(id -> takesPass(id) && earliest[id] >= pass);
+      if (remaining.isEmpty()) {
+        return passes;
+      }
+      if (pass == MAX_PASSES) {
+        throw SpinecutException.invalid(
+            "QUERY_TOO_COMPLEX",
+            "the query needs more than " + MAX_PASSES + " passes; split it into several queries");
+      }
+      Guesses guesses = Guesses.covering(graph, remaining);
+      if (guesses != null) {
+        passes.add(pass(remaining, guesses));
+        return passes;
+      }
+      passes.add(
+          pass(select(id -> remaining.get(id) && earliest[id] == pass), Guesses.none(graph)));
+    }
+  }
+
+  private Pass pass(BitSet targets, Guesses guesses) {
+    BitSet needed = graph.below(targets);
+    return new Pass(
+        ids(id -> needed.get(id) && graph.isScan(id) && !targets.get(id)),
+        ids(id -> needed.get(id) && graph.isSink(id)),
+        ids(id -> targets.get(id) && graph.isScan(id) && !guesses.covers(id)),
+        ids(id -> targets.get(id) && graph.isSink(id) && !guesses.covers(id)),
+        guesses);
+  }
+
+  private BitSet select(IntPredicate test) {
+    BitSet selected = new BitSet();
+    for (int id = 0; id < graph.size(); id++) {
+      selected.set(id, test.test(id));
+    }
+    return selected;
+  }
+
+  private int[] ids(IntPredicate test) {
+    return select(test).stream().toArray();
+  }
+}

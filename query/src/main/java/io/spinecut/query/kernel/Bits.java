@@ -1,0 +1,105 @@
+package io.spinecut.query.kernel;
+
+import java.util.Arrays;
+
+/** Operations on masks, which hold row r in bit {@code r & 63} of word {@code r >> 6}. */
+public final class Bits {
+  private Bits() {}
+
+  public static int words(int rows) {
+    return (rows + 63) >>> 6;
+  }
+
+  public static boolean get(long[] mask, int row) {
+    return (mask[row >>> 6] >>> row & 1) != 0;
+  }
+
+  public static void set(long[] mask, int row) {
+    mask[row >>> 6] |= 1L << row;
+  }
+
+  public static void clear(long[] mask, int row) {
+    mask[row >>> 6] &= ~(1L << row);
+  }
+
+  /** Sets the rows from {@code from} up to but not including {@code to}. */
+  public static void setRange(long[] mask, int from, int to) {
+    if (from >= to) {
+      return;
+    }
+    int first = from >>> 6;
+    int last = (to - 1) >>> 6;
+    if (first == last) {
+      mask[first] |= -1L << from & -1L >>> -to;
+    } else {
+      mask[first] |= -1L << from;
+      Arrays.fill(mask, first + 1, last, -1L);
+      mask[last] |= -1L >>> -to;
+    }
+  }
+
+  /** Clears the bits past the last row. */
+  public static void trim(long[] mask, int rows) {
+    if ((rows & 63) != 0) {
+      mask[rows >>> 6] &= -1L >>> -rows;
+    }
+  }
+
+  /** The first set row at or after {@code from}, or -1. */
+  public static int next(long[] mask, int from, int rows) {
+    if (from >= rows) {
+      return -1;
+    }
+    int word = from >>> 6;
+    long bits = mask[word] & -1L << from;
+    for (int words = words(rows); bits == 0; bits = mask[word]) {
+      if (++word == words) {
+        return -1;
+      }
+    }
+    return word << 6 | Long.numberOfTrailingZeros(bits);
+  }
+
+  /** The last set row, or -1. */
+  public static int last(long[] mask, int rows) {
+    for (int word = words(rows) - 1; word >= 0; word--) {
+      if (mask[word] != 0) {
+        return word << 6 | 63 - Long.numberOfLeadingZeros(mask[word]);
+      }
+    }
+    return -1;
+  }
+
+  public static boolean isEmpty(long[] mask, int rows) {
+    return next(mask, 0, rows) < 0;
+  }
+
+  public static int count(long[] mask, int rows) {
+    int count = 0;
+    for (int word = 0, words = words(rows); word < words; word++) {
+      count += Long.bitCount(mask[word]);
+    }
+    return count;
+  }
+
+  public static long[] and(long[] left, long[] right, long[] into, int rows) {
+    for (int word = 0, words = words(rows); word < words; word++) {
+      into[word] = left[word] & right[word];
+    }
+    return into;
+  }
+
+  public static long[] andNot(long[] left, long[] right, long[] into, int rows) {
+    for (int word = 0, words = words(rows); word < words; word++) {
+      into[word] = left[word] & ~right[word];
+    }
+    return into;
+  }
+
+  public static long[] or(long[] left, long[] right, long[] into, int rows) {
+    for (int word = 0, words = words(rows); word < words; word++) {
+      into[word] = left[word] | right[word];
+    }
+    return into;
+  }
+}

@@ -1,0 +1,157 @@
+package io.spinecut.query.kernel;
+
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Row-by-row kernels on columns of longs. Those that read or write masks use the Vector API and
+ * work on whole words of 64 rows, so they rely on the spare room in {@link Scratch}'s arrays. The
+ * JIT vectorizes the others.
+ */
+public final class Lanes {
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final int STEP = LONGS.length();
+
+  private Lanes() {}
+
+  /** {@code into = left + sign * right}, for a sign of 1 or -1. */
+  public static long[] add(long[] left, int sign, long[] right, long[] into, int rows) {
+    long flip = sign >> 1;
+    for (int row = 0; row < rows; row++) {
+      into[row] = left[row] + ((right[row] ^ flip) - flip);
+    }
+    return into;
+  }
+
+  public static long[] multiply(long[] left, long[] right, long[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      into[row] = left[row] * right[row];
+    }
+    return into;
+  }
+
+  /** {@code into = values * factor + offset}. */
+  public static long[] affine(long[] values, long factor, long offset, long[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      into[row] = values[row] * factor + offset;
+    }
+    return into;
+  }
+
+  public static long[] less(long[] left, long[] right, long[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = 0;
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        bits |= load(left, at).lt(load(right, at)).toLong() << lane;
+      }
+      into[word] = bits;
+    }
+    Bits.trim(into, rows);
+    return into;
+  }
+
+  /** The rows whose value lies in the closed range. */
+  public static long[] between(long[] values, long low, long high, long[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = 0;
+      for (int lane = 0; lane < 64; lane += STEP) {
+        LongVector value = load(values, word * 64 + lane);
+        bits |=
+            value
+                    .compare(VectorOperators.GE, low)
+                    .and(value.compare(VectorOperators.LE, high))
+                    .toLong()
+                << lane;
+      }
+      into[word] = bits;
+    }
+    Bits.trim(into, rows);
+    return into;
+  }
+
+  /** {@code into = mask ? chosen : others}. */
+  public static long[] choose(long[] mask, long[] chosen, long[] others, long[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        load(others, at).blend(load(chosen, at), lanes(bits, lane)).intoArray(into, at);
+      }
+    }
+    return into;
+  }
+
+  /** {@code into = mask ? chosen : other}. */
+  public static long[] choose(long[] mask, long[] chosen, long other, long[] into, int rows) {
+    LongVector others = LongVector.broadcast(LONGS, other);
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        others.blend(load(chosen, at), lanes(bits, lane)).intoArray(into, at);
+      }
+    }
+    return into;
+  }
+
+  /** {@code into = mask ? chosen : other}. */
+  public static long[] choose(long[] mask, long chosen, long other, long[] into, int rows) {
+    LongVector others = LongVector.broadcast(LONGS, other);
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        others.blend(chosen, lanes(bits, lane)).intoArray(into, word * 64 + lane);
+      }
+    }
+    return into;
+  }
+
+  public static long sum(long[] values, long[] mask, int rows) {
+    LongVector sum = LongVector.zero(LONGS);
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      if (bits != 0) {
+        for (int lane = 0; lane < 64; lane += STEP) {
+          sum = sum.add(load(values, word * 64 + lane), lanes(bits, lane));
+        }
+      }
+    }
+    return sum.reduceLanes(VectorOperators.ADD);
+  }
+
+  /** The largest value on the rows of the mask, or {@link Long#MIN_VALUE}. */
+  public static long maximum(long[] values, long[] mask, int rows) {
+    return maximum(values, 0, mask, rows);
+  }
+
+  /** The smallest value on the rows of the mask, or {@link Long#MAX_VALUE}. */
+  public static long minimum(long[] values, long[] mask, int rows) {
+    return ~maximum(values, -1, mask, rows);
+  }
+
+  private static long maximum(long[] values, long flip, long[] mask, int rows) {
+    LongVector none = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    LongVector best = none;
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      if (bits != 0) {
+        for (int lane = 0; lane < 64; lane += STEP) {
+          LongVector value = load(values, word * 64 + lane).lanewise(VectorOperators.XOR, flip);
+          best = best.max(none.blend(value, lanes(bits, lane)));
+        }
+      }
+    }
+    return best.reduceLanes(VectorOperators.MAX);
+  }
+
+  private static LongVector load(long[] values, int at) {
+    return LongVector.fromArray(LONGS, values, at);
+  }
+
+  private static VectorMask<Long> lanes(long bits, int lane) {
+    return VectorMask.fromLong(LONGS, bits >>> lane);
+  }
+}

@@ -1,0 +1,160 @@
+package io.spinecut.query.kernel;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arrays of the tile in hand. They are lent until the next {@link #reset}, so a scan allocates
+ * nothing once it is under way and keeps touching the same cached memory. The mask operations
+ * return arrays that may be shared, and never change their arguments.
+ */
+public final class Scratch {
+  private static final int SPARE_ROWS = 256;
+
+  private final Shelf<long[]> masks = new Shelf<>(capacity -> new long[capacity / 64 + 2]);
+  private final Shelf<long[]> longs = new Shelf<>(long[]::new);
+  private final Shelf<int[]> ints = new Shelf<>(int[]::new);
+  private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
+  private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 2]);
+  private final List<Shelf<?>> shelves = List.of(masks, longs, ints, bytes, parentheses);
+  private int capacity;
+  private int rows;
+  private long @Nullable [] all;
+  private long @Nullable [] none;
+
+  /** Takes every array back, and sizes those to come for a tile of this many rows. */
+  public void reset(int rows) {
+    boolean outgrown = rows + SPARE_ROWS > capacity;
+    if (outgrown) {
+      capacity = rows + rows / 4 + SPARE_ROWS;
+    }
+    for (Shelf<?> shelf : shelves) {
+      shelf.lent = 0;
+      if (outgrown) {
+        shelf.arrays.clear();
+      }
+    }
+    this.rows = rows;
+    all = null;
+    none = null;
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  /** About how much memory the arrays take. */
+  public long footprint() {
+    return (long) capacity * (8 * longs.arrays.size() + 4 * ints.arrays.size());
+  }
+
+  /** A mask with arbitrary content. */
+  public long[] mask() {
+    return masks.lend();
+  }
+
+  public long[] emptyMask() {
+    long[] mask = mask();
+    Arrays.fill(mask, 0, Bits.words(rows), 0);
+    return mask;
+  }
+
+  public long[] longs() {
+    return longs.lend();
+  }
+
+  public int[] ints() {
+    return ints.lend();
+  }
+
+  public byte[] bytes() {
+    return bytes.lend();
+  }
+
+  /** Room for two bits a row. */
+  public long[] parentheses() {
+    return parentheses.lend();
+  }
+
+  public long[] all() {
+    if (all == null) {
+      all = range(0, rows);
+    }
+    return all;
+  }
+
+  public long[] none() {
+    if (none == null) {
+      none = emptyMask();
+    }
+    return none;
+  }
+
+  public long[] range(int from, int to) {
+    long[] mask = emptyMask();
+    Bits.setRange(mask, from, to);
+    return mask;
+  }
+
+  /** A mask that the caller may change. */
+  public long[] copy(long[] mask) {
+    long[] copy = mask();
+    System.arraycopy(mask, 0, copy, 0, Bits.words(rows));
+    return copy;
+  }
+
+  public long[] and(long[] left, long[] right) {
+    return left == right || right == all ? left : Bits.and(left, right, mask(), rows);
+  }
+
+  public long[] andNot(long[] left, long[] right) {
+    return Bits.andNot(left, right, mask(), rows);
+  }
+
+  public long[] or(long[] left, long[] right) {
+    return Bits.or(left, right, mask(), rows);
+  }
+
+  public boolean isEmpty(long[] mask) {
+    return mask == none || Bits.isEmpty(mask, rows);
+  }
+
+  public int count(long[] mask) {
+    return Bits.count(mask, rows);
+  }
+
+  /** The first set row at or after {@code from}, or -1. */
+  public int next(long[] mask, int from) {
+    return Bits.next(mask, from, rows);
+  }
+
+  /** Clears from the mask the rows that fail, testing them in order. */
+  public void retain(long[] mask, IntPredicate test) {
+    for (int row = next(mask, 0); row >= 0; row = next(mask, row + 1)) {
+      if (!test.test(row)) {
+        Bits.clear(mask, row);
+      }
+    }
+  }
+
+  private final class Shelf<A> {
+    private final List<A> arrays = new ArrayList<>();
+    private final IntFunction<A> maker;
+    private int lent;
+
+    Shelf(IntFunction<A> maker) {
+      this.maker = maker;
+    }
+
+    A lend() {
+      if (lent == arrays.size()) {
+        arrays.add(maker.apply(capacity));
+      }
+      return arrays.get(lent++);
+    }
+  }
+}

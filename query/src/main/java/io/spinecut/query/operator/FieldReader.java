@@ -1,0 +1,128 @@
+package io.spinecut.query.operator;
+
+import io.spinecut.query.Answer.Type;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Reads a field on some rows of a frame. */
+final class FieldReader {
+  private final Frame frame;
+  private final Field field;
+  private final List<long[]> masks = new ArrayList<>();
+  private final List<IntFunction<Datum>> readers = new ArrayList<>();
+  private final long[] emptyRows;
+
+  FieldReader(Frame frame, Field field, long[] rows) {
+    this.frame = frame;
+    this.field = field;
+    long[] rest = rows;
+    for (Field.Case alternative : field.cases()) {
+      long[] mask = frame.among(rest, alternative.when());
+      rest = frame.scratch().andNot(rest, mask);
+      masks.add(mask);
+      readers.add(
+          frame.scratch().isEmpty(mask) ? _ -> Datum.Plain.EMPTY : reader(alternative, mask));
+    }
+    emptyRows = rest;
+  }
+
+  /** Every operator that reading the fields needs. */
+  static List<Operator<?>> inputs(List<Field> fields) {
+    List<Operator<?>> inputs = new ArrayList<>();
+    for (Field field : fields) {
+      inputs.addAll(field.operators());
+      if (field.cases().stream().anyMatch(Field.NodeCase.class::isInstance)) {
+        inputs.add(Nodes.POSITION);
+      }
+    }
+    return inputs;
+  }
+
+  /** What, beside their operators, tells lists of fields apart. */
+  static List<List<String>> forms(List<Field> fields) {
+    return fields.stream()
+        .map(field -> field.cases().stream().map(it -> it.getClass().getSimpleName()).toList())
+        .toList();
+  }
+
+  static List<FieldReader> all(Frame frame, List<Field> fields, long[] rows) {
+    return fields.stream().map(field -> new FieldReader(frame, field, rows)).toList();
+  }
+
+  static List<Datum> readAll(List<FieldReader> readers, int row) {
+    Datum[] data = new Datum[readers.size()];
+    for (int at = 0; at < data.length; at++) {
+      data[at] = readers.get(at).read(row);
+    }
+    return List.of(data);
+  }
+
+  Datum read(int row) {
+    for (int at = 0; at < masks.size(); at++) {
+      if (Bits.get(masks.get(at), row)) {
+        return readers.get(at).apply(row);
+      }
+    }
+    return Datum.Plain.EMPTY;
+  }
+
+  /**
+   * If values are known to repeat, writes a code for each row and returns a bound on the codes;
+   * rows with the same code have the same value. Otherwise returns -1.
+   */
+  int codes(int[] into) {
+    Scratch scratch = frame.scratch();
+    for (int row = scratch.next(emptyRows, 0); row >= 0; row = scratch.next(emptyRows, row + 1)) {
+      into[row] = 0;
+    }
+    int bound = 1;
+    int[] codes = scratch.ints();
+    for (int at = 0; at < masks.size(); at++) {
+      long[] mask = masks.get(at);
+      if (scratch.isEmpty(mask)) {
+        continue;
+      }
+      int count =
+          switch (field.cases().get(at)) {
+            case Field.StringCase it -> frame.get(it.column()).codes(codes);
+            case Field.NumberCase it -> frame.get(it.column()).codes(mask, codes);
+            default -> -1;
+          };
+      if (count < 0) {
+        return -1;
+      }
+      for (int row = scratch.next(mask, 0); row >= 0; row = scratch.next(mask, row + 1)) {
+        into[row] = bound + codes[row];
+      }
+      bound += count;
+    }
+    return bound;
+  }
+
+  private IntFunction<Datum> reader(Field.Case alternative, long[] rows) {
+    return switch (alternative) {
+      case Field.NumberCase it -> {
+        Numbers numbers = frame.get(it.column());
+        yield row ->
+            Bits.get(numbers.valid(), row) ? new Datum.Decimal(numbers.get(row)) : Datum.Plain.NAN;
+      }
+      case Field.StringCase it -> {
+        Texts texts = frame.get(it.column());
+        yield row -> new Datum.Plain(Type.STRING, texts.get(row));
+      }
+      case Field.BooleanCase it -> {
+        long[] mask = frame.among(rows, it.column());
+        yield row -> new Datum.Plain(Type.BOOLEAN, Boolean.toString(Bits.get(mask, row)));
+      }
+      case Field.NodeCase it -> new NodeReader(frame, frame.get(it.column()))::read;
+    };
+  }
+}

@@ -1,0 +1,125 @@
+package io.spinecut.query.operator;
+
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lifts any pure, total function of one row's values to an operator, for functions that have no
+ * kernel. It runs only on the rows asked about. The name must tell apart every two functions that
+ * differ.
+ */
+public final class RowFunctions {
+  private RowFunctions() {}
+
+  /** The arguments on one row. */
+  public static final class Row {
+    private final Frame frame;
+    private final List<? extends Operator<?>> arguments;
+    private final @Nullable Object[] columns;
+    private int row;
+
+    private Row(Frame frame, List<? extends Operator<?>> arguments) {
+      this.frame = frame;
+      this.arguments = arguments;
+      this.columns = new Object[arguments.size()];
+    }
+
+    private Row at(int row) {
+      this.row = row;
+      return this;
+    }
+
+    private Object column(int argument) {
+      Object column = columns[argument];
+      if (column == null) {
+        column = frame.get(arguments.get(argument));
+        columns[argument] = column;
+      }
+      return column;
+    }
+
+    public String text(int argument) {
+      return ((Texts) column(argument)).get(row);
+    }
+
+    /** Null where the argument isn't valid. */
+    public @Nullable BigDecimal number(int argument) {
+      Numbers numbers = (Numbers) column(argument);
+      return Bits.get(numbers.valid(), row) ? numbers.get(row) : null;
+    }
+
+    public boolean holds(int argument) {
+      return Bits.get((long[]) column(argument), row);
+    }
+  }
+
+  public static Operator<long[]> test(
+      String name, List<? extends Operator<?>> arguments, Predicate<Row> body) {
+    return new Filter(
+        name,
+        List.of(),
+        arguments,
+        (frame, rows) -> {
+          Row values = new Row(frame, arguments);
+          frame.scratch().retain(rows, row -> body.test(values.at(row)));
+        });
+  }
+
+  public static Operator<Texts> text(
+      String name, List<? extends Operator<?>> arguments, Function<Row, String> body) {
+    boolean constant = arguments.stream().allMatch(it -> it.scope() == Operator.Scope.CONSTANT);
+    return Operator.local(
+        name,
+        List.of("text"),
+        arguments,
+        frame -> {
+          Row values = new Row(frame, arguments);
+          if (constant) {
+            return Texts.constant(frame.scratch(), utf8(body.apply(values.at(0))));
+          }
+          return Texts.computed(frame.scratch(), row -> utf8(body.apply(values.at(row))));
+        });
+  }
+
+  /** Computed on every row of the guard, and valid where the body doesn't return null. */
+  public static Operator<Numbers> number(
+      String name,
+      Operator<long[]> guard,
+      List<? extends Operator<?>> arguments,
+      Function<Row, @Nullable BigDecimal> body) {
+    List<Operator<?>> inputs = new ArrayList<>(arguments);
+    inputs.add(guard);
+    boolean constant = arguments.stream().allMatch(it -> it.scope() == Operator.Scope.CONSTANT);
+    return Operator.local(
+        name,
+        List.of("number"),
+        inputs,
+        frame -> {
+          Row values = new Row(frame, arguments);
+          if (constant) {
+            BigDecimal value = body.apply(values.at(0));
+            return value == null
+                ? Numbers.none(frame.scratch())
+                : Numbers.constant(frame.scratch(), value).where(frame.get(guard));
+          }
+          return NumberMath.compute(
+              frame.scratch(), frame.get(guard), row -> body.apply(values.at(row)));
+        });
+  }
+
+  private static byte[] utf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,9 @@
+package io.spinecut.query.plan;
+
+/**
+ * All that a part needs to know about the rest of the document, as two summaries.
+ *
+ * @param outside of the document with a hole in place of the part and what fills it
+ * @param inside of the forest that fills the part's hole
+ */
+public record Boundary<S>(S outside, S inside) {}

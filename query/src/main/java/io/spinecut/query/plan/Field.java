@@ -1,0 +1,51 @@
+package io.spinecut.query.plan;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A value to show, sort or group by. On each row it is the first of its cases whose mask holds, or
+ * the empty sequence if none does.
+ */
+public record Field(List<Case> cases) {
+  public static final Field EMPTY = new Field(List.of());
+
+  /** One form that a field can take. */
+  public sealed interface Case {
+    Operator<long[]> when();
+
+    Operator<?> column();
+  }
+
+  /** Prints as NaN where the number isn't valid. */
+  public record NumberCase(Operator<long[]> when, Operator<Numbers> column) implements Case {}
+
+  public record StringCase(Operator<long[]> when, Operator<Texts> column) implements Case {}
+
+  public record BooleanCase(Operator<long[]> when, Operator<long[]> column) implements Case {}
+
+  /**
+   * A reference to the row's node.
+   *
+   * @param column at least the first {@link #TEXT_BYTES} bytes of its string value
+   */
+  public record NodeCase(Operator<long[]> when, Operator<Texts> column) implements Case {
+    public static final int TEXT_CODE_POINTS = 200;
+    public static final int TEXT_BYTES = 4 * TEXT_CODE_POINTS;
+  }
+
+  public static Field of(Case... cases) {
+    return new Field(List.of(cases));
+  }
+
+  public List<Operator<?>> operators() {
+    List<Operator<?>> operators = new ArrayList<>();
+    for (Case alternative : cases) {
+      operators.add(alternative.when());
+      operators.add(alternative.column());
+    }
+    return operators;
+  }
+}

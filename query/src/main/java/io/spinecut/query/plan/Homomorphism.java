@@ -1,0 +1,64 @@
+package io.spinecut.query.plan;
+
+import java.math.BigDecimal;
+import java.util.List;
+
+/**
+ * An operator whose value on a row depends on other rows, which may be anywhere in the document. It
+ * describes any forest with at most one hole by a summary {@code S} whose size depends on the query
+ * alone. Summaries are immutable and compose just as the forests do:
+ *
+ * <ul>
+ *   <li>{@link #beside} is associative with the unit {@link #empty};
+ *   <li>{@link #nest} is associative with the unit {@link #hole};
+ *   <li>{@code nest(beside(a, c), x) = beside(a, nest(c, x))} if {@code c} has the hole, and
+ *       likewise with the sides swapped;
+ *   <li>{@code nest(forest, empty) = forest} for a forest without a hole.
+ * </ul>
+ *
+ * <p>{@link #evaluate} gives the column from the tile and its {@link Frame#boundary}.
+ */
+public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S> {
+  protected Homomorphism(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+    super(Scope.DOCUMENT, name, parameters, inputs);
+  }
+
+  /** Summarizes the frame's tile, without asking for this operator's own boundary. */
+  public abstract S summarize(Frame frame);
+
+  /** The summary of no nodes. */
+  public abstract S empty();
+
+  /** The summary of a hole and nothing else. */
+  public abstract S hole();
+
+  /** The summary of one forest followed by another. At most one has a hole. */
+  public abstract S beside(S left, S right);
+
+  /** The summary of {@code outer} with {@code inner} in its hole. */
+  public abstract S nest(S outer, S inner);
+
+  /** If false, a boundary's outside is always {@link #hole}. */
+  public abstract boolean looksOutside();
+
+  /**
+   * If false, a forest without a hole matters to no row beyond it: a boundary's inside is always
+   * {@link #empty}, and its outside leaves out the forests beside the path to the root.
+   */
+  public abstract boolean looksInside();
+
+  /** Implemented by a homomorphism for which each side of a boundary comes down to one bit. */
+  public interface TwoValued<S> {
+    boolean outsideBit(S outside);
+
+    boolean insideBit(S inside);
+
+    /** A boundary that acts like any other with these bits. */
+    Boundary<S> boundary(boolean outside, boolean inside);
+  }
+
+  /** Implemented by a homomorphism whose boundary may only add one number to every row. */
+  public interface Shifting<S> {
+    BigDecimal shift(S outside);
+  }
+}

@@ -1,0 +1,93 @@
+package io.spinecut.query.plan;
+
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A column of type {@code C} as a pure, total function of the document. Two operators of one class
+ * with equal names, parameters and inputs must mean the same: a plan evaluates only one of them.
+ */
+public abstract class Operator<C> {
+  /** Which rows an operator can be evaluated on. */
+  public enum Scope {
+    /** Any: its value is the same on all of them. */
+    CONSTANT,
+    /** The rows of the document. */
+    DOCUMENT,
+    /** The groups that a sink has collected, one row each. */
+    GROUPS
+  }
+
+  private final String name;
+  private final List<Object> parameters;
+  private final List<Operator<?>> inputs;
+  private final Scope scope;
+
+  /** The scope is the one given, unless that is constant and an input's isn't. */
+  protected Operator(
+      Scope scope, String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+    this.name = name;
+    this.parameters = List.copyOf(parameters);
+    this.inputs = List.copyOf(inputs);
+    Scope widest = scope;
+    for (Operator<?> input : inputs) {
+      if (widest == Scope.CONSTANT && !(input instanceof Sink)) {
+        widest = input.scope;
+      }
+    }
+    this.scope = widest;
+  }
+
+  /** An operator that works row by row. */
+  public static <C> Operator<C> local(
+      String name,
+      List<?> parameters,
+      List<? extends Operator<?>> inputs,
+      Function<Frame, C> body) {
+    return of(Scope.CONSTANT, name, parameters, inputs, body);
+  }
+
+  public static <C> Operator<C> of(
+      Scope scope,
+      String name,
+      List<?> parameters,
+      List<? extends Operator<?>> inputs,
+      Function<Frame, C> body) {
+    return new Operator<>(scope, name, parameters, inputs) {
+      @Override
+      public C evaluate(Frame frame) {
+        return body.apply(frame);
+      }
+    };
+  }
+
+  /**
+   * Computes the column, getting from the frame only its inputs and theirs. Call {@link Frame#get}.
+   */
+  public abstract C evaluate(Frame frame);
+
+  /**
+   * Whether adding a constant to every number of this input adds it to every number of the result,
+   * and changes nothing else.
+   */
+  public boolean shiftsWith(int input) {
+    return false;
+  }
+
+  public final String name() {
+    return name;
+  }
+
+  public final List<Object> parameters() {
+    return parameters;
+  }
+
+  public final List<Operator<?>> inputs() {
+    return inputs;
+  }
+
+  /** For a sink, the rows that it reduces; its result is a constant. */
+  public final Scope scope() {
+    return scope;
+  }
+}

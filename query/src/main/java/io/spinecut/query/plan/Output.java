@@ -1,0 +1,49 @@
+package io.spinecut.query.plan;
+
+import io.spinecut.query.Answer;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What the compiler hands to the engine.
+ *
+ * @param checks if any fails the query fails, with the one about the earliest node, or among equals
+ *     the first listed
+ * @param expanded whether tiles need a row for every attribute and text node
+ * @param hints advice for the user, such as that a name occurs nowhere
+ */
+public record Output(Result result, List<Check> checks, boolean expanded, List<String> hints) {
+  /** The form of the answer. */
+  public sealed interface Result {}
+
+  /** At most one atomic value, made of constants. */
+  public record Scalar(Field value) implements Result {}
+
+  /** The rows of each part in turn. Every part has one field for each column. */
+  public record Table(List<String> columns, List<Part> parts) implements Result {}
+
+  /**
+   * A result row for each row of a mask: of the document, of the groups, or the single row if all
+   * is constant. Rows that the order leaves equal stay in document order or the order of their
+   * keys.
+   */
+  public record Part(Operator<long[]> rows, List<Field> fields, List<Order> order) {}
+
+  /**
+   * A sort key. Ascending, the empty sequence comes first unless it is greatest, and NaN next to
+   * it.
+   */
+  public record Order(Field key, boolean descending, boolean emptyGreatest) {}
+
+  /**
+   * A dynamic error, raised for the first row of a mask of any scope.
+   *
+   * @param subject a value to quote, or the node
+   * @param message makes the message from the subject on that row
+   */
+  public record Check(
+      Operator<long[]> failing,
+      Field subject,
+      String code,
+      Function<Answer.Cell, String> message) {}
+}

@@ -1,0 +1,44 @@
+package io.spinecut.query.plan;
+
+import java.math.BigDecimal;
+import java.util.List;
+
+/**
+ * A reduction to one result {@code R} of all the rows in the scope of its inputs. Later passes and
+ * the final expression see the result as a constant. Partial results merge in any order, so a sink
+ * that cares about document order carries positions.
+ */
+public abstract class Sink<R> extends Operator<R> implements Codec<R> {
+  protected Sink(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+    super(Scope.CONSTANT, name, parameters, inputs);
+  }
+
+  /** A partial result of no rows. */
+  public abstract R start();
+
+  /** Adds the frame's rows, bar the hole. It may change and return {@code partial}. */
+  public abstract R collect(R partial, Frame frame);
+
+  /** Adds {@code other}, which it leaves alone. It may change and return {@code partial}. */
+  public abstract R merge(R partial, R other);
+
+  /** Whether a partial result is a single value, so that several alternatives may be kept. */
+  public boolean isSmall() {
+    return false;
+  }
+
+  /** The result had {@code amount} been added to an input that this sink {@link #shiftsWith}. */
+  public R shift(R partial, BigDecimal amount) {
+    throw new UnsupportedOperationException(name() + " shifts with no input");
+  }
+
+  /** How many rows the result has, for a sink that operators of the groups' scope read. */
+  public int rowCount(R result) {
+    throw new UnsupportedOperationException(name() + " has no rows");
+  }
+
+  @Override
+  public final R evaluate(Frame frame) {
+    return frame.result(this);
+  }
+}

@@ -1,0 +1,80 @@
+package io.spinecut.query.plan;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Compact forms of the values that codecs are made of. */
+public final class Wire {
+  private Wire() {}
+
+  /** Seven bits a byte, with the sign in the lowest bit. */
+  public static void writeLong(DataOutput out, long value) throws IOException {
+    long rest = value << 1 ^ value >> 63;
+    for (; (rest & ~127L) != 0; rest >>>= 7) {
+      out.writeByte((int) rest | 128);
+    }
+    out.writeByte((int) rest);
+  }
+
+  public static long readLong(DataInput in) throws IOException {
+    long rest = 0;
+    for (int shift = 0, next = 128; next >= 128; shift += 7) {
+      next = in.readUnsignedByte();
+      rest |= (next & 127L) << shift;
+    }
+    return rest >>> 1 ^ -(rest & 1);
+  }
+
+  public static int readInt(DataInput in) throws IOException {
+    return Math.toIntExact(readLong(in));
+  }
+
+  public static void writeBytes(DataOutput out, byte[] bytes) throws IOException {
+    writeLong(out, bytes.length);
+    out.write(bytes);
+  }
+
+  public static byte[] readBytes(DataInput in) throws IOException {
+    byte[] bytes = new byte[readInt(in)];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  public static void writeString(DataOutput out, String text) throws IOException {
+    writeBytes(out, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static String readString(DataInput in) throws IOException {
+    return new String(readBytes(in), StandardCharsets.UTF_8);
+  }
+
+  public static void writeNumber(DataOutput out, BigDecimal number) throws IOException {
+    writeLong(out, number.scale());
+    writeBytes(out, number.unscaledValue().toByteArray());
+  }
+
+  public static BigDecimal readNumber(DataInput in) throws IOException {
+    int scale = readInt(in);
+    BigInteger unscaled = new BigInteger(readBytes(in));
+    return unscaled.bitLength() < 64
+        ? BigDecimal.valueOf(unscaled.longValue(), scale)
+        : new BigDecimal(unscaled, scale);
+  }
+
+  public static void writeOptionalNumber(DataOutput out, @Nullable BigDecimal number)
+      throws IOException {
+    out.writeBoolean(number != null);
+    if (number != null) {
+      writeNumber(out, number);
+    }
+  }
+
+  public static @Nullable BigDecimal readOptionalNumber(DataInput in) throws IOException {
+    return in.readBoolean() ? readNumber(in) : null;
+  }
+}
