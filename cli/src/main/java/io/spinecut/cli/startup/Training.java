@@ -1,8 +1,10 @@
-package io.spinecut.cli;
+package io.spinecut.cli.startup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
+import io.spinecut.cli.Main;
+import io.spinecut.cli.Terminal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -13,7 +15,7 @@ import java.util.Map;
  * Runs client commands against a stand-in coordinator, while the launch script has the JVM record
  * the classes that they load. Later commands start from that record.
  */
-public final class StartupTraining {
+public final class Training {
   private static final String REPLY =
       """
       {"id": "i", "state": "done", "version": 1, "type": "number", "answer": "1", "hints": [],
@@ -21,7 +23,7 @@ public final class StartupTraining {
        "chunks": 1}
       """;
 
-  private StartupTraining() {}
+  private Training() {}
 
   public static void main(String[] arguments) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -43,7 +45,6 @@ public final class StartupTraining {
         new Terminal(InputStream.nullInputStream(), system.out(), system.err(), environment, false);
     int status = Main.run(terminal, "query", "d", "1", "--limit", "1", "--output", "csv");
     status |= Main.run(terminal, "ls");
-    status |= Main.run(terminal, "--help");
     server.stop(0);
     System.exit(status);
   }

@@ -1,0 +1,2 @@
+/** Programs that the launch script runs once for each build, so that commands start fast. */
+package io.spinecut.cli.startup;
