@@ -14,6 +14,8 @@ public final class Commands {
           "down",
           "ingest",
           "query",
+          "eval",
+          "explain",
           "describe",
           "cancel",
           "export",
@@ -46,6 +48,8 @@ public final class Commands {
       case "ingest" -> new IngestCommand(terminal);
       case "query" -> new QueryCommand(terminal);
 
+      case "eval" -> new EvalCommand(terminal);
+      case "explain" -> new ExplainCommand(terminal);
       case "describe" -> new DescribeCommand(terminal);
       case "cancel" -> new CancelCommand(terminal);
       case "export" -> new ExportCommand(terminal);

@@ -1,0 +1,77 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.UsageException;
+import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.output.Printable;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.LocalExecutor;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Print the answer to a query on a local file: the same engine, with no cluster.",
+    footer = {
+      "  spinecut eval forum.xml 'max(//post/count(ancestor::post))'",
+      "  spinecut generate --shape chain --size 1GB | spinecut eval - 'count(//a//b)'"
+    })
+final class EvalCommand extends BaseCommand {
+  @Parameters(index = "0", paramLabel = "FILE", description = SourceOptions.HELP)
+  Path file;
+
+  @Parameters(index = "1", paramLabel = "QUERY", description = QueryText.HELP)
+  String text;
+
+  @Mixin SourceOptions input;
+
+  @Option(
+      names = "--chunk-size",
+      paramLabel = "BYTES",
+      converter = ByteSize.class,
+      description = "Where the file is cut, which never changes an answer. Default: 8MiB.")
+  long chunkBytes = IngestOptions.DEFAULT_CHUNK_BYTES;
+
+  @Mixin RowOptions rows;
+
+  EvalCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    if (chunkBytes < 1) {
+      throw new UsageException("--chunk-size is at least 1");
+    }
+    if (text.equals("-") && file.toString().equals("-")) {
+      throw new UsageException("only one of FILE and QUERY can be standard input");
+    }
+    int pageRows = rows.firstPageRows();
+    Query query = Query.parse(QueryText.resolve(text, terminal));
+    IngestOptions options =
+        IngestOptions.of(input.format(file)).withDtd(input.dtd()).withChunkBytes(chunkBytes);
+    try (InputStream source = SourceOptions.open(file, terminal).open(0);
+        LocalDocument document =
+            LocalIngest.onDisk(source, options, TemporaryCluster.defaultParent())) {
+      var executor = new LocalExecutor(document.chunks());
+      Query.Result first =
+          query.run(document.manifest(), new Page(rows.offset, pageRows), executor);
+      first.hints().forEach(hint -> terminal.err().println("hint: " + Printable.of(hint)));
+      rows.print(
+          terminal,
+          LocalAnswers.convert(first.answer()),
+          (offset, limit) ->
+              LocalAnswers.convert(
+                  query.run(document.manifest(), new Page(offset, limit), executor).answer()));
+    }
+  }
+}
