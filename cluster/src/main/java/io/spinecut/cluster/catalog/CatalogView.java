@@ -5,6 +5,8 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.catalog.state.TokenTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.spinecut.cluster.catalog;
 
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.util.Random;
 import java.util.function.LongSupplier;
 

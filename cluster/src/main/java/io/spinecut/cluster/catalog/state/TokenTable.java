@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Users' tokens. Secrets are long and random, so a plain hash is enough to protect them. */
-final class TokenTable {
+public final class TokenTable {
   private static final int ID_BYTES = 8;
 
   private final Timeline timeline;
@@ -22,15 +22,15 @@ final class TokenTable {
     tokens = new Table<>(store, "token", Token.parser());
   }
 
-  static ByteString hash(String secret) {
+  public static ByteString hash(String secret) {
     return ByteString.fromHex(Tokens.hash(secret));
   }
 
-  static String id(ByteString hash) {
+  public static String id(ByteString hash) {
     return HexFormat.of().formatHex(hash.toByteArray(), 0, Math.min(ID_BYTES, hash.size()));
   }
 
-  static boolean admits(Token token, String secret) {
+  public static boolean admits(Token token, String secret) {
     return !token.getRevoked()
         && MessageDigest.isEqual(token.getHash().toByteArray(), hash(secret).toByteArray());
   }

@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;

@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
 import java.util.NavigableMap;
@@ -7,7 +7,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap. */
-final class MemoryStore implements Store {
+public final class MemoryStore implements Store {
   private final NavigableMap<ByteString, ByteString> entries =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 

@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;

@@ -1,30 +1,30 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 
 /** The catalog's refusals, and how they cross the wire. */
-final class Refusals {
+public final class Refusals {
   private Refusals() {}
 
-  static SpinecutException notFound(String code, String message) {
+  public static SpinecutException notFound(String code, String message) {
     return new SpinecutException(Kind.NOT_FOUND, code, message);
   }
 
-  static SpinecutException conflict(String code, String message) {
+  public static SpinecutException conflict(String code, String message) {
     return new SpinecutException(Kind.CONFLICT, code, message);
   }
 
-  static SpinecutException noSuchDocument(String document) {
+  public static SpinecutException noSuchDocument(String document) {
     return notFound("NO_SUCH_DOCUMENT", "There is no document named '" + document + "'.");
   }
 
-  static SpinecutException noSuchVersion(String document, long number) {
+  public static SpinecutException noSuchVersion(String document, long number) {
     return notFound("NO_SUCH_VERSION", "'" + document + "' has no version " + number + ".");
   }
 
-  static Result toResult(SpinecutException refusal) {
+  public static Result toResult(SpinecutException refusal) {
     return Result.newBuilder()
         .setRefusal(
             Result.Refusal.newBuilder()
@@ -34,7 +34,7 @@ final class Refusals {
         .build();
   }
 
-  static Result orThrow(Result result) {
+  public static Result orThrow(Result result) {
     if (result.hasRefusal()) {
       Result.Refusal refusal = result.getRefusal();
       throw new SpinecutException(

@@ -1,5 +1,6 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;

@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.tree.SpinecutException;
 import java.util.UUID;

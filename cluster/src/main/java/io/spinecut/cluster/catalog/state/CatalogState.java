@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -16,7 +16,7 @@ import java.util.Optional;
  *
  * <p>There is no rollback, so each action makes all of its checks before its first write.
  */
-final class CatalogState {
+public final class CatalogState {
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
 
@@ -33,7 +33,7 @@ final class CatalogState {
   private final TokenTable tokens;
   private final Table<Result> requests;
 
-  CatalogState(Store store) {
+  public CatalogState(Store store) {
     Table<Upload> uploadRecords = new Table<>(store, "upload", Upload.parser());
     timeline = new Timeline(store);
     feed = new ChangeFeed(store, timeline);
@@ -46,33 +46,35 @@ final class CatalogState {
     requests = new Table<>(store, "request", Result.parser());
   }
 
-  /** Whether a command's result stays safe when it lags, so that it need not enter the log. */
-  static boolean mayLag(Command command) {
-    return command.hasGetChanges() || command.hasGetUploadStates();
-  }
-
   /** Applies the next entry of the log. */
-  synchronized Result apply(Command command) {
+  public synchronized Result apply(Command command) {
     timeline.advance(command.getStamp());
+    if (timeline.isRestored()) {
+      timeline.beginEpoch();
+      uploads.orphanOpenUploads();
+      tokens.forgetLiveTokens();
+    }
     timeline.takeDue().forEach(this::fire);
     Result result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
     timeline.save();
     return result;
   }
 
-  /** Answers a command that {@link #mayLag} from whatever has been applied. */
-  synchronized Result read(Command command) {
-    if (!mayLag(command)) {
-      throw new IllegalArgumentException(command.getActionCase() + " must go through the log");
-    }
-    return attempt(command);
+  /**
+   * Answers from whatever has been applied, if the command's result stays safe when it lags. Any
+   * other command must enter the log.
+   */
+  public synchronized Optional<Result> read(Command command) {
+    boolean mayLag = command.hasGetChanges() || command.hasGetUploadStates();
+    return mayLag && !timeline.isRestored() ? Optional.of(attempt(command)) : Optional.empty();
   }
 
-  /** Makes the state of a backup safe to run on, whatever happened after the backup was taken. */
-  synchronized void restored(long wallMillis) {
-    timeline.beginEpoch(wallMillis);
-    uploads.orphanOpenUploads();
-    tokens.forgetLiveTokens();
+  /**
+   * Notes that this state came from a backup. The next entry begins a new epoch, in which nothing
+   * is assumed about what happened after the backup.
+   */
+  public synchronized void markRestored() {
+    timeline.markRestored();
     timeline.save();
   }
 

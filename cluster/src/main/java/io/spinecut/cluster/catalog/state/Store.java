@@ -1,11 +1,11 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An ordered map of bytes. It need not be durable: the log and the snapshots are. */
-interface Store {
+public interface Store {
   @Nullable ByteString get(ByteString key);
 
   void put(ByteString key, ByteString value);

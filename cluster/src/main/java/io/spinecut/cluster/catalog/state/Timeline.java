@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -82,8 +82,17 @@ final class Timeline {
     return counters.getEpoch();
   }
 
-  void beginEpoch(long wallMillis) {
-    counters.setEpoch(Math.max(wallMillis, epoch() + 1));
+  /** Whether the state came from a backup, and no epoch has begun since. */
+  boolean isRestored() {
+    return counters.getRestored();
+  }
+
+  void markRestored() {
+    counters.setRestored(true);
+  }
+
+  void beginEpoch() {
+    counters.setEpoch(Math.max(wallMillis(), epoch() + 1)).clearRestored();
   }
 
   void schedule(long due, Purpose purpose, String... subject) {

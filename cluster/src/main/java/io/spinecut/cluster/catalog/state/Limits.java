@@ -1,14 +1,15 @@
-package io.spinecut.cluster.catalog;
+package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.tree.SpinecutException;
 import java.util.Map;
 
 /** What a command may hold. It is checked before the command reaches the log. */
-final class Limits {
+public final class Limits {
   static final int COMMAND_BYTES = 3 << 20;
   static final int NAME_CHARACTERS = 256;
   private static final int DESCRIPTION_BYTES = 64 << 10;
@@ -17,7 +18,10 @@ final class Limits {
 
   private Limits() {}
 
-  static void check(Command command) {
+  public static void check(Command command) {
+    if (command.getActionCase() == Command.ActionCase.ACTION_NOT_SET) {
+      throw SpinecutException.invalid("UNKNOWN_COMMAND", "This voter's release lacks the command.");
+    }
     checkSize("request", command.getSerializedSize(), COMMAND_BYTES);
     checkFields(command);
   }

@@ -1,0 +1,130 @@
+package io.spinecut.cluster.catalog;
+
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterBlockingStub;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.Replacement;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.BackupFile;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcErrors;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** What an operator does to the voters. It talks to them directly, so it works with no leader. */
+public final class CatalogAdmin {
+  private static final Command.None NONE = Command.None.getDefaultInstance();
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final Function<String, Channel> channels;
+  private final List<String> addresses;
+  private final LeaderCalls calls;
+
+  public CatalogAdmin(Channels channels, List<String> addresses) {
+    this.channels = channels::get;
+    this.addresses = List.copyOf(addresses);
+    calls = new LeaderCalls(this.channels, addresses);
+  }
+
+  /**
+   * Each voter's own word, by address. The voters are those that the most advanced one names, and
+   * any other that answers at a given address. It takes 2 s if one of them hangs.
+   */
+  public List<VoterStatus> status() {
+    return askEveryVoter(CatalogVoterBlockingStub::getStatus);
+  }
+
+  /**
+   * Lets a bare majority recover without the other voters, for the next minute. If one of that
+   * majority has an old disk, commits are lost. Returns the status of each voter.
+   */
+  public List<VoterStatus> override() {
+    return askEveryVoter(CatalogVoterBlockingStub::overrideGate);
+  }
+
+  /**
+   * Gives the seat of the voter with this name to the one that was started on an empty folder at
+   * this address, and returns when that one has caught up. Repeating it is safe.
+   */
+  public void replace(String name, String address) {
+    Replacement request = Replacement.newBuilder().setName(name).setAddress(address).build();
+    Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.replace(request, replies)));
+  }
+
+  /** Saves everything acknowledged before this call. The file appears whole or not at all. */
+  public void backup(Path file) throws IOException {
+    Command tick = Command.newBuilder().setTick(NONE).build();
+    calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies));
+    try {
+      BackupFile.write(
+          file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
+    } catch (StatusRuntimeException e) {
+      throw RpcErrors.fromStatus(e);
+    }
+  }
+
+  private interface Question
+      extends BiFunction<CatalogVoterBlockingStub, Command.None, VoterStatus> {}
+
+  private List<VoterStatus> askEveryVoter(Question question) {
+    Map<String, VoterStatus> answers = ask(addresses, question);
+    List<Peer> seats =
+        answers.values().stream()
+            .max(Comparator.comparingLong(VoterStatus::getAppliedIndex))
+            .map(VoterStatus::getVotersList)
+            .orElse(List.of());
+    List<String> seated = seats.stream().map(Peer::getAddress).toList();
+    answers.putAll(
+        ask(seated.stream().filter(each -> !addresses.contains(each)).toList(), question));
+    for (Peer seat : seats) {
+      answers.putIfAbsent(seat.getAddress(), unreachable(seat));
+    }
+    if (seats.isEmpty()) {
+      for (String address : addresses) {
+        answers.putIfAbsent(address, unreachable(Peer.newBuilder().setAddress(address).build()));
+      }
+    }
+    return answers.values().stream()
+        .sorted(
+            Comparator.comparing(VoterStatus::getName)
+                .thenComparing(status -> status.getPeer().getAddress()))
+        .toList();
+  }
+
+  /** The answers of those that gave one. */
+  private Map<String, VoterStatus> ask(Collection<String> targets, Question question) {
+    Map<String, CompletableFuture<VoterStatus>> pending = new HashMap<>();
+    for (String address : targets) {
+      CatalogVoterBlockingStub voter =
+          CatalogVoterGrpc.newBlockingStub(channels.apply(address))
+              .withDeadlineAfter(2, TimeUnit.SECONDS);
+      pending.put(
+          address,
+          CompletableFuture.supplyAsync(
+                  () -> question.apply(voter, NONE), Thread::startVirtualThread)
+              .exceptionally(_ -> VoterStatus.getDefaultInstance()));
+    }
+    Map<String, VoterStatus> answers = new HashMap<>();
+    pending.forEach((address, answer) -> answers.put(address, answer.join()));
+    answers.values().removeIf(answer -> !answer.hasPeer());
+    return answers;
+  }
+
+  private static VoterStatus unreachable(Peer peer) {
+    return VoterStatus.newBuilder().setName(PeerIds.name(peer.getId())).setPeer(peer).build();
+  }
+}

@@ -1,0 +1,136 @@
+package io.spinecut.cluster.catalog;
+
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterStub;
+import io.spinecut.cluster.catalog.proto.LeaderReply;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a request to whichever voter leads. It asks the last known leader, and if that one declines
+ * or is late it keeps asking all the others too. So a paused leader costs no timeout, only its
+ * successor's election.
+ */
+final class LeaderCalls {
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A voter's reply, or why there was none. */
+  private record Outcome(String address, LeaderReply reply, @Nullable Throwable failure) {}
+
+  private final Function<String, Channel> channels;
+  private final Set<String> addresses;
+  private volatile String leader;
+
+  LeaderCalls(Function<String, Channel> channels, List<String> addresses) {
+    this.channels = channels;
+    this.addresses = new CopyOnWriteArraySet<>(addresses);
+    leader = addresses.getFirst();
+  }
+
+  /** The voter that last answered as the leader. */
+  String leader() {
+    return leader;
+  }
+
+  /** The request may reach a leader more than once. */
+  Result call(
+      Duration patience, BiConsumer<CatalogVoterStub, StreamObserver<LeaderReply>> request) {
+    // A context of its own: the caller's may be cancelled, and closing this one cancels the losers.
+    Context.CancellableContext context = Context.ROOT.withCancellation();
+    Context previous = context.attach();
+    try {
+      return race(patience, request);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw unavailable("the call was interrupted");
+    } finally {
+      context.detachAndCancel(previous, null);
+    }
+  }
+
+  private Result race(
+      Duration patience, BiConsumer<CatalogVoterStub, StreamObserver<LeaderReply>> request)
+      throws InterruptedException {
+    long start = System.nanoTime();
+    long nextRound = start;
+    BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
+    Set<String> waiting = new HashSet<>();
+    Set<String> answered = new HashSet<>();
+    String lastFailure = "";
+    for (int round = 0; System.nanoTime() - start < patience.toNanos(); ) {
+      if (System.nanoTime() - nextRound >= 0) {
+        for (String address : round == 0 ? Set.of(leader) : addresses) {
+          if (waiting.add(address)) {
+            request.accept(
+                CatalogVoterGrpc.newStub(channels.apply(address)), into(outcomes, address));
+          }
+        }
+        nextRound = System.nanoTime() + (round++ == 0 ? LATE_NANOS : ROUND_NANOS);
+      }
+      Outcome outcome = outcomes.poll(nextRound - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (outcome == null) {
+        continue;
+      }
+      if (outcome.reply.hasResult()) {
+        leader = outcome.address;
+        return outcome.reply.getResult();
+      }
+      waiting.remove(outcome.address);
+      outcome.reply.getVotersList().forEach(voter -> addresses.add(voter.getAddress()));
+      if (outcome.failure == null) {
+        answered.add(outcome.address);
+      } else {
+        lastFailure =
+            "; " + outcome.address + ": " + RpcErrors.fromStatus(outcome.failure).getMessage();
+      }
+      if (round == 1) {
+        nextRound = System.nanoTime();
+      }
+    }
+    throw unavailable(
+        "no leader answered in %s ms; %s other voters did%s"
+            .formatted(patience.toMillis(), answered.size(), lastFailure));
+  }
+
+  private static SpinecutException unavailable(String why) {
+    return SpinecutException.unavailable(
+        "CATALOG_UNAVAILABLE", "The catalog is unavailable: " + why);
+  }
+
+  private static StreamObserver<LeaderReply> into(BlockingQueue<Outcome> outcomes, String address) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(LeaderReply reply) {
+        this.reply = reply;
+      }
+
+      @Override
+      public void onError(Throwable failure) {
+        outcomes.add(new Outcome(address, LeaderReply.getDefaultInstance(), failure));
+      }
+
+      @Override
+      public void onCompleted() {
+        outcomes.add(new Outcome(address, reply, null));
+      }
+
+      private LeaderReply reply = LeaderReply.getDefaultInstance();
+    };
+  }
+}

@@ -1,0 +1,210 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.spinecut.cluster.catalog.proto.RaftCall;
+import io.spinecut.cluster.catalog.proto.RaftReply;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends a leader's log to one follower, a batch at a time. Unlike Ratis's own appenders, it counts
+ * an acknowledgement only between admitted voters, and it believes a follower that says it has less
+ * than it once acknowledged.
+ */
+final class Appender extends LogAppenderBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
+  private static final long RETRY_MILLIS = 100;
+  private static final long KEEP_ALIVE_MILLIS = RatisSettings.ELECTION_MIN_MILLIS / 3;
+  private static final long WRITE_MILLIS = 30_000;
+  private static final long FIRST_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final RaftLinks links;
+  private final VoteGate gate;
+  private final Admissions admissions;
+  private final String peer;
+  private boolean reachable = true;
+
+  Appender(
+      RaftServer.Division leader,
+      LeaderState state,
+      FollowerInfo follower,
+      RaftLinks links,
+      VoteGate gate,
+      Admissions admissions) {
+    super(leader, state, follower);
+    this.links = links;
+    this.gate = gate;
+    this.admissions = admissions;
+    peer = follower.getId().toString();
+  }
+
+  @Override
+  public void run() throws InterruptedException, IOException {
+    while (isRunning()) {
+      try {
+        sendWhatIsDue();
+      } catch (ExecutionException e) {
+        if (reachable) {
+          LOGGER.warn("Voter {} is out of reach: {}", peer, String.valueOf(e.getCause()));
+        }
+        reachable = false;
+        Thread.sleep(RETRY_MILLIS);
+      }
+      // Ratis lets no entry follow a leader's first until that commits, so voters that restart in
+      // the meantime could never get a barrier. A new election gives them one.
+      if (!getServer().getInfo().isLeaderReady()
+          && admissions.nanosInOffice() > FIRST_COMMIT_NANOS) {
+        onFollowerTerm(admissions.term() + 1);
+      }
+      if (isRunning() && !shouldSendAppendEntries()) {
+        getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
+  private void sendWhatIsDue() throws InterruptedException, IOException, ExecutionException {
+    if (!shouldSendAppendEntries()) {
+      return;
+    }
+    // Only a follower that answers is worth reading entries or a snapshot for.
+    SnapshotInfo snapshot = reachable ? shouldInstallSnapshot() : null;
+    if (snapshot != null) {
+      install(snapshot);
+      return;
+    }
+    AppendEntriesRequestProto request =
+        newAppendEntriesRequest(CallId.getAndIncrement(), !reachable);
+    if (request != null) {
+      append(request);
+    }
+  }
+
+  private void append(AppendEntriesRequestProto request)
+      throws InterruptedException, IOException, ExecutionException {
+    resetHeartbeatTrigger();
+    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+    RaftReply report = exchange(appendCall(request).setAdmitBoot(admissions.bootToAdmit(peer)));
+    var reply = AppendEntriesReplyProto.parseFrom(report.getReply().asReadOnlyByteBuffer());
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        if (request.getEntriesCount() > 0) {
+          getFollower().setNextIndex(reply.getMatchIndex() + 1);
+        }
+        getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+        count(report);
+      }
+      case INCONSISTENCY -> {
+        long next = Math.min(reply.getNextIndex(), getRaftLog().getNextIndex());
+        if (next == getFollower().getNextIndex()) {
+          Thread.sleep(RETRY_MILLIS);
+        }
+        getFollower().setNextIndex(next);
+      }
+      case NOT_LEADER -> deposedBy(reply.getTerm());
+      case UNRECOGNIZED -> throw new IOException("Unknown reply from " + peer);
+    }
+  }
+
+  private void count(RaftReply report) {
+    admissions.record(peer, report);
+    if (report.getAdmitted() && gate.isAdmitted() && report.getHeldTerm() == admissions.term()) {
+      getFollower().updateMatchIndex(report.getHeldIndex());
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    } else if (admissions.bootToAdmit(peer) != 0) {
+      triggerHeartbeat();
+    }
+  }
+
+  private void install(SnapshotInfo snapshot)
+      throws InterruptedException, IOException, ExecutionException {
+    LOGGER.info("Sending voter {} the snapshot at {}", peer, snapshot.getTermIndex());
+    for (InstallSnapshotRequestProto request :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      getFollower().updateLastRpcSendTime(false);
+      RaftReply report =
+          exchange(RaftCall.newBuilder().setInstallSnapshot(RaftLinks.bytes(request)));
+      var reply = InstallSnapshotReplyProto.parseFrom(report.getReply().asReadOnlyByteBuffer());
+      switch (reply.getResult()) {
+        case SUCCESS, ALREADY_INSTALLED -> {}
+        default -> {
+          deposedBy(reply.getTerm());
+          return;
+        }
+      }
+    }
+    // This counts even for a recovering voter, which is harmless: a snapshot is committed already.
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    getFollower().setAttemptedToInstallSnapshot();
+  }
+
+  private void deposedBy(long term) throws InterruptedException {
+    onFollowerTerm(term);
+    Thread.sleep(RETRY_MILLIS);
+  }
+
+  /** Makes a call. While a slow disk holds it up, heartbeats keep the leader in office. */
+  private RaftReply exchange(RaftCall.Builder call)
+      throws InterruptedException, ExecutionException {
+    Future<RaftReply> pending = links.call(getFollower().getPeer(), call, WRITE_MILLIS);
+    try {
+      while (true) {
+        try {
+          RaftReply reply = pending.get(KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
+          getFollower().updateLastRpcResponseTime();
+          reachable = true;
+          return reply;
+        } catch (TimeoutException e) {
+          keepAlive();
+        }
+      }
+    } finally {
+      pending.cancel(true);
+    }
+  }
+
+  private void keepAlive() {
+    AppendEntriesRequestProto heartbeat =
+        getLeaderState()
+            .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
+    var _ =
+        links
+            .call(getFollower().getPeer(), appendCall(heartbeat), RatisSettings.ELECTION_MAX_MILLIS)
+            .thenRun(getFollower()::updateLastRpcResponseTime);
+  }
+
+  private static RaftCall.Builder appendCall(AppendEntriesRequestProto request) {
+    AppendEntriesRequestProto.Builder corrected = request.toBuilder();
+    if (!request.hasPreviousLog()) {
+      // With no previous entry, Ratis's follower would commit one entry more than it has matched.
+      corrected.setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1));
+    }
+    return RaftCall.newBuilder().setAppendEntries(RaftLinks.bytes(corrected.build()));
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

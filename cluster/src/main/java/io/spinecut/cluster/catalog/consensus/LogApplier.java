@@ -1,0 +1,156 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.catalog.state.RocksStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientInvocationId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds the log to {@link CatalogState}. The working store is thrown away at each start and made
+ * again from the latest snapshot, so no crash can leave it half-way through a command.
+ */
+final class LogApplier extends BaseStateMachine {
+  private record Open(RocksStore store, CatalogState state) {}
+
+  private final VoterFolder folder;
+  private final Snapshots snapshots;
+  private final BiConsumer<ClientInvocationId, Result> results;
+  private final Consumer<Throwable> logFailures;
+  private @Nullable Open open;
+  private @Nullable Path incoming;
+  private volatile boolean paused;
+
+  /** Results go to the consumer and not through Ratis, which would cache each on every voter. */
+  LogApplier(
+      VoterFolder folder,
+      BiConsumer<ClientInvocationId, Result> results,
+      Consumer<Throwable> logFailures) {
+    this.folder = folder;
+    this.results = results;
+    this.logFailures = logFailures;
+    snapshots = new Snapshots(folder.snapshots());
+  }
+
+  @Override
+  public synchronized void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    incoming = storage.getStorageDir().getTmpDir().toPath();
+    FileUtils.deleteFully(incoming);
+    FileUtils.deleteFully(folder.scratch());
+    folder.adoptRestored();
+    load();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    Command command;
+    try {
+      command =
+          Command.parseFrom(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Log entry " + entry.getIndex() + " is not a command", e);
+    }
+    Result result = Objects.requireNonNull(open).state.apply(command);
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    results.accept(ClientInvocationId.valueOf(entry.getStateMachineLogEntry()), result);
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** See {@link CatalogState#read}. */
+  synchronized Optional<Result> read(Command command) {
+    return open == null ? Optional.empty() : open.state.read(command);
+  }
+
+  /** Copies the store, as of the last entry applied, into a new folder. */
+  synchronized void checkpoint(Path dir) throws IOException {
+    Objects.requireNonNull(open).store.checkpoint(dir);
+  }
+
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    if (paused || open == null) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    TermIndex last = getLastAppliedTermIndex();
+    snapshots.save(open.store, last);
+    return last.getIndex();
+  }
+
+  /** Ratis is about to put a received snapshot in place and drop the log, but has not synced it. */
+  @Override
+  public synchronized void pause() {
+    try {
+      DurableFiles.syncTree(Objects.requireNonNull(incoming));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    paused = true;
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    DurableFiles.sync(folder.snapshots().resolveSibling(""));
+    load();
+    paused = false;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return paused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    logFailures.accept(cause);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (open != null) {
+      open.store.close();
+      open = null;
+    }
+  }
+
+  private void load() throws IOException {
+    close();
+    RocksStore store = snapshots.openLatest(folder.scratch().resolve("store"));
+    open = new Open(store, new CatalogState(store));
+    SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+  }
+}

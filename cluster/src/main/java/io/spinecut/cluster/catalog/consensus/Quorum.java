@@ -1,0 +1,33 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Whose word is enough to elect a leader or to admit a voter. It must include, for every majority
+ * that ever promised anything, one voter that still remembers the promise.
+ *
+ * @param groups the voters; during a change of voters, the old ones and the new ones
+ * @param excused voters that have been out of reach for long enough to go on without them
+ * @param overridden whether an operator has vouched for the disks of those within reach
+ */
+record Quorum(List<Set<String>> groups, Set<String> excused, boolean overridden) {
+
+  /**
+   * In each group, either admitted voters are a majority, or all agree but the few excused. Of
+   * five, all five outvote two old disks, and four outvote one.
+   */
+  boolean isMet(Set<String> agreeing, Set<String> admitted) {
+    return !groups.isEmpty() && groups.stream().allMatch(group -> isMet(group, agreeing, admitted));
+  }
+
+  private boolean isMet(Set<String> group, Set<String> agreeing, Set<String> admitted) {
+    int majority = group.size() / 2 + 1;
+    if (group.stream().filter(agreeing::contains).filter(admitted::contains).count() >= majority) {
+      return true;
+    }
+    List<String> missing = group.stream().filter(voter -> !agreeing.contains(voter)).toList();
+    int mayMiss = overridden ? group.size() - majority : Math.max(0, majority - 2);
+    return missing.size() <= mayMiss && excused.containsAll(missing);
+  }
+}

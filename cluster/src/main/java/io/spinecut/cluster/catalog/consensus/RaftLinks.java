@@ -1,0 +1,58 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.RaftCall;
+import io.spinecut.cluster.catalog.proto.RaftReply;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Carries Raft's calls to the other voters, and notes who answers. */
+final class RaftLinks {
+  private final Function<String, Channel> channels;
+  private final VoteGate gate;
+
+  RaftLinks(Function<String, Channel> channels, VoteGate gate) {
+    this.channels = channels;
+    this.gate = gate;
+  }
+
+  /** Ratis has its own copy of protobuf, so its messages travel as bytes. */
+  static ByteString bytes(MessageLite message) {
+    return UnsafeByteOperations.unsafeWrap(message.toByteArray());
+  }
+
+  CompletableFuture<RaftReply> call(RaftPeer peer, RaftCall.Builder call, long deadlineMillis) {
+    String id = peer.getId().toString();
+    CompletableFuture<RaftReply> result = new CompletableFuture<>();
+    StreamObserver<RaftReply> replies =
+        new StreamObserver<>() {
+          @Override
+          public void onNext(RaftReply reply) {
+            gate.attendance().record(id, true);
+            result.complete(reply);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            gate.attendance().record(id, false);
+            result.completeExceptionally(failure);
+          }
+
+          @Override
+          public void onCompleted() {}
+        };
+    Context.ROOT.run(() ->
+        CatalogVoterGrpc.newStub(channels.apply(peer.getAddress()))
+            .withDeadlineAfter(deadlineMillis, TimeUnit.MILLISECONDS)
+            .raft(call.setTo(id).setRecovering(!gate.isAdmitted()).build(), replies));
+    return result;
+  }
+}

@@ -1,0 +1,63 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where Ratis's defaults do not suit the catalog, and why. */
+final class RatisSettings {
+  static final int ELECTION_MIN_MILLIS = 400;
+  static final int ELECTION_MAX_MILLIS = 800;
+
+  private RatisSettings() {}
+
+  static RaftProperties of(Path storage, int snapshotEntries) {
+    RaftProperties properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+
+    // The defaults, 150 and 300 ms, flap on busy cores.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_MIN_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(ELECTION_MAX_MILLIS));
+    // A leader that stepped down may hold the only electable log, so it must not sit out for 10 s.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
+    // By default a pause of 60 s closes the server and leaves the process running.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+    // A new voter takes its seat only when it has all but caught up.
+    RaftServerConfigKeys.setStagingCatchupGap(properties, 20);
+    RaftServerConfigKeys.setStagingTimeout(properties, millis(20_000));
+    // The state machine recognizes repeats itself.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5_000));
+
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEntries);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    // A dead voter must not keep the log from being purged; a slow one gets some slack.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, snapshotEntries / 4);
+    Log.setPurgeGap(properties, 1);
+
+    // Ratis's own guard against votes from empty logs depends on this.
+    Log.setLogMetadataEnabled(properties, true);
+    // A power cut can tear the last entry. What is left is an old disk, which the gate handles.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+
+    // These bound the heap.
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("16MB"));
+    Log.setQueueByteLimit(properties, SizeInBytes.valueOf("16MB"));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("16MB"));
+    return properties;
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

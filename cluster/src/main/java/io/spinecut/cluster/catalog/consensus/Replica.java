@@ -1,0 +1,220 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.Channel;
+import io.spinecut.cluster.catalog.PeerIds;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Seat;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.ClientInvocationId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/** One boot of a voter's Ratis server, with its gate and its state machine. */
+final class Replica implements AutoCloseable {
+  static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("spinecut catalog".getBytes(UTF_8)));
+  static final Command TICK =
+      Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
+
+  private final Peer self;
+  private final VoteGate gate;
+  private final LogApplier applier;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final Map<ClientInvocationId, CompletableFuture<Optional<Result>>> waiting =
+      new ConcurrentHashMap<>();
+  private final AtomicBoolean tickWanted = new AtomicBoolean();
+  private volatile @Nullable Throwable logFailure;
+
+  Replica(VoterConfig config, VoterFolder folder, Function<String, Channel> channels)
+      throws IOException {
+    Seat seat = folder.seat();
+    self = Peer.newBuilder().setId(seat.getId()).setAddress(config.address()).build();
+    gate = new VoteGate(seat.getId(), config.grace());
+    applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
+    GatedRpc rpc = new GatedRpc(gate, new RaftLinks(channels, gate), () -> tickWanted.set(true));
+    RaftProperties properties = RatisSettings.of(folder.raft(), config.snapshotEntries());
+    RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
+    Parameters parameters = new Parameters();
+    parameters.put(rpc.getRpcType().name(), rpc, GatedRpc.class);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(seat.getId()))
+            .setGroup(RaftGroup.valueOf(GROUP, toRatis(seat.getFoundersList())))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(applier)
+            .setProperties(properties)
+            .setParameters(parameters)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      applier.close();
+      throw e;
+    }
+  }
+
+  VoteGate gate() {
+    return gate;
+  }
+
+  LogApplier applier() {
+    return applier;
+  }
+
+  RaftServer.Division division() {
+    return division;
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  /** Whether a recovering voter has come to need a new entry since this was last asked. */
+  boolean takeTickWish() {
+    return tickWanted.getAndSet(false);
+  }
+
+  /** Why this replica can no longer work, if it cannot. */
+  Optional<String> failure() {
+    if (logFailure != null) {
+      return Optional.of("its log cannot be written: " + logFailure);
+    }
+    return division.getInfo().isAlive()
+        ? Optional.empty()
+        : Optional.of("another voter has taken its seat, or its store failed as logged above");
+  }
+
+  /**
+   * Appends a command to the log. Even reads go this way, because Ratis's own linearizable read can
+   * be stale after a pause. Empty means that the caller should ask again, here or elsewhere.
+   */
+  CompletableFuture<Optional<Result>> submit(Command command) {
+    Command.Stamp.Builder stamp =
+        Command.Stamp.newBuilder()
+            .setClockId(gate.boot())
+            .setMonotonicMillis(Math.floorDiv(System.nanoTime(), 1_000_000))
+            .setWallMillis(System.currentTimeMillis());
+    byte[] entry = command.toBuilder().setStamp(stamp).build().toByteArray();
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(GROUP)
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    ClientInvocationId call = ClientInvocationId.valueOf(request);
+    CompletableFuture<Optional<Result>> result = new CompletableFuture<>();
+    waiting.put(call, result);
+    try {
+      var _ = server.submitClientRequestAsync(request).whenComplete((_, _) -> applied(call, null));
+    } catch (IOException e) {
+      applied(call, null);
+    }
+    return result;
+  }
+
+  /** Changes the voters if they still are those expected, and returns whether it did. */
+  boolean changeVoters(List<Peer> expected, List<Peer> wanted) throws IOException {
+    SetConfigurationRequest.Arguments change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(toRatis(expected))
+            .setServersInNewConf(toRatis(wanted))
+            .build();
+    return server
+        .setConfigurationAsync(
+            new SetConfigurationRequest(
+                client, server.getId(), GROUP, calls.incrementAndGet(), change))
+        .handle((reply, _) -> reply != null && reply.isSuccess())
+        .join();
+  }
+
+  List<Peer> voters() {
+    return division.getRaftConf().getCurrentPeers().stream()
+        .map(peer ->
+            Peer.newBuilder().setId(peer.getId().toString()).setAddress(peer.getAddress()).build())
+        .toList();
+  }
+
+  boolean isSeated() {
+    return division.getRaftConf().getPeer(server.getId()) != null;
+  }
+
+  VoterStatus status() {
+    return VoterStatus.newBuilder()
+        .setName(PeerIds.name(self.getId()))
+        .setPeer(self)
+        .setState(state())
+        .setTerm(division.getInfo().getCurrentTerm())
+        .setLastIndex(division.getRaftLog().getNextIndex() - 1)
+        .setAppliedIndex(division.getInfo().getLastAppliedIndex())
+        .addAllVoters(voters())
+        .build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    applier.close();
+    waiting.keySet().forEach(call -> applied(call, null));
+  }
+
+  private VoterStatus.State state() {
+    if (!isSeated()) {
+      return VoterStatus.State.JOINING;
+    }
+    if (!gate.isAdmitted()) {
+      return VoterStatus.State.RECOVERING;
+    }
+    return leads() ? VoterStatus.State.LEADER : VoterStatus.State.FOLLOWER;
+  }
+
+  private void applied(ClientInvocationId call, @Nullable Result result) {
+    CompletableFuture<Optional<Result>> waiter = waiting.remove(call);
+    if (waiter != null) {
+      waiter.complete(Optional.ofNullable(result));
+    }
+  }
+
+  private static List<RaftPeer> toRatis(Collection<Peer> peers) {
+    return peers.stream()
+        .map(
+            peer -> RaftPeer.newBuilder().setId(peer.getId()).setAddress(peer.getAddress()).build())
+        .toList();
+  }
+}

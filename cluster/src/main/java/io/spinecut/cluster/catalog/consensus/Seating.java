@@ -1,0 +1,108 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import io.spinecut.cluster.catalog.PeerIds;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.Replacement;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a lost voter's seat to one that started on an empty folder. */
+final class Seating {
+  private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
+
+  private final Replica replica;
+  private final Function<String, Channel> channels;
+
+  Seating(Replica replica, Function<String, Channel> channels) {
+    this.replica = replica;
+    this.channels = channels;
+  }
+
+  /** On a newcomer: asks for the seat that has its name and address, if there is one. */
+  void askForOwnSeat(VoterConfig config) {
+    Replacement request =
+        Replacement.newBuilder()
+            .setName(config.name())
+            .setAddress(config.address())
+            .setSameAddress(true)
+            .build();
+    for (String address : config.addresses().values()) {
+      try {
+        if (voter(address).replace(request).hasResult()) {
+          return;
+        }
+      } catch (StatusRuntimeException e) {
+        LOG.debug("No seat yet from {}", address, e);
+      }
+    }
+  }
+
+  /** On the leader. Returns false if the caller should ask again. */
+  boolean replace(Replacement request) throws IOException {
+    VoterStatus newcomer = statusAt(request.getAddress());
+    List<Peer> voters = replica.voters();
+    if (voters.contains(newcomer.getPeer())) {
+      boolean done =
+          voters.stream()
+              .noneMatch(
+                  peer -> isNamed(peer, request.getName()) && !peer.equals(newcomer.getPeer()));
+      if (done) {
+        return replica.division().getRaftConf().getPreviousPeers().isEmpty();
+      }
+    }
+    if (newcomer.getState() != VoterStatus.State.JOINING) {
+      throw Refusals.conflict(
+          "NOT_A_NEW_VOTER",
+          "The node at " + request.getAddress() + " was not started on an empty folder.");
+    }
+    Peer old =
+        voters.stream()
+            .filter(peer -> isNamed(peer, request.getName()))
+            .filter(
+                peer -> !request.getSameAddress() || peer.getAddress().equals(request.getAddress()))
+            .findFirst()
+            .orElseThrow(() ->
+                Refusals.notFound(
+                    "NO_SUCH_VOTER", "There is no voter named '" + request.getName() + "'."));
+    if (voters.stream().anyMatch(peer -> !peer.equals(old) && isNamed(peer, newcomer.getName()))) {
+      throw Refusals.conflict(
+          "VOTER_NAME_IN_USE", "Another voter is named '" + newcomer.getName() + "'.");
+    }
+    List<Peer> wanted =
+        voters.stream().map(peer -> peer.equals(old) ? newcomer.getPeer() : peer).toList();
+    boolean changed = replica.changeVoters(voters, wanted);
+    if (changed) {
+      LOG.info("Voter {} has taken the seat of {}", newcomer.getPeer().getId(), old.getId());
+    }
+    return changed;
+  }
+
+  private VoterStatus statusAt(String address) {
+    try {
+      return voter(address).getStatus(Command.None.getDefaultInstance());
+    } catch (StatusRuntimeException | IllegalArgumentException e) {
+      throw SpinecutException.unavailable(
+          "NODE_UNREACHABLE", "No catalog node answers at " + address + ": " + e.getMessage());
+    }
+  }
+
+  private CatalogVoterGrpc.CatalogVoterBlockingStub voter(String address) {
+    return CatalogVoterGrpc.newBlockingStub(channels.apply(address))
+        .withDeadlineAfter(5, TimeUnit.SECONDS);
+  }
+
+  private static boolean isNamed(Peer peer, String name) {
+    return PeerIds.name(peer.getId()).equals(name);
+  }
+}

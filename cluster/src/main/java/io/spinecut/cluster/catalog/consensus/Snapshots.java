@@ -1,0 +1,110 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.catalog.state.RocksStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Snapshots of the store: RocksDB checkpoints, each in a folder named {@code TERM_INDEX}. */
+final class Snapshots implements StateMachineStorage {
+  private final Path dir;
+  private volatile @Nullable SnapshotInfo latest;
+
+  Snapshots(Path dir) {
+    this.dir = dir;
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
+
+  void save(RocksStore store, TermIndex last) throws IOException {
+    Path target = Files.createDirectories(dir).resolve(last.getTerm() + "_" + last.getIndex());
+    if (!Files.exists(target)) {
+      store.checkpoint(target);
+      DurableFiles.sync(dir);
+    }
+    rescan();
+  }
+
+  /** Opens a working copy of the latest snapshot, or an empty store if there is none. */
+  RocksStore openLatest(Path copy) throws IOException {
+    rescan();
+    FileUtils.deleteFully(copy);
+    Files.createDirectories(copy);
+    SnapshotInfo snapshot = latest;
+    if (snapshot != null) {
+      for (FileInfo file : snapshot.getFiles()) {
+        Path target = copy.resolve(file.getPath().getFileName());
+        if (target.toString().endsWith(".sst")) {
+          Files.createLink(target, file.getPath());
+        } else {
+          Files.copy(file.getPath(), target);
+        }
+      }
+      if (!Files.exists(copy.resolve("CURRENT"))) {
+        throw new IOException("The snapshot at " + snapshot.getTermIndex() + " is incomplete");
+      }
+    }
+    return RocksStore.open(copy);
+  }
+
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+    for (Path old : newestFirst().stream().skip(policy.getNumSnapshotsRetained()).toList()) {
+      FileUtils.deleteFully(old);
+    }
+  }
+
+  @Override
+  public void init(RaftStorage storage) {}
+
+  @Override
+  public void format() {}
+
+  private void rescan() throws IOException {
+    List<Path> folders = newestFirst();
+    if (!folders.isEmpty()) {
+      TermIndex last = position(folders.getFirst());
+      // Ratis leaves a digest beside each file that it receives.
+      List<FileInfo> files =
+          list(folders.getFirst()).stream()
+              .filter(file -> !file.toString().endsWith(".md5"))
+              .map(file -> new FileInfo(file, null))
+              .toList();
+      latest = new FileListSnapshotInfo(files, last.getTerm(), last.getIndex());
+    }
+  }
+
+  private List<Path> newestFirst() throws IOException {
+    return list(Files.createDirectories(dir)).stream()
+        .filter(path -> path.getFileName().toString().matches("\\d+_\\d+"))
+        .sorted(Comparator.comparing(Snapshots::position).reversed())
+        .toList();
+  }
+
+  private static TermIndex position(Path folder) {
+    String[] parts = folder.getFileName().toString().split("_");
+    return TermIndex.valueOf(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    }
+  }
+}

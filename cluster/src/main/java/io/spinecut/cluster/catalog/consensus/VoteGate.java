@@ -1,0 +1,102 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.spinecut.cluster.catalog.proto.RaftReply;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether this voter counts. Raft assumes that a voter remembers its log and its votes, but a disk
+ * that was rolled back looks exactly like an honest restart. So:
+ *
+ * <ol>
+ *   <li>Each boot starts <em>recovering</em>. What it acknowledges commits nothing, and as a leader
+ *       it commits nothing ({@link Appender}).
+ *   <li>An election needs a {@link Quorum}, not just a majority ({@link Ballot}). A recovering
+ *       candidate also needs a term that is new to each voter ({@link RaftEndpoint}).
+ *   <li>A leader <em>admits</em> a boot once that boot and a quorum hold an entry that was appended
+ *       after the boot began ({@link Admissions}). From then on it is an ordinary Raft voter.
+ * </ol>
+ *
+ * <p>The tests explore every schedule of a model of this rule, and of the rule less each part.
+ */
+final class VoteGate {
+  private static final Logger LOG = LoggerFactory.getLogger(VoteGate.class);
+  private static final Duration OVERRIDE_LASTS = Duration.ofMinutes(1);
+
+  private final String id;
+  private final Duration grace;
+  private final long boot = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final Attendance attendance = new Attendance(System::nanoTime);
+  private volatile boolean admitted;
+  private volatile long overriddenUntilNanos = System.nanoTime();
+  private TermIndex held = TermIndex.INITIAL_VALUE;
+
+  VoteGate(String id, Duration grace) {
+    this.id = id;
+    this.grace = grace;
+  }
+
+  String id() {
+    return id;
+  }
+
+  long boot() {
+    return boot;
+  }
+
+  Attendance attendance() {
+    return attendance;
+  }
+
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  /** Takes a leader's word, unless it was meant for an earlier boot. */
+  void admit(long admittedBoot) {
+    if (admittedBoot == boot && !admitted) {
+      admitted = true;
+      LOG.info("Voter {} has caught up, and counts again", id);
+    }
+  }
+
+  void override() {
+    LOG.warn("An operator lets voter {} recover with a bare majority", id);
+    overriddenUntilNanos = System.nanoTime() + OVERRIDE_LASTS.toNanos();
+  }
+
+  /** Notes that an entry is durable here, and came from the leader of its own term. */
+  synchronized void hold(TermIndex entry) {
+    if (entry.compareTo(held) > 0) {
+      held = entry;
+    }
+  }
+
+  /** What this voter says about itself beside a reply. */
+  synchronized RaftReply.Builder report(boolean wasAdmitted) {
+    return RaftReply.newBuilder()
+        .setBoot(boot)
+        .setAdmitted(wasAdmitted)
+        .setHeldTerm(held.getTerm())
+        .setHeldIndex(held.getIndex());
+  }
+
+  Quorum quorum(RaftConfiguration configuration) {
+    List<Set<String>> groups =
+        Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+            .filter(peers -> !peers.isEmpty())
+            .map(peers ->
+                peers.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()))
+            .toList();
+    boolean overridden = overriddenUntilNanos - System.nanoTime() > 0;
+    return new Quorum(groups, attendance.silentFor(overridden ? Duration.ZERO : grace), overridden);
+  }
+}

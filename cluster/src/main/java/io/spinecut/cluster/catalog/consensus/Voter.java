@@ -1,0 +1,169 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One of the catalog's voters, running. */
+public final class Voter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final long WATCH_MILLIS = 100;
+
+  /** Leases end only when an entry moves the clock, so a leader appends one this often. */
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long SEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private final VoterConfig config;
+  private final Replica replica;
+  private final Seating seating;
+  private final VoterService service;
+  private final Thread watcher;
+
+  private Voter(VoterConfig config, Function<String, Channel> channels, Consumer<String> onStop)
+      throws IOException {
+    this.config = config;
+    VoterFolder folder = new VoterFolder(config);
+    folder.loadLibrary();
+    replica = new Replica(config, folder, channels);
+    seating = new Seating(replica, channels);
+    service = new VoterService(replica, seating, folder.scratch());
+    watcher = Thread.ofVirtual().name("voter-watcher").unstarted(() -> watch(onStop));
+  }
+
+  /**
+   * Prepares the folder of one of a new cluster's first voters. It does nothing to a folder that
+   * holds a voter. It is not for a voter that has lost its disk, which just starts.
+   */
+  public static void bootstrap(VoterConfig config) {
+    try {
+      new VoterFolder(config).bootstrap();
+    } catch (IOException e) {
+      throw unusable(config, e);
+    }
+  }
+
+  /** Prepares an empty folder from a backup. Every voter must be restored from the same file. */
+  public static void restore(VoterConfig config, Path backup) {
+    try {
+      new VoterFolder(config).restore(backup);
+    } catch (IOException e) {
+      throw SpinecutException.invalid("RESTORE_FAILED", "Cannot restore " + backup + ": " + e);
+    }
+  }
+
+  /**
+   * Starts a voter, and returns without waiting for its peers. On an empty folder it takes a new ID
+   * and asks the leader for the seat that has its name and address.
+   *
+   * @param onStop told why, if the voter can no longer work. The process should then exit.
+   */
+  public static Voter start(VoterConfig config, Channels channels, Consumer<String> onStop) {
+    return start(config, (Function<String, Channel>) channels::get, onStop);
+  }
+
+  static Voter start(
+      VoterConfig config, Function<String, Channel> channels, Consumer<String> onStop) {
+    try {
+      Voter voter = new Voter(config, channels, onStop);
+      voter.watcher.start();
+      return voter;
+    } catch (IOException | IllegalStateException | CompletionException e) {
+      throw unusable(config, e);
+    }
+  }
+
+  /** To be served at this voter's address. */
+  public BindableService service() {
+    return service;
+  }
+
+  public VoterStatus status() {
+    return replica.status();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public void close() {
+    watcher.interrupt();
+    try {
+      replica.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void watch(Consumer<String> onStop) {
+    long ticked = System.nanoTime();
+    long asked = ticked;
+    long complained = ticked;
+    try {
+      while (true) {
+        Thread.sleep(WATCH_MILLIS);
+        Optional<String> failure = replica.failure();
+        if (failure.isPresent() && !Thread.currentThread().isInterrupted()) {
+          onStop.accept("Voter " + config.name() + " has stopped: " + failure.get() + ".");
+          return;
+        }
+        long now = System.nanoTime();
+        if (replica.leads() && (replica.takeTickWish() || now - ticked > TICK_NANOS)) {
+          ticked = now;
+          var _ = replica.submit(Replica.TICK);
+        }
+        if (!replica.isSeated() && now - asked > SEAT_NANOS) {
+          asked = now;
+          seating.askForOwnSeat(config);
+        }
+        if (now - complained > COMPLAINT_NANOS) {
+          complained = now;
+          explainWait();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void explainWait() {
+    if (!replica.isSeated()) {
+      LOG.warn(
+          "Voter {} began with an empty folder and waits for a seat. A new cluster must be"
+              + " bootstrapped; a voter at a new address needs 'catalog replace'.",
+          config.name());
+    } else if (!replica.gate().isAdmitted()) {
+      LOG.warn(
+          "Voter {} cannot tell whether its disk is up to date, and waits for more voters. Start"
+              + " them, or see 'catalog override' if they are lost.",
+          config.name());
+    }
+  }
+
+  private static SpinecutException unusable(VoterConfig config, Exception cause) {
+    Throwable root = cause;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    return new SpinecutException(
+        SpinecutException.Kind.INVALID,
+        "VOTER_FOLDER_UNUSABLE",
+        "Cannot use %s: %s. If it is damaged and the other voters work, move it aside and start again."
+            .formatted(config.dir(), root),
+        cause);
+  }
+}

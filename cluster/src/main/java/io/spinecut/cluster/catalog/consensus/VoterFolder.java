@@ -1,0 +1,158 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.spinecut.cluster.catalog.PeerIds;
+import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.Seat;
+import io.spinecut.cluster.catalog.state.BackupFile;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.catalog.state.RocksStore;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * A voter's folder. {@code seat} says who it is, and is written last: a folder without one holds no
+ * voter. {@code raft} has the log and snapshots. {@code scratch} is rebuilt at each start.
+ *
+ * <p>The seat file is the line {@code spinecut voter 1}, a {@link Seat}, and the seat's CRC-32C.
+ */
+final class VoterFolder {
+  private static final byte[] HEADER = "spinecut voter 1\n".getBytes(US_ASCII);
+
+  private final VoterConfig config;
+  private final Path dir;
+
+  VoterFolder(VoterConfig config) {
+    this.config = config;
+    dir = config.dir().toAbsolutePath();
+  }
+
+  Path raft() {
+    return dir.resolve("raft");
+  }
+
+  Path snapshots() {
+    return raft().resolve(Replica.GROUP.getUuid().toString()).resolve("sm");
+  }
+
+  Path scratch() {
+    return dir.resolve("scratch");
+  }
+
+  void loadLibrary() throws IOException {
+    RocksStore.loadLibrary(dir.resolve("lib"));
+  }
+
+  /** Makes this a founder of a new cluster, unless it holds a voter already. */
+  void bootstrap() throws IOException {
+    if (!Files.exists(seatFile())) {
+      checkBlank();
+      save(founder(name -> name));
+    }
+  }
+
+  /** Makes this a founder of a cluster that starts from a backup. */
+  void restore(Path backup) throws IOException {
+    if (Files.exists(seatFile()) || Files.exists(raft())) {
+      throw SpinecutException.invalid(
+          "FOLDER_IN_USE", dir + " holds a voter. Move it aside before restoring a backup.");
+    }
+    loadLibrary();
+    FileUtils.deleteFully(scratch());
+    long checksum;
+    try (RocksStore store = RocksStore.open(scratch())) {
+      checksum = BackupFile.read(backup, store);
+      new CatalogState(store).markRestored();
+      // As a snapshot at the start of the log, it reaches any voter that joins later.
+      FileUtils.deleteFully(restored());
+      new Snapshots(restored()).save(store, TermIndex.valueOf(1, 1));
+    }
+    // New IDs, so that no voter from before the restore can take part.
+    save(founder(name -> PeerIds.of(name, checksum)));
+  }
+
+  /** Puts a restored snapshot in place. This waits until Ratis has formatted its folder. */
+  void adoptRestored() throws IOException {
+    if (Files.exists(restored())) {
+      DurableFiles.syncTree(raft());
+      Files.move(restored(), snapshots(), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncTree(raft());
+      DurableFiles.sync(dir);
+    }
+  }
+
+  /** This voter's seat. An empty folder never founds a cluster: it gets an ID to join one with. */
+  Seat seat() throws IOException {
+    if (!Files.exists(seatFile())) {
+      checkBlank();
+      save(
+          Seat.newBuilder()
+              .setId(PeerIds.of(config.name(), new SecureRandom().nextLong()))
+              .build());
+    }
+    byte[] bytes = Files.readAllBytes(seatFile());
+    int end = bytes.length - Integer.BYTES;
+    if (end < HEADER.length
+        || !Arrays.equals(bytes, encode(Arrays.copyOfRange(bytes, HEADER.length, end)))) {
+      throw new IOException(seatFile() + " is damaged, or from a later release");
+    }
+    Seat seat = Seat.parseFrom(Arrays.copyOfRange(bytes, HEADER.length, end));
+    if (!PeerIds.name(seat.getId()).equals(config.name())) {
+      throw SpinecutException.invalid(
+          "FOLDER_IN_USE", dir + " belongs to voter '" + PeerIds.name(seat.getId()) + "'.");
+    }
+    return seat;
+  }
+
+  private void checkBlank() throws IOException {
+    FileUtils.deleteFully(restored());
+    if (Files.exists(raft())) {
+      throw new IOException(seatFile() + " is missing, though the folder has a log");
+    }
+  }
+
+  private Seat founder(UnaryOperator<String> ids) {
+    Seat.Builder seat = Seat.newBuilder().setId(ids.apply(config.name()));
+    new TreeMap<>(config.addresses())
+        .forEach((name, address) ->
+            seat.addFounders(Peer.newBuilder().setId(ids.apply(name)).setAddress(address)));
+    return seat.build();
+  }
+
+  private void save(Seat seat) throws IOException {
+    Files.createDirectories(dir);
+    DurableFiles.replace(seatFile(), out -> out.write(encode(seat.toByteArray())));
+    DurableFiles.sync(dir.resolveSibling(""));
+  }
+
+  private static byte[] encode(byte[] seat) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(seat);
+    return ByteBuffer.allocate(HEADER.length + seat.length + Integer.BYTES)
+        .put(HEADER)
+        .put(seat)
+        .putInt((int) checksum.getValue())
+        .array();
+  }
+
+  private Path restored() {
+    return dir.resolve("restored");
+  }
+
+  private Path seatFile() {
+    return dir.resolve("seat");
+  }
+}

@@ -1,0 +1,132 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.grpc.Context;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.proto.BackupPage;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.LeaderReply;
+import io.spinecut.cluster.catalog.proto.RaftCall;
+import io.spinecut.cluster.catalog.proto.RaftReply;
+import io.spinecut.cluster.catalog.proto.Replacement;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.BackupFile;
+import io.spinecut.cluster.catalog.state.Limits;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.catalog.state.RocksStore;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.util.FileUtils;
+
+/** A voter's calls. The node's server lets only the cluster's own nodes reach them. */
+final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
+  private final Replica replica;
+  private final RaftEndpoint endpoint;
+  private final Seating seating;
+  private final Path scratch;
+
+  VoterService(Replica replica, Seating seating, Path scratch) {
+    this.replica = replica;
+    this.seating = seating;
+    this.scratch = scratch;
+    endpoint = new RaftEndpoint(replica.division(), replica.gate());
+  }
+
+  @Override
+  public void submit(Command command, StreamObserver<LeaderReply> replies) {
+    asLeader(
+        replies,
+        () -> {
+          Limits.check(command);
+          return replica.applier().read(command).or(() -> replica.submit(command).join());
+        });
+  }
+
+  @Override
+  public void replace(Replacement request, StreamObserver<LeaderReply> replies) {
+    asLeader(
+        replies,
+        () ->
+            seating.replace(request) ? Optional.of(Result.getDefaultInstance()) : Optional.empty());
+  }
+
+  @Override
+  public void getStatus(Command.None request, StreamObserver<VoterStatus> replies) {
+    Replies.unary(replies, replica::status);
+  }
+
+  @Override
+  public void overrideGate(Command.None request, StreamObserver<VoterStatus> replies) {
+    replica.gate().override();
+    Replies.unary(replies, replica::status);
+  }
+
+  @Override
+  public void raft(RaftCall call, StreamObserver<RaftReply> replies) {
+    Replies.unary(
+        replies,
+        () -> {
+          try {
+            return endpoint.handle(call);
+          } catch (IOException e) {
+            throw SpinecutException.unavailable("VOTER_NOT_READY", e.toString());
+          }
+        });
+  }
+
+  @Override
+  public void backup(Command.None request, StreamObserver<BackupPage> replies) {
+    var pages = (ServerCallStreamObserver<BackupPage>) replies;
+    Path copy = scratch.resolve("backup-" + UUID.randomUUID());
+    try {
+      if (replica.submit(Replica.TICK).join().isEmpty()) {
+        throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
+      }
+      replica.applier().checkpoint(copy);
+      try (RocksStore store = RocksStore.open(copy)) {
+        BackupFile.pages(store, page -> sendWhenReady(pages, page));
+      } finally {
+        FileUtils.deleteFully(copy);
+      }
+      pages.onCompleted();
+    } catch (IOException | RuntimeException e) {
+      pages.onError(RpcErrors.toStatus(e));
+    }
+  }
+
+  private static void sendWhenReady(ServerCallStreamObserver<BackupPage> pages, BackupPage page) {
+    while (!pages.isReady()) {
+      if (Context.current().isCancelled()) {
+        throw SpinecutException.unavailable("CANCELLED", "The backup was abandoned.");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
+    pages.onNext(page);
+  }
+
+  private void asLeader(StreamObserver<LeaderReply> replies, Callable<Optional<Result>> action) {
+    Replies.unary(
+        replies,
+        () -> {
+          Optional<Result> result;
+          try {
+            result = replica.leads() ? action.call() : Optional.empty();
+          } catch (SpinecutException refusal) {
+            result = Optional.of(Refusals.toResult(refusal));
+          }
+          LeaderReply.Builder reply = LeaderReply.newBuilder();
+          result.ifPresentOrElse(reply::setResult, () -> reply.addAllVoters(replica.voters()));
+          return reply.build();
+        });
+  }
+}

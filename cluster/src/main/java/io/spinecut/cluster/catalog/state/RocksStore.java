@@ -1,0 +1,150 @@
+package io.spinecut.cluster.catalog.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A store in RocksDB, whose memory is bounded however much it holds. It keeps no log of its own:
+ * only a {@link #checkpoint} is durable. It must not be closed during another call.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+  private static final long CACHE_BYTES = 32 << 20;
+  private static final long WRITE_BUFFER_BYTES = 8 << 20;
+
+  private final Cache cache = new LRUCache(CACHE_BYTES, 2);
+  private final Filter filter = new BloomFilter(10);
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final Options options = new Options();
+  private final RocksDB database;
+
+  private RocksStore(Path dir) throws RocksDBException {
+    options
+        .setCreateIfMissing(true)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setAllowFAllocate(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setMaxOpenFiles(256)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true));
+    database = RocksDB.open(options, dir.toString());
+  }
+
+  /**
+   * Unpacks RocksDB's native library into a folder of the node's, once in a process. Left to itself
+   * it would use the temporary folder, and leave a copy there at each crash.
+   */
+  public static void loadLibrary(Path dir) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(dir).toString());
+    RocksDB.loadLibrary();
+  }
+
+  /** Opens the store in a folder, or makes an empty one. {@link #loadLibrary} comes first. */
+  public static RocksStore open(Path dir) throws IOException {
+    try {
+      return new RocksStore(Files.createDirectories(dir));
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot open the catalog's store in " + dir + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Makes a synced copy in a new folder. It links the large files, so its cost does not grow. */
+  public void checkpoint(Path dir) throws IOException {
+    try (Checkpoint checkpoint = Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(dir.toString());
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot save the catalog's store in " + dir + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    try {
+      byte[] value = database.get(key.toByteArray());
+      return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    try {
+      database.put(unlogged, key.toByteArray(), value.toByteArray());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    try {
+      database.delete(unlogged, key.toByteArray());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void scan(
+      ByteString prefix, ByteString from, BiPredicate<ByteString, ByteString> visitor) {
+    // Keys are UTF-8, which has no byte 0xff. The bound stops a walk over the next table's
+    // deletions.
+    try (Slice end = new Slice(prefix.concat(ByteString.fromHex("ff")).toByteArray());
+        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator entries = database.newIterator(bounded)) {
+      entries.seek(from.toByteArray());
+      while (entries.isValid()
+          && visitor.test(
+              UnsafeByteOperations.unsafeWrap(entries.key()),
+              UnsafeByteOperations.unsafeWrap(entries.value()))) {
+        entries.next();
+      }
+      entries.status();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    options.close();
+    unlogged.close();
+    filter.close();
+    cache.close();
+  }
+
+  private static UncheckedIOException failure(RocksDBException cause) {
+    return new UncheckedIOException(new IOException("The catalog's store failed", cause));
+  }
+}

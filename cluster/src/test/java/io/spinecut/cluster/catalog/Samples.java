@@ -1,0 +1,78 @@
+package io.spinecut.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** Small, valid arguments for the catalog. Worker n has disk n and machine n. */
+public final class Samples {
+  public static final String USER = "ada";
+  public static final Duration LEASE = Duration.ofMinutes(10);
+
+  private Samples() {}
+
+  public static Member worker(int number) {
+    return Member.newBuilder()
+        .setId("w" + number)
+        .setMachine("m" + number)
+        .setDiskId(number)
+        .build();
+  }
+
+  public static void registerWorkers(Catalog catalog, int count) {
+    for (int number = 1; number <= count; number++) {
+      catalog.register(worker(number));
+    }
+  }
+
+  public static Group group(Long... disks) {
+    return Group.newBuilder().addAllDisks(List.of(disks)).build();
+  }
+
+  public static Placement placement() {
+    return Placement.newBuilder().addGroups(group(1L, 2L, 3L)).build();
+  }
+
+  public static Upload begin(Catalog catalog, String document, String key) {
+    return catalog.beginUpload(USER, document, key, OptionalLong.empty(), ByteString.EMPTY, LEASE);
+  }
+
+  public static Version commit(Catalog catalog, Upload upload) {
+    return catalog.commit(upload.getId(), upload.getAttempt(), placement(), ByteString.EMPTY);
+  }
+
+  public static Version ingest(Catalog catalog, String document) {
+    return commit(catalog, begin(catalog, document, ""));
+  }
+
+  public static QueryEntry query(String id, String document) {
+    return QueryEntry.newBuilder()
+        .setUser(USER)
+        .setId(id)
+        .setDocument(document)
+        .setText("count(//a)")
+        .build();
+  }
+
+  public static ByteString bytes(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+
+  public static void assertRefused(String code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SpinecutException.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
+  }
+}

@@ -1,0 +1,258 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Channel;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.TestIdentity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** Five real voters in this process, on loopback, with faults on demand. A sixth is a spare. */
+final class Voters implements AutoCloseable {
+  static final int[] ALL = {0, 1, 2, 3, 4};
+  static final Duration GRACE = Duration.ofSeconds(2);
+
+  private record Running(Voter voter, RpcServer server) {}
+
+  private final Path root;
+  private final int snapshotEntries;
+  private final Channels channels = new Channels(TestIdentity.NODE);
+  private final List<Integer> ports = freePorts(6);
+  private final Map<Integer, Running> running = new ConcurrentHashMap<>();
+  private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
+  private final RpcServer nobody = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of());
+  private final List<String> stops = new CopyOnWriteArrayList<>();
+  private boolean gated = true;
+
+  Voters(Path root, int snapshotEntries) {
+    this.root = root;
+    this.snapshotEntries = snapshotEntries;
+  }
+
+  static Voters found(Path root) {
+    return new Voters(root, 20_000).found();
+  }
+
+  Voters found() {
+    for (int voter : ALL) {
+      Voter.bootstrap(config(voter));
+    }
+    start(ALL);
+    awaitAdmitted(ALL);
+    return this;
+  }
+
+  /** Ports below the ephemeral range, so that no connection takes one while its voter is down. */
+  static List<Integer> freePorts(int count) {
+    List<Integer> ports = new ArrayList<>();
+    for (int port = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+        ports.size() < count;
+        port++) {
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        ports.add(socket.getLocalPort());
+      } catch (IOException e) {
+        // In use; the next may be free.
+      }
+    }
+    return ports;
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    long start = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start))
+          .as(what)
+          .isLessThan(Duration.ofSeconds(90));
+      LockSupport.parkNanos(20_000_000);
+    }
+  }
+
+  /** The planted bug: from now on, each voter counts from the moment that it starts. */
+  void dropGate() {
+    gated = false;
+  }
+
+  VoterConfig config(int voter) {
+    Map<String, String> addresses = new TreeMap<>();
+    IntStream.concat(IntStream.of(ALL), IntStream.of(voter))
+        .forEach(each -> addresses.put("c" + each, address(each)));
+    return new VoterConfig(dir(voter), "c" + voter, addresses, GRACE, snapshotEntries);
+  }
+
+  String address(int voter) {
+    return "127.0.0.1:" + ports.get(voter);
+  }
+
+  Path dir(int voter) {
+    return root.resolve("c" + voter);
+  }
+
+  void start(int... voters) {
+    for (int number : voters) {
+      Voter voter = Voter.start(config(number), address -> link(number, address), stops::add);
+      if (!gated) {
+        voter.replica().gate().admit(voter.replica().gate().boot());
+      }
+      RpcServer server =
+          RpcServer.start(
+              "127.0.0.1", ports.get(number), TestIdentity.NODE, List.of(voter.service()));
+      running.put(number, new Running(voter, server));
+    }
+  }
+
+  /** Cuts their connections all at once, then closes them. */
+  void stop(int... voters) {
+    List<Running> stopped = IntStream.of(voters).mapToObj(running::remove).toList();
+    stopped.forEach(each -> each.server.close());
+    stopped.forEach(each -> each.voter.close());
+  }
+
+  /** Calls from one voter to another fail from now on. Clients still reach both. */
+  void cut(int from, int to) {
+    cutLinks.add(List.of(from, to));
+  }
+
+  void isolate(int voter) {
+    for (int other : ALL) {
+      cut(voter, other);
+      cut(other, voter);
+    }
+  }
+
+  void heal() {
+    cutLinks.clear();
+  }
+
+  /** Copies a stopped voter's folder, for {@link #rollBack}. */
+  void saveDisk(int voter) throws IOException {
+    copy(dir(voter), root.resolve("saved" + voter));
+  }
+
+  void rollBack(int voter) throws IOException {
+    copy(root.resolve("saved" + voter), dir(voter));
+  }
+
+  void wipe(int... voters) throws IOException {
+    for (int voter : voters) {
+      FileUtils.deleteFully(dir(voter));
+    }
+  }
+
+  Voter voter(int voter) {
+    return Objects.requireNonNull(running.get(voter)).voter;
+  }
+
+  VoterStatus status(int voter) {
+    return voter(voter).status();
+  }
+
+  /** Why voters stopped by themselves. */
+  List<String> stops() {
+    return stops;
+  }
+
+  /** The leader with the highest term, once there is one. */
+  int leader() {
+    int[] leader = {-1};
+    await(
+        "a leader",
+        () -> {
+          long term = -1;
+          for (int voter : running.keySet()) {
+            VoterStatus status = status(voter);
+            if (status.getState() == VoterStatus.State.LEADER && status.getTerm() > term) {
+              term = status.getTerm();
+              leader[0] = voter;
+            }
+          }
+          return term >= 0;
+        });
+    return leader[0];
+  }
+
+  boolean isAdmitted(int voter) {
+    VoterStatus.State state = status(voter).getState();
+    return state == VoterStatus.State.FOLLOWER || state == VoterStatus.State.LEADER;
+  }
+
+  void awaitAdmitted(int... voters) {
+    await("admission", () -> IntStream.of(voters).allMatch(this::isAdmitted));
+  }
+
+  /** Waits until these voters have applied all that the leader has now. */
+  void awaitCaughtUp(int... voters) {
+    long applied = status(leader()).getAppliedIndex();
+    await(
+        "catching up",
+        () -> IntStream.of(voters).allMatch(voter -> status(voter).getAppliedIndex() >= applied));
+  }
+
+  Catalog catalog() {
+    return catalog(Duration.ofSeconds(60));
+  }
+
+  Catalog catalog(Duration patience) {
+    return RemoteCatalog.connect(channels::get, addresses(), patience);
+  }
+
+  Channel channel(int voter) {
+    return channels.get(address(voter));
+  }
+
+  CatalogAdmin admin() {
+    return new CatalogAdmin(channels, addresses());
+  }
+
+  void stopAll() {
+    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+    nobody.close();
+    channels.close();
+  }
+
+  List<String> addresses() {
+    return IntStream.of(ALL).mapToObj(this::address).toList();
+  }
+
+  private Channel link(int from, String address) {
+    int to = ports.indexOf(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
+    return channels.get(cutLinks.contains(List.of(from, to)) ? nobody.address() : address);
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    FileUtils.deleteFully(to);
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+}
