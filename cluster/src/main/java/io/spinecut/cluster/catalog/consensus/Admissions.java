@@ -52,7 +52,11 @@ final class Admissions {
     long barrier;
     synchronized (this) {
       Follower known = followers.get(peer);
-      if (known != null && known.report.getBoot() == report.getBoot()) { barrier = known.barrier; } else { barrier = electors.contains(report.getBoot()) ? 0 : next; }
+      if (known != null && known.report.getBoot() == report.getBoot()) {
+        barrier = known.barrier;
+      } else {
+        barrier = electors.contains(report.getBoot()) ? 0 : next;
+      }
       followers.put(peer, new Follower(report, barrier));
     }
     if (!report.getAdmitted() && barrier >= next) {
