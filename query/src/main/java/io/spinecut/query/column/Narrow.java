@@ -17,7 +17,8 @@ public final class Narrow extends Numbers {
   /** Magnitudes stay below this, so that two of them always add up safely. */
   public static final long LIMIT = 1L << 62;
 
-  static final long TOO_LARGE = Long.MIN_VALUE;
+  /** What {@link #unscale} gives for a number that is out of range. */
+  public static final long TOO_LARGE = Long.MIN_VALUE;
 
   private final int scale;
   private final Store store;
@@ -49,7 +50,7 @@ public final class Narrow extends Numbers {
   }
 
   /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
-  static long unscale(BigDecimal value, int scale) {
+  public static long unscale(BigDecimal value, int scale) {
     BigInteger unscaled = value.setScale(scale).unscaledValue();
     return unscaled.bitLength() < 62 ? unscaled.longValue() : TOO_LARGE;
   }
@@ -69,11 +70,12 @@ public final class Narrow extends Numbers {
     return bound;
   }
 
-  boolean isConstant() {
+  /** Whether every valid row is known to have {@link #constantValue}. */
+  public boolean isConstant() {
     return store.isConstant;
   }
 
-  long constantValue() {
+  public long constantValue() {
     return store.constant;
   }
 
@@ -107,7 +109,7 @@ public final class Narrow extends Numbers {
   }
 
   /** The unscaled numbers, with {@code filler} on the rows that aren't valid, bar the hole. */
-  long[] filled(long filler, long[] real) {
+  public long[] filled(long filler, long[] real) {
     if (store.isConstant) {
       return Lanes.choose(valid, store.constant, filler, scratch.longs(), scratch.rows());
     }
@@ -120,7 +122,7 @@ public final class Narrow extends Numbers {
   /**
    * Whether {@code factor} times any magnitude is in range, measuring them if the bound is loose.
    */
-  boolean hasRoomFor(long factor) {
+  public boolean hasRoomFor(long factor) {
     if (times(bound, factor) == LIMIT && !store.isConstant && !scratch.isEmpty(valid)) {
       bound = Math.max(Math.abs(minimum()), Math.abs(maximum()));
     }
@@ -128,7 +130,7 @@ public final class Narrow extends Numbers {
   }
 
   /** The same numbers at a scale that is no smaller, or null if they don't fit. */
-  @Nullable Narrow atScale(int wanted) {
+  public @Nullable Narrow atScale(int wanted) {
     if (wanted == scale) {
       return this;
     }

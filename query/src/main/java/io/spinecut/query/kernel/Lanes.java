@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -12,6 +13,7 @@ import jdk.incubator.vector.VectorSpecies;
  */
 public final class Lanes {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final int STEP = LONGS.length();
 
   private Lanes() {}
@@ -106,6 +108,32 @@ public final class Lanes {
         others.blend(chosen, lanes(bits, lane)).intoArray(into, word * 64 + lane);
       }
     }
+    return into;
+  }
+
+  /** Sets some bits in the values of the rows of the mask. */
+  public static void orWhere(long[] mask, long bits, long[] values, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        load(values, at)
+            .lanewise(VectorOperators.OR, bits, lanes(mask[word], lane))
+            .intoArray(values, at);
+      }
+    }
+  }
+
+  /** The rows whose byte has a given bit. */
+  public static long[] havingBit(byte[] values, int bit, long[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = 0;
+      for (int lane = 0; lane < 64; lane += BYTES.length()) {
+        ByteVector value = ByteVector.fromArray(BYTES, values, word * 64 + lane);
+        bits |= value.and((byte) (1 << bit)).compare(VectorOperators.NE, 0).toLong() << lane;
+      }
+      into[word] = bits;
+    }
+    Bits.trim(into, rows);
     return into;
   }
 

@@ -1,0 +1,56 @@
+package io.spinecut.query.fold;
+
+import java.util.List;
+
+/** The loop of a linear fold over some rows of a tile, in reverse preorder. */
+interface FoldKernel {
+  /**
+   * The zero of max-plus. Two of them add up safely, and a finite value is nowhere near half of it.
+   */
+  long MINUS_INFINITY = -(1L << 61);
+
+  /**
+   * All that decides a kernel's code. Constants and names don't, so queries share kernels.
+   *
+   * @param used which cells of a row's matrix may be other than zero
+   */
+  record Form(Matrices matrices, List<Boolean> used) {
+    boolean isMaxPlus() {
+      return matrices.semiring() == Semiring.MAX_PLUS;
+    }
+
+    long zero() {
+      return isMaxPlus() ? MINUS_INFINITY : 0;
+    }
+
+    /** Whether a total is an ordinary sum of its terms, and not their maximum. */
+    boolean adds(int total) {
+      return !isMaxPlus() || matrices.products().get(total);
+    }
+
+    long identity(int total) {
+      return adds(total) ? 0 : MINUS_INFINITY;
+    }
+  }
+
+  /**
+   * Folds the rows from {@code to - 1} down to {@code from}.
+   *
+   * @param spineDepth for a summarizing kernel, the depth of the hole if it is row {@code to}, else
+   *     0
+   * @param cells each cell's column, which is read at the row and-ed with the cell's stride
+   * @param stacks by total and depth, the terms of the rows so far whose parent is yet to come
+   * @param totals where an applying kernel writes each row's totals
+   * @param spine the matrix that a summarizing kernel carries up the spine, in place of terms
+   */
+  void run(
+      int[] depths,
+      int from,
+      int to,
+      int spineDepth,
+      long[][] cells,
+      int[] strides,
+      long[][] stacks,
+      long[][] totals,
+      long[] spine);
+}

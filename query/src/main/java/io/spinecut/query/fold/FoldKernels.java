@@ -1,0 +1,224 @@
+package io.spinecut.query.fold;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.function.IntConsumer;
+
+/**
+ * Generates the kernel for a form of fold, with every loop over totals and cells unrolled, zero
+ * cells left out, and the spine's matrix in local variables.
+ */
+final class FoldKernels {
+  private record Key(FoldKernel.Form form, boolean summarizing) {}
+
+  private static final LoadingCache<Key, FoldKernel> KERNELS =
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(FoldKernels::define);
+
+  // The slots of FoldKernel.run's parameters.
+  private static final int DEPTHS = 1;
+  private static final int FROM = 2;
+  private static final int ROW = 3;
+  private static final int SPINE_DEPTH = 4;
+  private static final int CELLS = 5;
+  private static final int STRIDES = 6;
+  private static final int STACKS = 7;
+  private static final int TOTALS = 8;
+  private static final int SPINE = 9;
+
+  private final FoldKernel.Form form;
+  private final boolean summarizing;
+  private final CodeBuilder code;
+  private final int totals;
+  private final int width;
+
+  // Slots of local variables, by cell or by total.
+  private final int[] columns;
+  private final int[] strides;
+  private final int[] coefficients;
+  private final int[] spine;
+  private final int[] stacks;
+  private final int[] outputs;
+  private final int[] seen;
+  private final int[] lane;
+  private final int depth;
+
+  private FoldKernels(Key key, CodeBuilder code) {
+    this.form = key.form;
+    this.summarizing = key.summarizing;
+    this.code = code;
+    this.totals = form.matrices().totals();
+    this.width = totals + 1;
+    columns = locals(TypeKind.REFERENCE, totals * width);
+    strides = locals(TypeKind.INT, totals * width);
+    coefficients = locals(TypeKind.LONG, totals * width);
+    spine = locals(TypeKind.LONG, totals * width);
+    stacks = locals(TypeKind.REFERENCE, totals);
+    outputs = locals(TypeKind.REFERENCE, totals);
+    seen = locals(TypeKind.LONG, totals);
+    lane = locals(TypeKind.LONG, totals);
+    depth = code.allocateLocal(TypeKind.INT);
+  }
+
+  static FoldKernel get(FoldKernel.Form form, boolean summarizing) {
+    return KERNELS.get(new Key(form, summarizing));
+  }
+
+  private static FoldKernel define(Key key) throws ReflectiveOperationException {
+    var run = FoldKernel.class.getMethods()[0];
+    MethodType type = MethodType.methodType(void.class, run.getParameterTypes());
+    byte[] bytes =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(FoldKernel.class.getName() + "Generated"),
+                builder ->
+                    builder
+                        .withInterfaceSymbols(ClassDesc.of(FoldKernel.class.getName()))
+                        .withMethodBody(
+                            INIT_NAME,
+                            MTD_void,
+                            ClassFile.ACC_PUBLIC,
+                            code ->
+                                code.aload(0)
+                                    .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                    .return_())
+                        .withMethodBody(
+                            run.getName(),
+                            type.describeConstable().orElseThrow(),
+                            ClassFile.ACC_PUBLIC,
+                            code -> new FoldKernels(key, code).method()));
+    Class<?> generated = MethodHandles.lookup().defineHiddenClass(bytes, true).lookupClass();
+    return generated.asSubclass(FoldKernel.class).getConstructor().newInstance();
+  }
+
+  private int[] locals(TypeKind kind, int count) {
+    int[] slots = new int[count];
+    for (int at = 0; at < count; at++) {
+      slots[at] = code.allocateLocal(kind);
+    }
+    return slots;
+  }
+
+  private void method() {
+    forEachUsedCell(cell -> {
+      code.aload(CELLS).loadConstant(cell).aaload().astore(columns[cell]);
+      code.aload(STRIDES).loadConstant(cell).iaload().istore(strides[cell]);
+    });
+    for (int total = 0; total < totals; total++) {
+      code.aload(STACKS).loadConstant(total).aaload().astore(stacks[total]);
+      code.aload(TOTALS).loadConstant(total).aaload().astore(outputs[total]);
+    }
+    for (int cell = 0; summarizing && cell < spine.length; cell++) {
+      code.aload(SPINE).loadConstant(cell).laload().lstore(spine[cell]);
+    }
+    Label done = code.newLabel();
+    Label next = code.newBoundLabel();
+    code.iinc(ROW, -1).iload(ROW).iload(FROM).if_icmplt(done);
+    loadRow();
+    if (summarizing) {
+      Label offSpine = code.newLabel();
+      code.iload(depth).iload(SPINE_DEPTH).if_icmpge(offSpine);
+      code.iload(depth).istore(SPINE_DEPTH);
+      climbSpine();
+      code.goto_(next).labelBinding(offSpine);
+    }
+    for (int total = 0; total < totals; total++) {
+      code.aload(stacks[total]).iload(depth).dup2().laload();
+      term(total, seen, true);
+      combine(form.adds(total));
+      code.lastore();
+    }
+    code.goto_(next).labelBinding(done);
+    for (int cell = 0; summarizing && cell < spine.length; cell++) {
+      code.aload(SPINE).loadConstant(cell).lload(spine[cell]).lastore();
+    }
+    code.return_();
+  }
+
+  /** Takes the row's totals off the stacks, and reads its coefficients. */
+  private void loadRow() {
+    code.aload(DEPTHS).iload(ROW).iaload().istore(depth);
+    for (int total = 0; total < totals; total++) {
+      code.aload(stacks[total]).iload(depth).iconst_1().iadd().dup2().laload().lstore(seen[total]);
+      code.loadConstant(form.identity(total)).lastore();
+      if (!summarizing) {
+        code.aload(outputs[total]).iload(ROW).lload(seen[total]).lastore();
+      }
+    }
+    forEachUsedCell(cell ->
+        code.aload(columns[cell])
+            .iload(ROW)
+            .iload(strides[cell])
+            .iand()
+            .laload()
+            .lstore(coefficients[cell]));
+  }
+
+  /** Column by column: puts the row's other children beside the spine, then the row on top. */
+  private void climbSpine() {
+    for (int column = 0; column < width; column++) {
+      for (int total = 0; total < totals; total++) {
+        code.lload(spine[total * width + column]);
+        if (column == 0 || form.matrices().products().get(total)) {
+          code.lload(seen[total]);
+          combine(form.adds(total));
+        }
+        code.lstore(lane[total]);
+      }
+      for (int total = 0; total < totals; total++) {
+        term(total, lane, column == 0);
+        code.lstore(spine[total * width + column]);
+      }
+    }
+  }
+
+  /** Pushes a term. Starting from the zero keeps minus infinity from running away. */
+  private void term(int total, int[] operands, boolean withConstant) {
+    if (withConstant && form.used().get(total * width)) {
+      code.lload(coefficients[total * width]);
+    } else {
+      code.loadConstant(form.zero());
+    }
+    for (int operand = 0; operand < totals; operand++) {
+      int cell = total * width + operand + 1;
+      if (form.used().get(cell)) {
+        code.lload(coefficients[cell]).lload(operands[operand]);
+        if (form.isMaxPlus()) {
+          code.ladd();
+        } else {
+          code.lmul();
+        }
+        combine(!form.isMaxPlus());
+      }
+    }
+  }
+
+  private void combine(boolean add) {
+    if (add) {
+      code.ladd();
+    } else {
+      code.invokestatic(
+          ClassDesc.of("java.lang.Math"), "max", MethodTypeDesc.of(CD_long, CD_long, CD_long));
+    }
+  }
+
+  private void forEachUsedCell(IntConsumer action) {
+    for (int cell = 0; cell < columns.length; cell++) {
+      if (form.used().get(cell)) {
+        action.accept(cell);
+      }
+    }
+  }
+}

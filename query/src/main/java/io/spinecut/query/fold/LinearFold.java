@@ -1,0 +1,174 @@
+package io.spinecut.query.fold;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Wide;
+import io.spinecut.query.fold.Matrices.Matrix;
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * A recursion over children in which every term is linear in the row's own totals, over one
+ * semiring. A row is then a small matrix whose cells are ordinary columns, and a spine of any
+ * length is the product of its rows (Matsuzaki, Hu and Takeichi 2006).
+ */
+public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
+  /** The most totals. A spine row costs about their cube. */
+  public static final int MAX_TOTALS = 8;
+
+  /**
+   * One total over a row's children.
+   *
+   * @param product whether it multiplies the terms, which must then never be the semiring's zero
+   * @param coefficients of a row's term: a constant, then one for each total. Where one isn't valid
+   *     it is the semiring's zero. Over plus and times, the magnitudes of all the coefficients of
+   *     one total are whole and add up to at most 1 on any row.
+   */
+  public record Total(boolean product, List<Operator<Numbers>> coefficients) {}
+
+  private final Matrices matrices;
+  private final List<Operator<Numbers>> cells;
+  private final FoldKernel.Form form;
+  private final Matrix empty;
+  private final Matrix hole;
+
+  private LinearFold(Matrices matrices, List<Operator<Numbers>> cells) {
+    super("fold", List.of(matrices.semiring(), matrices.products()), cells);
+    this.matrices = matrices;
+    this.cells = cells;
+    this.form =
+        new FoldKernel.Form(matrices, cells.stream().map(cell -> cell != Arithmetic.NONE).toList());
+    this.empty = matrices.empty();
+    this.hole = matrices.hole();
+  }
+
+  /** Each total on every row. A maximum of no terms isn't valid. */
+  public static List<Operator<Numbers>> solve(Semiring semiring, List<Total> totals) {
+    LinearFold fold =
+        new LinearFold(
+            new Matrices(semiring, totals.stream().map(Total::product).toList()),
+            totals.stream().flatMap(total -> total.coefficients.stream()).toList());
+    return IntStream.range(0, totals.size())
+        .mapToObj(total ->
+            Operator.<Numbers>local(
+                "fold total", List.of(total), List.of(fold), frame -> frame.get(fold).get(total)))
+        .toList();
+  }
+
+  private List<Numbers> columns(Frame frame) {
+    return cells.stream().map(frame::get).toList();
+  }
+
+  @Override
+  public Matrix summarize(Frame frame) {
+    NarrowFold narrow = NarrowFold.of(form, frame.shape(), columns(frame), empty);
+    return narrow != null
+        ? narrow.summarize()
+        : foldWide(frame, hole, new Matrix[frame.shape().rows()]);
+  }
+
+  @Override
+  public List<Numbers> evaluate(Frame frame) {
+    Matrix inside = frame.boundary(this).inside();
+    NarrowFold narrow = NarrowFold.of(form, frame.shape(), columns(frame), inside);
+    if (narrow != null) {
+      return narrow.apply();
+    }
+    Matrix[] children = new Matrix[frame.shape().rows()];
+    var _ = foldWide(frame, inside, children);
+    List<Numbers> totals = new ArrayList<>();
+    for (int total = 0; total < matrices.totals(); total++) {
+      int cell = total * matrices.width();
+      long[] valid = frame.scratch().copy(frame.scratch().all());
+      if (matrices.semiring() == Semiring.MAX_PLUS) {
+        frame.scratch().retain(valid, row -> children[row].cells()[cell] != null);
+      }
+      totals.add(
+          new Wide(
+              frame.scratch(),
+              valid,
+              row -> Objects.requireNonNullElse(children[row].cells()[cell], BigDecimal.ZERO)));
+    }
+    return totals;
+  }
+
+  /** The fold by the definition, for numbers too wide for a kernel. Notes each row's children. */
+  private Matrix foldWide(Frame frame, Matrix inHole, Matrix[] children) {
+    Shape shape = frame.shape();
+    List<Numbers> columns = columns(frame);
+    Matrix[] stack = new Matrix[shape.height() + 1];
+    Arrays.fill(stack, empty);
+    for (int row = shape.rows() - 1; row >= 0; row--) {
+      int depth = shape.depths()[row];
+      children[row] = stack[depth + 1];
+      stack[depth + 1] = empty;
+      Matrix node = matrices.blank(true);
+      for (int cell = 0; cell < columns.size(); cell++) {
+        Numbers column = columns.get(cell);
+        node.cells()[cell] = Bits.get(column.valid(), row) ? column.get(row) : null;
+      }
+      stack[depth] = beside(row == shape.hole() ? inHole : nest(node, children[row]), stack[depth]);
+    }
+    return stack[0];
+  }
+
+  @Override
+  public Matrix empty() {
+    return empty;
+  }
+
+  @Override
+  public Matrix hole() {
+    return hole;
+  }
+
+  @Override
+  public Matrix beside(Matrix left, Matrix right) {
+    return left == empty ? right : right == empty ? left : matrices.beside(left, right);
+  }
+
+  @Override
+  public Matrix nest(Matrix outer, Matrix inner) {
+    return matrices.nest(outer, inner);
+  }
+
+  @Override
+  public boolean looksOutside() {
+    return false;
+  }
+
+  @Override
+  public boolean looksInside() {
+    return true;
+  }
+
+  @Override
+  public void write(Matrix matrix, DataOutput out) throws IOException {
+    out.writeBoolean(matrix.hasHole());
+    for (int cell = 0; cell < cells.size(); cell += matrix.hasHole() ? 1 : matrices.width()) {
+      Wire.writeOptionalNumber(out, matrix.cells()[cell]);
+    }
+  }
+
+  @Override
+  public Matrix read(DataInput in) throws IOException {
+    Matrix matrix = matrices.blank(in.readBoolean());
+    for (int cell = 0; cell < cells.size(); cell += matrix.hasHole() ? 1 : matrices.width()) {
+      matrix.cells()[cell] = Wire.readOptionalNumber(in);
+    }
+    return matrix;
+  }
+}
