@@ -1,27 +1,41 @@
 package io.spinecut.tree;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A sealed chunk. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A sealed chunk, mapped or in memory. Nothing is decoded from the mapping itself: each section of
+ * a tile is copied out and checked whenever it is read, so damage at any time is a {@link
+ * SpinecutException} of kind CORRUPT and never a wrong value.
+ */
 public final class ChunkFile implements Chunk {
-  /** Reads mapped or in-memory bytes. Each section is checked when first used. */
+  private final List<Piece> pieces = new ArrayList<>();
+
+  private ChunkFile(MemorySegment bytes) {
+    ByteReader index = new BlobFile(bytes, StoredFormat.CHUNK).index();
+    for (int left = index.readCount(); left > 0; left--) {
+      pieces.add(new StoredPiece(bytes, index));
+    }
+  }
+
+  /** Reads only the index. The bytes must stay mapped while the chunk is in use. */
   public static ChunkFile open(MemorySegment bytes) {
-    throw new UnsupportedOperationException();
+    return new ChunkFile(bytes);
   }
 
   /** Checks every byte, and returns the CRC32C of the whole file. */
   public static int verify(MemorySegment bytes) {
-    throw new UnsupportedOperationException();
+    return new BlobFile(bytes, StoredFormat.CHUNK).verify();
   }
 
   @Override
   public int pieceCount() {
-    return 0;
+    return pieces.size();
   }
 
   @Override
   public Piece piece(int slot) {
-    throw new UnsupportedOperationException();
+    return pieces.get(slot);
   }
 }

@@ -1,21 +1,50 @@
 package io.spinecut.tree;
 
+import org.jspecify.annotations.Nullable;
+
 /** What the planner needs to know of a draft: a few hundred bytes at any depth. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class DraftReport {
-  public int closes() {
-    return 0;
+  final RunCost closeCost;
+  final boolean hasMiddle;
+  final RunCost openCost;
+  final @Nullable Requirement requirement;
+
+  DraftReport(
+      RunCost closeCost, boolean hasMiddle, RunCost openCost, @Nullable Requirement requirement) {
+    this.closeCost = closeCost;
+    this.hasMiddle = hasMiddle;
+    this.openCost = openCost;
+    this.requirement = requirement;
   }
 
+  /** How many nodes the slice closes that earlier slices opened. */
+  public int closes() {
+    return closeCost.levelCount();
+  }
+
+  /** How many nodes the slice leaves open. */
   public int opens() {
-    return 0;
+    return openCost.levelCount();
   }
 
   public byte[] toBytes() {
-    throw new UnsupportedOperationException();
+    return StoredFormat.DRAFT_REPORT.write(out -> {
+      closeCost.write(out);
+      out.writeBoolean(hasMiddle);
+      openCost.write(out);
+      out.writeBoolean(requirement != null);
+      if (requirement != null) {
+        requirement.write(out);
+      }
+    });
   }
 
   public static DraftReport fromBytes(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    ByteReader in = StoredFormat.DRAFT_REPORT.read(bytes);
+    return new DraftReport(
+        RunCost.read(in),
+        in.readBoolean(),
+        RunCost.read(in),
+        in.readBoolean() ? Requirement.read(in) : null);
   }
 }

@@ -7,4 +7,14 @@ package io.spinecut.tree;
  * @param after nodes that open after the hole
  * @param levels nodes that are ancestors of the hole
  */
-public record Extent(long before, long after, long levels) {}
+public record Extent(long before, long after, long levels) {
+  void write(ByteWriter out) {
+    out.writeVarint(before);
+    out.writeVarint(after);
+    out.writeVarint(levels);
+  }
+
+  static Extent read(ByteReader in) {
+    return new Extent(in.readVarint(), in.readVarint(), in.readVarint());
+  }
+}

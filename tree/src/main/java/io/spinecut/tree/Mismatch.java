@@ -1,8 +1,10 @@
 package io.spinecut.tree;
 
+import java.util.Comparator;
+
 /**
  * A close that doesn't fit the node it closes. Kind and type must agree, and so must the name of an
- * XML element.
+ * XML element. Mismatches are ordered as they stand in the file.
  *
  * @param open the label of the node
  * @param expected what the tokenizer said it must be
@@ -12,11 +14,44 @@ package io.spinecut.tree;
  * @param required whether it came from {@link TokenSink#requireOuter} and not from a close
  */
 public record Mismatch(
-    Label open, Label expected, int chunk, long offset, long line, boolean required) {
-  static boolean fits(Label open, Label expected) {
-    boolean named = open.kind() == NodeKind.ELEMENT && open.type() == JsonType.NONE;
-    return open.kind() == expected.kind()
-        && open.type() == expected.type()
-        && (!named || open.name().equals(expected.name()));
+    Label open, Label expected, int chunk, long offset, long line, boolean required)
+    implements Comparable<Mismatch> {
+  private static final Comparator<Mismatch> FILE_ORDER =
+      Comparator.comparingInt(Mismatch::chunk)
+          .thenComparingLong(Mismatch::offset)
+          .thenComparing(Mismatch::required);
+
+  @Override
+  public int compareTo(Mismatch other) {
+    return FILE_ORDER.compare(this, other);
+  }
+
+  void write(ByteWriter out) {
+    writeLabel(open, out);
+    writeLabel(expected, out);
+    out.writeVarint(chunk);
+    out.writeVarint(offset);
+    out.writeVarint(line);
+    out.writeBoolean(required);
+  }
+
+  static Mismatch read(ByteReader in) {
+    return new Mismatch(
+        readLabel(in),
+        readLabel(in),
+        in.readCount(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readBoolean());
+  }
+
+  private static void writeLabel(Label label, ByteWriter out) {
+    out.writeVarint(Tags.of(label.kind(), label.type()));
+    out.writeString(label.name());
+  }
+
+  private static Label readLabel(ByteReader in) {
+    int tag = in.readCount();
+    return new Label(Tags.kind(tag), in.readString(), Tags.type(tag));
   }
 }

@@ -8,4 +8,21 @@ package io.spinecut.tree;
  * @param opens whether it is a run of opens
  * @param first its first level, counting the draft's unmatched opens, or closes, in file order
  */
-public record Run(int source, int target, boolean opens, int first, int levels) {}
+public record Run(int source, int target, boolean opens, int first, int levels) {
+  boolean moves() {
+    return source != target;
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(source);
+    out.writeVarint(target);
+    out.writeBoolean(opens);
+    out.writeVarint(first);
+    out.writeVarint(levels);
+  }
+
+  static Run read(ByteReader in) {
+    return new Run(
+        in.readCount(), in.readCount(), in.readBoolean(), in.readCount(), in.readCount());
+  }
+}

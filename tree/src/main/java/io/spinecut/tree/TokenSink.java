@@ -1,16 +1,22 @@
 package io.spinecut.tree;
 
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the tokens of one slice of a document into a {@link Draft}. A tokenizer calls it in
- * document order from one thread. Bytes are UTF-8 with references already replaced, and are copied
- * before a call returns. A failure to write is an {@link java.io.UncheckedIOException}.
+ * document order, from the thread that made it. Bytes are UTF-8 with references already replaced,
+ * and are copied before a call returns. A failure to write is an {@link
+ * java.io.UncheckedIOException}.
  *
  * <p>The first slice calls {@link #openDocument}, and the last closes the document like any other
- * node. Adjacent text must be given as one node.
+ * node. Adjacent text must be given as one node. The sink refuses what is past its limits, but only
+ * a tokenizer that checks them first can say where.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class TokenSink implements AutoCloseable {
   /** The longest name or key. */
   public static final int MAX_NAME_BYTES = 1 << 16;
@@ -18,72 +24,201 @@ public final class TokenSink implements AutoCloseable {
   /** The most bytes in the names and values of one element's attributes. */
   public static final int MAX_ATTRIBUTE_BYTES = 1 << 24;
 
-  public TokenSink(OutputStream draft, TileLimits limits) {}
+  /** The most attributes on one element. */
+  public static final int MAX_ATTRIBUTES = 1 << 16;
 
-  public void openDocument() {}
+  private final Arena arena = Arena.ofConfined();
+  private final Census census = new Census();
+  private final List<Block> closes = new ArrayList<>();
+  private final TileLimits limits;
+  private final BlobWriter out;
+  private final Tiler tiler;
+  private final BlockWriter closeWriter;
+  private @Nullable Requirement requirement;
 
-  public void openElement(byte[] name, int start, int end, JsonType type) {}
+  /** For each attribute label, the serial number of the last element that had it. */
+  private long[] attributeOwners = new long[64];
+
+  private long elementSerial;
+  private int attributeCount;
+  private long attributeBytes;
+
+  public TokenSink(OutputStream draft, TileLimits limits) {
+    this.limits = limits;
+    out = new BlobWriter(draft, StoredFormat.DRAFT);
+    tiler = new Tiler(limits, new TileEncoder(out, census), arena);
+    closeWriter = new BlockWriter(arena, closes, tiler.weightLimit());
+  }
+
+  public void openDocument() {
+    tiler.open(LabelTable.DOCUMENT, 0);
+  }
+
+  public void openElement(byte[] name, int start, int end, JsonType type) {
+    tiler.open(intern(Tags.of(NodeKind.ELEMENT, type), name, start, end), end - start);
+    elementSerial++;
+    attributeCount = 0;
+    attributeBytes = 0;
+  }
 
   /**
    * Adds an attribute to the element just opened; false, adding nothing, if it has one so named.
    */
   public boolean attribute(
       byte[] name, int nameStart, int nameEnd, byte[] value, int start, int end) {
+    checkName(nameEnd - nameStart);
+    int label = tiler.labels().intern(Tags.ATTRIBUTE, name, nameStart, nameEnd);
+    if (label >= attributeOwners.length) {
+      attributeOwners = Arrays.copyOf(attributeOwners, 2 * label);
+    }
+    if (attributeOwners[label] == elementSerial) {
+      return false;
+    }
+    attributeOwners[label] = elementSerial;
+    attributeBytes += (long) (nameEnd - nameStart) + (end - start);
+    if (++attributeCount > MAX_ATTRIBUTES || attributeBytes > MAX_ATTRIBUTE_BYTES) {
+      throw tooManyAttributes();
+    }
+    tiler.attribute(label, nameEnd - nameStart, value, start, end);
     return true;
   }
 
   /** A whole text node, of any length. An empty one is no node. */
-  public void text(byte[] bytes, int start, int end) {}
+  public void text(byte[] bytes, int start, int end) {
+    if (start < end) {
+      content(LabelTable.TEXT, 0, bytes, start, end);
+    }
+  }
 
   /** A whole comment, of any length. */
-  public void comment(byte[] bytes, int start, int end) {}
+  public void comment(byte[] bytes, int start, int end) {
+    content(LabelTable.COMMENT, 0, bytes, start, end);
+  }
 
   /** A whole processing instruction, of any length. */
   public void instruction(
-      byte[] target, int targetStart, int targetEnd, byte[] bytes, int start, int end) {}
+      byte[] target, int targetStart, int targetEnd, byte[] bytes, int start, int end) {
+    int label = intern(Tags.of(NodeKind.PROCESSING_INSTRUCTION), target, targetStart, targetEnd);
+    content(label, targetEnd - targetStart, bytes, start, end);
+  }
 
-  /** Opens a text, comment or instruction whose content follows in fragments. */
-  public void openLong(NodeKind kind, byte[] target, int start, int end) {}
+  /**
+   * Opens a text, comment or instruction whose content follows in fragments. Only an instruction
+   * has a target. A text that gets no content is no node.
+   */
+  public void openLong(NodeKind kind, byte[] target, int start, int end) {
+    int length = kind == NodeKind.PROCESSING_INSTRUCTION ? end - start : 0;
+    tiler.open(intern(Tags.of(kind), target, start, start + length), length);
+  }
 
   /** Whole characters of the open long node, which is of the given kind. */
-  public void fragment(NodeKind kind, byte[] bytes, int start, int end) {}
+  public void fragment(NodeKind kind, byte[] bytes, int start, int end) {
+    int label =
+        kind == NodeKind.TEXT || kind == NodeKind.TEXT_FRAGMENT
+            ? LabelTable.TEXT_FRAGMENT
+            : LabelTable.NOTE_FRAGMENT;
+    for (int from = start; from < end; ) {
+      int to = from + Math.min(end - from, limits.fragmentBytes());
+      for (int back = 0; back < 3 && to < end && (bytes[to] & 0xC0) == 0x80; back++) {
+        to--;
+      }
+      tiler.leaf(label, 0, bytes, from, to);
+      from = to;
+    }
+  }
 
   /** How many nodes this slice has opened and not closed. */
   public int depth() {
-    return 0;
+    return tiler.depth();
   }
 
   /** Whether the innermost open node, which this slice opened, is an XML element of this name. */
   public boolean innermostIsNamed(byte[] name, int start, int end) {
-    return false;
+    return tiler.labels().matches(tiler.innermost(), Tags.XML_ELEMENT, name, start, end);
   }
 
   /** The type of the innermost open node, which this slice opened. */
   public JsonType innermostType() {
-    return JsonType.NONE;
+    return Tags.type(tiler.labels().tag(tiler.innermost()));
   }
 
   /** The label of the innermost open node, which this slice opened. It allocates. */
   public Label innermost() {
-    throw new UnsupportedOperationException();
+    return tiler.labels().label(tiler.innermost());
   }
 
   /** Closes the innermost node, which this slice opened. */
-  public void closeNode() {}
+  public void closeNode() {
+    if (tiler.depth() == 0) {
+      throw new IllegalStateException("this slice has no node open");
+    }
+    tiler.close();
+  }
 
   /** Closes a node that an earlier slice opened. See {@link Mismatch} for what must agree. */
   public void closeOuter(
-      NodeKind kind, JsonType type, byte[] name, int start, int end, long offset, long line) {}
+      NodeKind kind, JsonType type, byte[] name, int start, int end, long offset, long line) {
+    if (tiler.depth() != 0) {
+      throw new IllegalStateException("this slice has a node open");
+    }
+    int label = intern(Tags.of(kind, type), name, start, end);
+    tiler.drainTo(closeWriter);
+    closeWriter.writeClose(label, offset, line, tiler.labels());
+  }
 
   /** Has sealing check the innermost node that earlier slices opened and this one never closes. */
-  public void requireOuter(JsonType type, long offset, long line) {}
+  public void requireOuter(JsonType type, long offset, long line) {
+    requirement = new Requirement(type, offset, line);
+  }
 
   /** Completes the draft, also after a syntax error. The stream is flushed and left open. */
   public DraftReport finish() {
-    throw new UnsupportedOperationException();
+    closeWriter.flush();
+    List<Block> opens = new ArrayList<>();
+    TileForest middle = tiler.finish(opens);
+    closes.replaceAll(block -> block.withRowsIn(out));
+    opens.replaceAll(block -> block.withRowsIn(out));
+    out.finish(index -> Draft.writeIndex(limits, closes, opens, middle, census, index));
+    return new DraftReport(RunCost.of(closes), !middle.isEmpty(), RunCost.of(opens), requirement);
   }
 
   /** Frees the memory held outside the heap. */
   @Override
-  public void close() {}
+  public void close() {
+    if (arena.scope().isAlive()) {
+      arena.close();
+    }
+  }
+
+  private void content(int label, int nameBytes, byte[] bytes, int start, int end) {
+    if (end - start <= limits.fragmentBytes()) {
+      tiler.leaf(label, nameBytes, bytes, start, end);
+    } else {
+      tiler.open(label, nameBytes);
+      fragment(Tags.kind(tiler.labels().tag(label)), bytes, start, end);
+      tiler.close();
+    }
+  }
+
+  private int intern(int tag, byte[] name, int start, int end) {
+    checkName(end - start);
+    return tiler.prunedLabels().intern(tag, name, start, end);
+  }
+
+  private static void checkName(int length) {
+    if (length > MAX_NAME_BYTES) {
+      throw SpinecutException.invalid(
+          "NAME_TOO_LONG", "A name is longer than the limit of " + MAX_NAME_BYTES + " bytes.");
+    }
+  }
+
+  private static SpinecutException tooManyAttributes() {
+    return SpinecutException.invalid(
+        "ATTRIBUTES_TOO_LARGE",
+        "An element has more than "
+            + MAX_ATTRIBUTES
+            + " attributes, or more than "
+            + MAX_ATTRIBUTE_BYTES
+            + " bytes of them.");
+  }
 }

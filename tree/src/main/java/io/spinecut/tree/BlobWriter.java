@@ -1,0 +1,75 @@
+package io.spinecut.tree;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes a draft, a run or a chunk front to back: the format's header, blobs, an index, and the
+ * index's 32-bit length. The index is a message that starts with the CRC32C of all that precedes
+ * it.
+ */
+final class BlobWriter {
+  private final OutputStream out;
+  private final StoredFormat format;
+  private final CRC32C crc = new CRC32C();
+  private final ByteWriter buffer = new ByteWriter();
+  private long size;
+
+  BlobWriter(OutputStream out, StoredFormat format) {
+    this.out = out;
+    this.format = format;
+    buffer.writeLong(format.header());
+    write(buffer.array(), buffer.size());
+  }
+
+  Blob append(ByteWriter bytes) {
+    Blob blob = new Blob(size, bytes.size(), Bytes.checksum(bytes.array(), 0, bytes.size()));
+    write(bytes.array(), bytes.size());
+    return blob;
+  }
+
+  /** Appends a blob of another file, after checking it. */
+  Blob copy(BlobFile source, Blob blob) {
+    source.read(blob, buffer);
+    return append(buffer);
+  }
+
+  void finish(Consumer<ByteWriter> index) {
+    byte[] message =
+        format.write(body -> {
+          body.writeInt(checksum());
+          index.accept(body);
+        });
+    write(message, message.length);
+    buffer.clear();
+    buffer.writeInt(message.length);
+    write(buffer.array(), buffer.size());
+    try {
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** The CRC32C of everything written so far. */
+  int checksum() {
+    return (int) crc.getValue();
+  }
+
+  private void write(byte[] bytes, int length) {
+    try {
+      out.write(bytes, 0, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    crc.update(bytes, 0, length);
+    size += length;
+  }
+}

@@ -1,0 +1,101 @@
+package io.spinecut.tree;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing array of little-endian values and varints, which {@link ByteReader} reads. */
+final class ByteWriter {
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  byte[] array() {
+    return bytes;
+  }
+
+  int size() {
+    return size;
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  /** Keeps bytes that the caller wrote into room it reserved, or drops the last ones. */
+  void resize(int newSize) {
+    size = newSize;
+  }
+
+  void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, size + more + size / 2);
+    }
+  }
+
+  void writeBoolean(boolean value) {
+    writeVarint(value ? 1 : 0);
+  }
+
+  void writeShort(int value) {
+    reserve(2);
+    bytes[size++] = (byte) value;
+    bytes[size++] = (byte) (value >> 8);
+  }
+
+  void writeInt(int value) {
+    reserve(4);
+    Bytes.setInt(bytes, size, value);
+    size += 4;
+  }
+
+  void writeLong(long value) {
+    reserve(8);
+    Bytes.setLong(bytes, size, value);
+    size += 8;
+  }
+
+  void writeLongs(long[] values, int count) {
+    reserve(8 * count);
+    MemorySegment.copy(values, 0, MemorySegment.ofArray(bytes), Bytes.LONG, size, count);
+    size += 8 * count;
+  }
+
+  void writeVarint(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+  }
+
+  void write(byte[] source, int start, int end) {
+    reserve(end - start + Bytes.SLACK);
+    Bytes.copy(source, start, bytes, size, end - start);
+    size += end - start;
+  }
+
+  void write(MemorySegment source) {
+    int length = Math.toIntExact(source.byteSize());
+    reserve(length);
+    MemorySegment.copy(source, ValueLayout.JAVA_BYTE, 0, bytes, size, length);
+    size += length;
+  }
+
+  /** Writes the length, then the bytes. */
+  void writeSized(byte[] source, int start, int end) {
+    writeVarint(end - start);
+    write(source, start, end);
+  }
+
+  void writeString(String text) {
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    writeSized(utf8, 0, utf8.length);
+  }
+
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+}

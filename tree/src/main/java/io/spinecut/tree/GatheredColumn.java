@@ -1,0 +1,197 @@
+package io.spinecut.tree;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values of one or more stored columns, moved to other rows: a union of columns, an attribute out
+ * of the pool, or any column of an expanded tile. It costs about a step for each value.
+ */
+final class GatheredColumn implements ValueColumn {
+  private final int rows;
+  private final List<Part> parts;
+  private final Scratch.Pool kept;
+  private final Scratch.Pool temporary;
+  private boolean narrow = true;
+  private int scale;
+  private long minimum;
+  private long maximum;
+
+  /** For each present row, its part and its row there. */
+  private long @Nullable [] origins;
+
+  /** Row {@code rows[i]} has the value of the column's row {@code sources[i]}. */
+  record Part(StoredColumn column, int[] rows, int[] sources, int count) {}
+
+  GatheredColumn(int rows, List<Part> parts, Scratch scratch) {
+    this.rows = rows;
+    this.parts = parts;
+    kept = scratch.kept;
+    temporary = scratch.temporary;
+    for (Part part : parts) {
+      narrow &= part.column().isNarrow();
+      scale = Math.max(scale, part.column().scale());
+    }
+    boolean first = true;
+    for (Part part : parts) {
+      StoredColumn column = part.column();
+      if (column.hasNumbers()) {
+        long factor = factor(column);
+        narrow &=
+            ColumnEncoder.staysNarrow(column.minimum(), factor)
+                && ColumnEncoder.staysNarrow(column.maximum(), factor);
+        minimum = Math.min(first ? Long.MAX_VALUE : minimum, column.minimum() * factor);
+        maximum = Math.max(first ? Long.MIN_VALUE : maximum, column.maximum() * factor);
+        first = false;
+      }
+    }
+  }
+
+  @Override
+  public void present(long[] into) {
+    gather(StoredColumn::present, into);
+  }
+
+  @Override
+  public void numeric(long[] into) {
+    gather(StoredColumn::numeric, into);
+  }
+
+  @Override
+  public boolean isNarrow() {
+    return narrow;
+  }
+
+  @Override
+  public int scale() {
+    return scale;
+  }
+
+  @Override
+  public long minimum() {
+    return minimum;
+  }
+
+  @Override
+  public long maximum() {
+    return maximum;
+  }
+
+  @Override
+  public void between(long low, long high, long[] into) {
+    gather(
+        (column, mask) ->
+            column.between(
+                Math.ceilDiv(low, factor(column)), Math.floorDiv(high, factor(column)), mask),
+        into);
+  }
+
+  @Override
+  public void unscaled(long[] into) {
+    Arrays.fill(into, 0, rows, 0);
+    for (Part part : parts) {
+      if (part.column().hasNumbers()) {
+        int mark = temporary.mark();
+        long[] numbers = temporary.longs(part.column().rows());
+        part.column().unscaled(numbers);
+        long factor = factor(part.column());
+        for (int i = 0; i < part.count(); i++) {
+          into[part.rows()[i]] = numbers[part.sources()[i]] * factor;
+        }
+        temporary.release(mark);
+      }
+    }
+  }
+
+  @Override
+  public long sum(long[] chosen) {
+    long sum = 0;
+    for (Part part : parts) {
+      int mark = temporary.mark();
+      sum += part.column().sum(atSource(part, chosen)) * factor(part.column());
+      temporary.release(mark);
+    }
+    return sum;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    if (origins == null) {
+      origins = kept.longs(rows);
+      for (int number = 0; number < parts.size(); number++) {
+        Part part = parts.get(number);
+        for (int i = 0; i < part.count(); i++) {
+          origins[part.rows()[i]] = (long) number << 32 | part.sources()[i];
+        }
+      }
+    }
+    parts.get((int) (origins[row] >>> 32)).column().read((int) origins[row], into);
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] chosen) {
+    int mark = temporary.mark();
+    long[] passing = temporary.mask(rows);
+    Masks.clear(passing, rows);
+    for (Part part : parts) {
+      int partMark = temporary.mark();
+      long[] source = atSource(part, chosen);
+      part.column().retain(test, source);
+      transfer(source, part.sources(), passing, part.rows(), part.count());
+      temporary.release(partMark);
+    }
+    Masks.copy(passing, chosen, rows);
+    temporary.release(mark);
+  }
+
+  @Override
+  public int codes(int[] into) {
+    if (!parts.stream().allMatch(part -> part.column().hasDictionary())) {
+      return -1;
+    }
+    int bound = 0;
+    for (Part part : parts) {
+      int mark = temporary.mark();
+      int[] codes = temporary.ints(part.column().rows());
+      int partBound = part.column().codes(codes);
+      for (int i = 0; i < part.count(); i++) {
+        into[part.rows()[i]] = bound + codes[part.sources()[i]];
+      }
+      bound += partBound;
+      temporary.release(mark);
+    }
+    return bound;
+  }
+
+  private long factor(StoredColumn column) {
+    return Numeral.powerOfTen(scale - column.scale());
+  }
+
+  private void gather(BiConsumer<StoredColumn, long[]> operation, long[] into) {
+    Masks.clear(into, rows);
+    for (Part part : parts) {
+      int mark = temporary.mark();
+      long[] source = temporary.mask(part.column().rows());
+      operation.accept(part.column(), source);
+      transfer(source, part.sources(), into, part.rows(), part.count());
+      temporary.release(mark);
+    }
+  }
+
+  /** A temporary mask of the part's source rows that are chosen here. */
+  private long[] atSource(Part part, long[] chosen) {
+    long[] source = temporary.mask(part.column().rows());
+    Masks.clear(source, part.column().rows());
+    transfer(chosen, part.rows(), source, part.sources(), part.count());
+    return source;
+  }
+
+  private static void transfer(long[] from, int[] fromRows, long[] to, int[] toRows, int count) {
+    for (int i = 0; i < count; i++) {
+      to[toRows[i] >>> 6] |= (from[fromRows[i] >>> 6] >>> fromRows[i] & 1) << toRows[i];
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.spinecut.tree;
+
+import java.util.Arrays;
+
+/**
+ * Non-negative integers stored bit-sliced: first a mask of every value's lowest bit, then of the
+ * next, and so on. A comparison or a sum then takes a few word operations a plane for 64 values.
+ */
+record Planes(byte[] bytes, int offset, int count, int bits) {
+  /** With more ranges of codes than this, looking each row up is quicker than comparing. */
+  private static final int MAX_RANGES = 12;
+
+  /** The planes needed for values from 0 to the one given. */
+  static int bitsFor(long largest) {
+    return Long.SIZE - Long.numberOfLeadingZeros(largest);
+  }
+
+  /** Writes values less the base. The array needs room up to a multiple of 64. */
+  static void write(long[] values, int count, long base, int bits, ByteWriter out) {
+    if (bits == 0) {
+      return;
+    }
+    int words = Masks.words(count);
+    Arrays.fill(values, count, 64 * words, base);
+    int offset = out.size();
+    out.reserve(8 * words * bits);
+    out.resize(offset + 8 * words * bits);
+    byte[] bytes = out.array();
+    // Narrow values are laid side by side, so that one transposition serves several words.
+    int together = 64 / bits;
+    long[] square = new long[64];
+    for (int first = 0; first < words; first += together) {
+      int group = Math.min(together, words - first);
+      Arrays.fill(square, 0);
+      for (int word = 0; word < group; word++) {
+        int start = 64 * (first + word);
+        int shift = word * bits;
+        for (int i = 0; i < 64; i++) {
+          square[i] |= (values[start + i] - base) << shift;
+        }
+      }
+      transpose(square);
+      for (int word = 0; word < group; word++) {
+        for (int bit = 0; bit < bits; bit++) {
+          Bytes.setLong(
+              bytes, offset + 8 * (bit * words + first + word), square[word * bits + bit]);
+        }
+      }
+    }
+  }
+
+  /** Transposes a square of 64 by 64 bits, by swapping ever smaller blocks across the diagonal. */
+  static void transpose(long[] square) {
+    long mask = 0xFFFFFFFFL;
+    for (int span = 32; span > 0; span >>= 1, mask ^= mask << span) {
+      for (int pair = 0; pair < 32; pair++) {
+        int low = pair + (pair & -span);
+        long swapped = (square[low] >>> span ^ square[low + span]) & mask;
+        square[low] ^= swapped << span;
+        square[low + span] ^= swapped;
+      }
+    }
+  }
+
+  int words() {
+    return Masks.words(count);
+  }
+
+  /** The offset after the last plane. */
+  int end() {
+    return offset + 8 * words() * bits;
+  }
+
+  long word(int bit, int word) {
+    return Bytes.getLong(bytes, offset + 8 * (bit * words() + word));
+  }
+
+  /** Writes the mask of the values in a closed range, whose ends must fit the planes. */
+  void between(long low, long high, long[] into) {
+    PlaneKernels.BEST.between(this, low, high, into);
+    Masks.trim(into, count);
+  }
+
+  /** Writes the mask of the values whose bit is set in a mask of {@code codes} bits. */
+  void select(long[] passing, int codes, long[] into, Scratch.Pool pool) {
+    int mark = pool.mark();
+    int[] edges = pool.ints(2 * MAX_RANGES);
+    int edgeCount = 0;
+    for (int code = 0; code <= codes && edgeCount <= 2 * MAX_RANGES; code++) {
+      boolean passes = code < codes && Masks.get(passing, code);
+      if (passes != (edgeCount % 2 == 1)) {
+        edges[edgeCount++] = code;
+      }
+    }
+    if (edgeCount == 0) {
+      Masks.clear(into, count);
+    } else if (edgeCount > 2 * MAX_RANGES) {
+      lookUp(passing, into, pool);
+    } else {
+      between(edges[0], edges[1] - 1, into);
+      long[] more = pool.mask(count);
+      for (int edge = 2; edge < edgeCount; edge += 2) {
+        between(edges[edge], edges[edge + 1] - 1, more);
+        Masks.or(more, into, count);
+      }
+    }
+    pool.release(mark);
+  }
+
+  /** Writes each value plus the base, and anything up to the next multiple of 64. */
+  void unpack(long base, long[] into) {
+    PlaneKernels.BEST.unpack(this, base, into);
+  }
+
+  void unpack(int[] into, Scratch.Pool pool) {
+    int mark = pool.mark();
+    long[] wide = pool.longs(count);
+    unpack(0, wide);
+    for (int i = 0; i < count; i++) {
+      into[i] = (int) wide[i];
+    }
+    pool.release(mark);
+  }
+
+  private void lookUp(long[] passing, long[] into, Scratch.Pool pool) {
+    long[] codes = pool.longs(count);
+    unpack(0, codes);
+    for (int word = 0; word < words(); word++) {
+      long passes = 0;
+      for (int i = 0; i < 64; i++) {
+        int code = (int) codes[64 * word + i];
+        passes |= (passing[code >>> 6] >>> code & 1) << i;
+      }
+      into[word] = passes;
+    }
+    Masks.trim(into, count);
+  }
+}

@@ -1,0 +1,67 @@
+package io.spinecut.tree;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The weight of a draft's unmatched opens or closes, as a rising line through a few points: the
+ * first {@code levels[i]} levels weigh {@code weights[i]}.
+ */
+record RunCost(int[] levels, long[] weights) {
+  /** Between two points of the line lies one block, or at most this share of the weight. */
+  private static final int STEPS = 16;
+
+  static RunCost of(List<Block> blocks) {
+    long step = blocks.stream().mapToLong(Block::weight).sum() / STEPS;
+    int[] levels = new int[blocks.size() + 1];
+    long[] weights = new long[blocks.size() + 1];
+    int last = 0;
+    for (Block block : blocks) {
+      if (last == 0 || weights[last] - weights[last - 1] + block.weight() > step) {
+        last++;
+        levels[last] = levels[last - 1];
+        weights[last] = weights[last - 1];
+      }
+      levels[last] = Math.addExact(levels[last], block.levels());
+      weights[last] += block.weight();
+    }
+    return new RunCost(Arrays.copyOf(levels, last + 1), Arrays.copyOf(weights, last + 1));
+  }
+
+  int levelCount() {
+    return levels[levels.length - 1];
+  }
+
+  /** Estimates the weight of a range of levels. */
+  long weight(int first, int count) {
+    return weightBefore(first + count) - weightBefore(first);
+  }
+
+  private long weightBefore(int level) {
+    int found = Arrays.binarySearch(levels, level);
+    if (found >= 0) {
+      return weights[found];
+    }
+    int next = -found - 1;
+    double share = (double) (level - levels[next - 1]) / (levels[next] - levels[next - 1]);
+    return weights[next - 1] + (long) (share * (weights[next] - weights[next - 1]));
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(levels.length);
+    for (int i = 1; i < levels.length; i++) {
+      out.writeVarint(levels[i] - levels[i - 1]);
+      out.writeVarint(weights[i] - weights[i - 1]);
+    }
+  }
+
+  static RunCost read(ByteReader in) {
+    int[] levels = new int[in.readCount()];
+    long[] weights = new long[levels.length];
+    for (int i = 1; i < levels.length; i++) {
+      levels[i] = levels[i - 1] + in.readCount();
+      weights[i] = weights[i - 1] + in.readVarint();
+    }
+    return new RunCost(levels, weights);
+  }
+}

@@ -1,0 +1,126 @@
+package io.spinecut.tree;
+
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one chunk file piece by piece, checking each close against its open on the way. */
+final class Sealer {
+  private final BlobWriter out;
+  private final Tiler tiler;
+  private final BlockReader reader = new BlockReader();
+  private final Census census = new Census();
+  private final DepthProfile depths = new DepthProfile();
+  private final List<List<TileForest.Part>> pieces = new ArrayList<>();
+  private final List<Extent> extents = new ArrayList<>();
+  private long weight;
+  private @Nullable Mismatch mismatch;
+
+  Sealer(OutputStream stream, TileLimits limits, Census drafted, Arena arena) {
+    out = new BlobWriter(stream, StoredFormat.CHUNK);
+    census.merge(drafted);
+    tiler = new Tiler(limits, new TileEncoder(out, census), arena);
+  }
+
+  void addMiddle(BlobFile draft, TileForest middle, long depth) {
+    addPiece(middle.copy(draft, out), depth);
+  }
+
+  void addPair(ChunkPlan.Pair pair, List<Block> opens, List<Block> closes) {
+    tiler.resume(opens.stream().map(block -> block.withTilesIn(out)).toList());
+    if (pair.hasHole()) {
+      tiler.hole(TileForest.of(TileForest.Entry.HOLE, new TileForest()));
+    }
+    for (Block block : closes) {
+      reader.open(block.withTilesIn(out), true);
+      for (int level = 0; level < block.levels(); level++) {
+        closeLevel(pair.closes().source());
+      }
+    }
+    addPiece(tiler.finish(new ArrayList<>()), pair.depth());
+  }
+
+  /** Checks a requirement of the open that the block starts with. */
+  void check(ChunkPlan.Check check, Block open) {
+    Rows rows = new Rows();
+    LabelTable labels = new LabelTable();
+    reader.open(open, false);
+    reader.readLevel(rows, 0, labels);
+    Label label = labels.label(rows.labels[0]);
+    Requirement requirement = check.requirement();
+    if (label.kind() != NodeKind.ELEMENT || label.type() != requirement.type()) {
+      Label expected = new Label(NodeKind.ELEMENT, "", requirement.type());
+      report(
+          new Mismatch(
+              label, expected, check.chunk(), requirement.offset(), requirement.line(), true));
+    }
+  }
+
+  ChunkReport finish() {
+    out.finish(index -> {
+      index.writeVarint(pieces.size());
+      pieces.forEach(parts -> StoredPiece.write(parts, index));
+    });
+    return new ChunkReport(
+        out.size(), out.checksum(), weight / Rows.ROW_WEIGHT, extents, census, depths, mismatch);
+  }
+
+  private void closeLevel(int closer) {
+    LabelTable labels = tiler.prunedLabels();
+    tiler.forest(reader);
+    int expected = reader.readClose(labels);
+    int open = tiler.innermost();
+    if (!labels.fits(open, expected)) {
+      report(
+          new Mismatch(
+              labels.label(open),
+              labels.label(expected),
+              closer,
+              reader.offset(),
+              reader.line(),
+              false));
+    }
+    tiler.close();
+  }
+
+  private void report(Mismatch found) {
+    if (mismatch == null || found.compareTo(mismatch) < 0) {
+      mismatch = found;
+    }
+  }
+
+  private void addPiece(TileForest tiles, long depth) {
+    List<TileForest.Part> parts = tiles.preorder();
+    long[] holeDepths = new long[parts.size()];
+    for (int i = 0; i < parts.size(); i++) {
+      TileForest.Part part = parts.get(i);
+      long tileDepth = part.parent() < 0 ? depth : holeDepths[part.parent()];
+      holeDepths[i] = tileDepth + part.entry().extent().levels();
+      depths.add(part.entry().depthRuns(), tileDepth);
+    }
+    pieces.add(parts);
+    extents.add(extentOf(parts));
+    weight += tiles.weight();
+  }
+
+  private static Extent extentOf(List<TileForest.Part> parts) {
+    long all = 0;
+    long after = 0;
+    int hole = -1;
+    for (int i = 0; i < parts.size(); i++) {
+      TileForest.Entry entry = parts.get(i).entry();
+      long nodes = entry.extent().before() + entry.extent().after();
+      all += nodes;
+      after += hole >= 0 ? nodes : 0;
+      hole = entry.isHole() ? i : hole;
+    }
+    long levels = 0;
+    for (int i = hole; i >= 0; i = parts.get(i).parent()) {
+      after += parts.get(i).entry().extent().after();
+      levels += parts.get(i).entry().extent().levels();
+    }
+    return new Extent(all - after, after, levels);
+  }
+}

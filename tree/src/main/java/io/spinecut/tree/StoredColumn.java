@@ -1,0 +1,221 @@
+package io.spinecut.tree;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A column of a {@link StoredTile}, laid out as {@link ColumnHeader} says. */
+final class StoredColumn implements ValueColumn {
+  private final TileSections sections;
+  private final int number;
+  private final int rows;
+  private final Scratch.Pool kept;
+  private final Scratch.Pool temporary;
+  private final ColumnHeader header;
+  private final int slots;
+  private final long[] presentRows;
+  private final long[] numericRows;
+  private final Planes numbers;
+  private @Nullable ColumnStrings strings;
+  private int @Nullable [] slotsBeforeWord;
+  private GatheredColumn.@Nullable Part part;
+
+  StoredColumn(TileSections sections, int number, int rows) {
+    this.sections = sections;
+    this.number = number;
+    this.rows = rows;
+    kept = sections.scratch.kept;
+    temporary = sections.scratch.temporary;
+    byte[] bytes = sections.read(TileHeader.numbersSection(number), kept);
+    header = ColumnHeader.read(bytes);
+    slots = header.padded() ? rows : header.values();
+    presentRows = kept.mask(rows);
+    RowSets.read(bytes, ColumnHeader.BYTES, header.values(), rows, presentRows);
+    int at = ColumnHeader.BYTES + RowSets.bytes(header.values(), rows);
+    if (header.numbers() == header.values()) {
+      numericRows = presentRows;
+    } else {
+      numericRows = kept.mask(rows);
+      int mark = temporary.mark();
+      long[] numericSlots = temporary.mask(slots);
+      RowSets.read(bytes, at, header.numbers(), slots, numericSlots);
+      Masks.deposit(numericSlots, presentRows, rows, numericRows);
+      temporary.release(mark);
+      at += RowSets.bytes(header.numbers(), slots);
+    }
+    numbers = new Planes(bytes, at, slots, header.numberBits());
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  int valueCount() {
+    return header.values();
+  }
+
+  boolean hasNumbers() {
+    return header.numbers() > 0;
+  }
+
+  boolean hasDictionary() {
+    return header.dictionary();
+  }
+
+  /** Every value, on its own row. */
+  GatheredColumn.Part asPart() {
+    if (part == null) {
+      int[] list = kept.ints(header.values());
+      part = new GatheredColumn.Part(this, list, list, Masks.list(presentRows, rows, list));
+    }
+    return part;
+  }
+
+  @Override
+  public void present(long[] into) {
+    Masks.copy(presentRows, into, rows);
+  }
+
+  @Override
+  public void numeric(long[] into) {
+    Masks.copy(numericRows, into, rows);
+  }
+
+  @Override
+  public boolean isNarrow() {
+    return header.narrow();
+  }
+
+  @Override
+  public int scale() {
+    return header.scale();
+  }
+
+  @Override
+  public long minimum() {
+    return header.minimum();
+  }
+
+  @Override
+  public long maximum() {
+    return header.maximum();
+  }
+
+  @Override
+  public void between(long low, long high, long[] into) {
+    long from = Math.max(low, minimum());
+    long to = Math.min(high, maximum());
+    if (from > to) {
+      Masks.clear(into, rows);
+    } else if (from == minimum() && to == maximum()) {
+      numeric(into);
+    } else {
+      int mark = temporary.mark();
+      long[] bySlot = slots == rows ? into : temporary.mask(slots);
+      numbers.between(from - minimum(), to - minimum(), bySlot);
+      if (slots < rows) {
+        Masks.deposit(bySlot, presentRows, rows, into);
+      }
+      Masks.and(numericRows, into, rows);
+      temporary.release(mark);
+    }
+  }
+
+  @Override
+  public void unscaled(long[] into) {
+    if (slots == rows) {
+      numbers.unpack(minimum(), into);
+    } else {
+      int mark = temporary.mark();
+      long[] bySlot = temporary.longs(slots);
+      numbers.unpack(minimum(), bySlot);
+      PlaneKernels.BEST.spread(bySlot, presentRows, Masks.words(rows), into);
+      temporary.release(mark);
+    }
+    if (header.numbers() < slots) {
+      PlaneKernels.BEST.keep(numericRows, Masks.words(rows), into);
+    }
+  }
+
+  @Override
+  public long sum(long[] chosen) {
+    int mark = temporary.mark();
+    long[] byRow = temporary.mask(rows);
+    numeric(byRow);
+    Masks.and(chosen, byRow, rows);
+    long[] bySlot = byRow;
+    if (slots < rows) {
+      bySlot = temporary.mask(slots);
+      Masks.extract(byRow, presentRows, rows, bySlot);
+    }
+    long sum = PlaneKernels.BEST.sum(numbers, bySlot) + minimum() * Masks.count(bySlot, slots);
+    temporary.release(mark);
+    return sum;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    strings().read(slotOf(row), into);
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] chosen) {
+    Masks.and(presentRows, chosen, rows);
+    int candidates = Masks.count(chosen, rows);
+    if (header.dictionary() && candidates >= header.texts()) {
+      int mark = temporary.mark();
+      long[] bySlot = temporary.mask(slots);
+      long[] byRow = temporary.mask(rows);
+      strings().select(test, bySlot);
+      Masks.deposit(bySlot, presentRows, rows, byRow);
+      Masks.and(byRow, chosen, rows);
+      temporary.release(mark);
+      return;
+    }
+    Slice value = new Slice();
+    for (int word = 0; word < Masks.words(rows); word++) {
+      for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+        int row = word << 6 | Long.numberOfTrailingZeros(bits);
+        read(row, value);
+        chosen[word] ^= test.test(value) ? 0 : 1L << row;
+      }
+    }
+  }
+
+  @Override
+  public int codes(int[] into) {
+    if (!header.dictionary()) {
+      return -1;
+    }
+    int[] codes = strings().codes();
+    if (slots == rows) {
+      System.arraycopy(codes, 0, into, 0, rows);
+    } else {
+      int[] slotRows = asPart().rows();
+      for (int slot = 0; slot < slots; slot++) {
+        into[slotRows[slot]] = codes[slot];
+      }
+    }
+    return header.texts();
+  }
+
+  private ColumnStrings strings() {
+    if (strings == null) {
+      strings = new ColumnStrings(sections, number, header, numbers);
+    }
+    return strings;
+  }
+
+  private int slotOf(int row) {
+    if (slots == rows) {
+      return row;
+    }
+    if (slotsBeforeWord == null) {
+      slotsBeforeWord = kept.ints(Masks.words(rows));
+      for (int word = 0, before = 0; word < Masks.words(rows); word++) {
+        slotsBeforeWord[word] = before;
+        before += Long.bitCount(presentRows[word]);
+      }
+    }
+    return slotsBeforeWord[row >>> 6] + Long.bitCount(presentRows[row >>> 6] & ((1L << row) - 1));
+  }
+}

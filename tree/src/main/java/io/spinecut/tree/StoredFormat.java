@@ -1,0 +1,78 @@
+package io.spinecut.tree;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * Every kind of bytes that this module stores or ships. A <i>message</i> of any kind is a CRC32C of
+ * the rest, four magic letters, a 32-bit version and a body.
+ */
+enum StoredFormat {
+  DRAFT("SPdr"),
+  RUN("SPru"),
+  CHUNK("SPch"),
+  DRAFT_REPORT("SPdp"),
+  CHUNK_PLAN("SPpl"),
+  CHUNK_REPORT("SPcp"),
+  MANIFEST("SPma");
+
+  static final int VERSION = 1;
+  private static final int BODY = 12;
+
+  private final int magic;
+
+  StoredFormat(String letters) {
+    magic = Bytes.getInt(letters.getBytes(StandardCharsets.US_ASCII), 0);
+  }
+
+  /** The magic letters and the version. */
+  long header() {
+    return (long) VERSION << 32 | magic;
+  }
+
+  byte[] write(Consumer<ByteWriter> body) {
+    ByteWriter out = new ByteWriter();
+    out.writeInt(0);
+    out.writeLong(header());
+    body.accept(out);
+    Bytes.setInt(out.array(), 0, Bytes.checksum(out.array(), 4, out.size()));
+    return out.toArray();
+  }
+
+  /** Checks a message, and returns a reader of its body. */
+  ByteReader read(byte[] message) {
+    if (message.length < BODY
+        || Bytes.getInt(message, 0) != Bytes.checksum(message, 4, message.length)) {
+      throw corrupt("its checksum doesn't match");
+    }
+    if (Bytes.getInt(message, 4) != magic) {
+      throw corrupt("it is something else");
+    }
+    int version = Bytes.getInt(message, 8);
+    if (version != VERSION) {
+      throw new SpinecutException(
+          SpinecutException.Kind.INTERNAL,
+          "UNSUPPORTED_FORMAT_VERSION",
+          "A "
+              + noun()
+              + " has format version "
+              + version
+              + ", and this release reads version "
+              + VERSION
+              + ".");
+    }
+    return new ByteReader(message, BODY);
+  }
+
+  SpinecutException corrupt(String cause) {
+    return new SpinecutException(
+        SpinecutException.Kind.CORRUPT,
+        "CORRUPT_" + name(),
+        "A " + noun() + " is damaged: " + cause + ".");
+  }
+
+  private String noun() {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

@@ -1,0 +1,64 @@
+package io.spinecut.tree;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
+final class StoredPiece implements Piece {
+  private final MemorySegment file;
+  private final Skeleton skeleton;
+  private final long[] offsets;
+  private final int[] lengths;
+
+  /** The checksum of each tile's header, which ties the tile to its place in this file. */
+  private final int[] headerChecksums;
+
+  StoredPiece(MemorySegment file, ByteReader index) {
+    this.file = file;
+    int size = index.readCount();
+    offsets = new long[size];
+    lengths = new int[size];
+    headerChecksums = new int[size];
+    int[] parents = new int[size];
+    Extent[] extents = new Extent[size];
+    int hole = -1;
+    for (int part = 0; part < size; part++) {
+      parents[part] = index.readCount() - 1;
+      offsets[part] = index.readVarint();
+      lengths[part] = index.readCount();
+      headerChecksums[part] = index.readInt();
+      extents[part] = Extent.read(index);
+      hole = lengths[part] == 0 ? part : hole;
+      if (offsets[part] + lengths[part] > file.byteSize()) {
+        throw StoredFormat.CHUNK.corrupt("it is cut short");
+      }
+    }
+    skeleton = new Skeleton(parents, extents, hole);
+  }
+
+  static void write(List<TileForest.Part> parts, ByteWriter index) {
+    index.writeVarint(parts.size());
+    for (TileForest.Part part : parts) {
+      index.writeVarint(part.parent() + 1L);
+      index.writeVarint(part.entry().blob().offset());
+      index.writeVarint(part.entry().blob().length());
+      index.writeInt(part.entry().headerChecksum());
+      part.entry().extent().write(index);
+    }
+  }
+
+  @Override
+  public Skeleton skeleton() {
+    return skeleton;
+  }
+
+  @Override
+  public Tile tile(int part) {
+    if (part == skeleton.hole()) {
+      throw new IllegalArgumentException("the hole has no tile");
+    }
+    return new StoredTile(
+        new TileSections(
+            file, offsets[part], lengths[part], headerChecksums[part], Scratch.forNewTile()));
+  }
+}

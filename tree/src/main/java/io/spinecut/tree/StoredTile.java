@@ -1,0 +1,192 @@
+package io.spinecut.tree;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A tile of a {@link ChunkFile}. Each section is read when it is first needed. */
+final class StoredTile implements Tile {
+  final TileSections sections;
+  final TileHeader header;
+  private final Scratch.Pool temporary;
+  private final @Nullable StoredColumn[] columns;
+  private @Nullable TileLabels labels;
+  private @Nullable Planes codes;
+  private byte @Nullable [] parentheses;
+  private @Nullable TileAttributes attributes;
+  private @Nullable Tile expanded;
+
+  StoredTile(TileSections sections) {
+    this.sections = sections;
+    header = sections.header;
+    temporary = sections.scratch.temporary;
+    columns = new StoredColumn[header.columns()];
+  }
+
+  @Override
+  public int rows() {
+    return header.rows();
+  }
+
+  @Override
+  public int hole() {
+    return header.hole();
+  }
+
+  @Override
+  public void parentheses(long[] into) {
+    if (parentheses == null) {
+      parentheses = sections.read(TileHeader.PARENTHESES, sections.scratch.kept);
+    }
+    MemorySegment.copy(
+        MemorySegment.ofArray(parentheses), Bytes.LONG, 0, into, 0, Masks.words(2 * rows()));
+  }
+
+  @Override
+  public void select(LabelTest test, long[] into) {
+    int mark = temporary.mark();
+    long[] passing = labelList().passing(test, temporary);
+    boolean holePasses = Masks.get(passing, labelList().holeCode());
+    Masks.trim(passing, header.rowLabels());
+    int passingLabels = Masks.count(passing, header.rowLabels());
+    if (passingLabels == 0) {
+      Masks.clear(into, rows());
+    } else if (passingLabels == header.rowLabels()) {
+      Masks.fill(into, rows());
+    } else {
+      codes().select(passing, header.rowLabels(), into, temporary);
+    }
+    if (hole() >= 0 && holePasses) {
+      Masks.set(into, hole());
+    } else if (hole() >= 0) {
+      Masks.unset(into, hole());
+    }
+    temporary.release(mark);
+  }
+
+  @Override
+  public List<Label> labels(int[] into) {
+    codes().unpack(into, temporary);
+    if (hole() >= 0) {
+      into[hole()] = labelList().holeCode();
+    }
+    return labelList();
+  }
+
+  @Override
+  public @Nullable ValueColumn attribute(String name) {
+    int code = labelList().findAttribute(name, header.rowLabels());
+    if (code < 0) {
+      return null;
+    }
+    int column = labelList().column(code);
+    return header.isPool(column)
+        ? new GatheredColumn(rows(), List.of(attributes().withLabel(code)), sections.scratch)
+        : column(column);
+  }
+
+  @Override
+  public @Nullable ValueColumn value(LabelTest test) {
+    int mark = temporary.mark();
+    long[] wanted = columnsOf(labelList().passing(test, temporary), header.rowLabels());
+    int[] numbers = temporary.ints(header.columns());
+    int count = Masks.list(wanted, header.columns(), numbers);
+    ValueColumn found = count == 1 ? column(numbers[0]) : null;
+    if (count > 1) {
+      List<GatheredColumn.Part> parts = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        parts.add(column(numbers[i]).asPart());
+      }
+      found = new GatheredColumn(rows(), parts, sections.scratch);
+    }
+    temporary.release(mark);
+    return found;
+  }
+
+  @Override
+  public void ranks(long[] into) {
+    int mark = temporary.mark();
+    int[] rowCodes = temporary.ints(rows());
+    labels(rowCodes);
+    long[] texts = textOwners(temporary);
+    TileAttributes all = attributes();
+    long rank = 0;
+    int attribute = 0;
+    for (int row = 0; row < rows(); row++) {
+      into[row] = rank;
+      rank += (labelList().kind(rowCodes[row]).isNode() ? 1 : 0) + (texts[row >>> 6] >>> row & 1);
+      for (; attribute < all.count && all.rows[attribute] == row; attribute++) {
+        rank++;
+      }
+    }
+    temporary.release(mark);
+  }
+
+  @Override
+  public Tile expanded() {
+    if (expanded == null) {
+      expanded = new ExpandedTile(this);
+    }
+    return expanded;
+  }
+
+  /** A temporary mask of the columns that hold values of the passing labels below a code. */
+  long[] columnsOf(long[] passing, int endCode) {
+    long[] wanted = temporary.mask(header.columns());
+    Masks.clear(wanted, header.columns());
+    for (int code = 0; code < endCode; code++) {
+      if (Masks.get(passing, code) && labelList().column(code) >= 0) {
+        Masks.set(wanted, labelList().column(code));
+      }
+    }
+    return wanted;
+  }
+
+  /** A mask, from the pool, of the elements that have an own value. */
+  long[] textOwners(Scratch.Pool pool) {
+    long[] owners = pool.mask(rows());
+    int mark = temporary.mark();
+    long[] valued = temporary.mask(rows());
+    Masks.clear(valued, rows());
+    for (int column = 0; column < header.valueColumns(); column++) {
+      column(column).present(owners);
+      Masks.or(owners, valued, rows());
+    }
+    select(LabelTest.of(NodeKind.ELEMENT), owners);
+    Masks.and(valued, owners, rows());
+    temporary.release(mark);
+    return owners;
+  }
+
+  TileLabels labelList() {
+    if (labels == null) {
+      labels = new TileLabels(sections);
+    }
+    return labels;
+  }
+
+  TileAttributes attributes() {
+    if (attributes == null) {
+      attributes = new TileAttributes(this);
+    }
+    return attributes;
+  }
+
+  StoredColumn column(int number) {
+    StoredColumn column = columns[number];
+    if (column == null) {
+      column = new StoredColumn(sections, number, header.isPool(number) ? header.pooled() : rows());
+      columns[number] = column;
+    }
+    return column;
+  }
+
+  private Planes codes() {
+    if (codes == null) {
+      byte[] bytes = sections.read(TileHeader.CODES, sections.scratch.kept);
+      codes = new Planes(bytes, 0, rows(), Planes.bitsFor(header.rowLabels() - 1));
+    }
+    return codes;
+  }
+}

@@ -1,0 +1,41 @@
+package io.spinecut.tree;
+
+import java.nio.charset.StandardCharsets;
+
+/** A label's kind and JSON type as one six-bit number. */
+final class Tags {
+  private static final NodeKind[] KINDS = NodeKind.values();
+  private static final JsonType[] TYPES = JsonType.values();
+  private static final int TYPE_COUNT = TYPES.length;
+
+  static final int XML_ELEMENT = of(NodeKind.ELEMENT);
+  static final int ATTRIBUTE = of(NodeKind.ATTRIBUTE);
+
+  private Tags() {}
+
+  static int of(NodeKind kind, JsonType type) {
+    return kind.ordinal() * TYPE_COUNT + type.ordinal();
+  }
+
+  static int of(NodeKind kind) {
+    return of(kind, JsonType.NONE);
+  }
+
+  static NodeKind kind(int tag) {
+    return KINDS[tag / TYPE_COUNT];
+  }
+
+  static JsonType type(int tag) {
+    return TYPES[tag % TYPE_COUNT];
+  }
+
+  /** A set of tags: those of any type with this kind. */
+  static long all(NodeKind kind) {
+    return ((1L << TYPE_COUNT) - 1) << of(kind);
+  }
+
+  static Label label(int tag, byte[] name, int start, int end) {
+    return new Label(
+        kind(tag), new String(name, start, end - start, StandardCharsets.UTF_8), type(tag));
+  }
+}

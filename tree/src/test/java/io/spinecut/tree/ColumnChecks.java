@@ -1,0 +1,129 @@
+package io.spinecut.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that every operation of a column agrees with its strings. */
+final class ColumnChecks {
+  private ColumnChecks() {}
+
+  /** A mask of exactly the promised size, full of rubbish. */
+  static long[] dirtyMask(int rows) {
+    long[] mask = new long[(rows + 128 + 63) / 64];
+    Arrays.fill(mask, 0x5A5A_F00D_1234_FFFFL);
+    return mask;
+  }
+
+  static long[] mask(int rows, IntPredicate member) {
+    long[] mask = new long[(rows + 128 + 63) / 64];
+    for (int row = 0; row < rows; row++) {
+      mask[row / 64] |= member.test(row) ? 1L << row : 0;
+    }
+    return mask;
+  }
+
+  static void assertMask(long[] actual, int rows, IntPredicate expected) {
+    int words = (rows + 63) / 64;
+    assertThat(Arrays.copyOf(actual, words)).isEqualTo(Arrays.copyOf(mask(rows, expected), words));
+  }
+
+  /** Each row's value, or null. */
+  static @Nullable String[] strings(@Nullable ValueColumn column, int rows) {
+    @Nullable String[] values = new String[rows];
+    if (column != null) {
+      long[] present = dirtyMask(rows);
+      column.present(present);
+      // Reading them all before looking at any shows that the bytes stay valid.
+      Map<Integer, Slice> slices = new HashMap<>();
+      for (int row = 0; row < rows; row++) {
+        if (Masks.get(present, row)) {
+          column.read(row, slices.computeIfAbsent(row, _ -> new Slice()));
+        }
+      }
+      slices.forEach((row, slice) -> values[row] = slice.toString());
+      assertMask(present, rows, row -> values[row] != null);
+    }
+    return values;
+  }
+
+  /** Returns the strings. */
+  static @Nullable String[] check(@Nullable ValueColumn column, int rows, Random random) {
+    @Nullable String[] values = strings(column, rows);
+    if (column == null) {
+      return values;
+    }
+    @Nullable BigDecimal[] numbers = new BigDecimal[rows];
+    for (int row = 0; row < rows; row++) {
+      numbers[row] = Numeral.parse(Objects.requireNonNullElse(values[row], ""));
+    }
+    long[] mask = dirtyMask(rows);
+    column.numeric(mask);
+    assertMask(mask, rows, row -> numbers[row] != null);
+    if (column.isNarrow()) {
+      checkNumbers(column, numbers, random);
+    }
+    for (int oneIn : new int[] {1, 20}) {
+      long[] chosen = mask(rows, _ -> random.nextInt(oneIn) == 0);
+      long[] retained = chosen.clone();
+      Predicate<String> test = value -> value.hashCode() % 3 == 0;
+      column.retain(value -> test.test(value.toString()), retained);
+      assertMask(
+          retained,
+          rows,
+          row -> Masks.get(chosen, row) && values[row] != null && test.test(Objects.requireNonNull(values[row])));
+    }
+    int[] codes = new int[rows + 128];
+    int bound = column.codes(codes);
+    Map<Integer, String> meanings = new HashMap<>();
+    for (int row = 0; row < rows && bound >= 0; row++) {
+      String value = values[row];
+if (value != null) {
+        assertThat(codes[row]).isBetween(0, bound - 1);
+        assertThat(meanings.computeIfAbsent(codes[row], _ -> value)).isEqualTo(value);
+      }
+    }
+    return values;
+  }
+
+  private static void checkNumbers(
+      ValueColumn column, @Nullable BigDecimal[] numbers, Random random) {
+    int rows = numbers.length;
+    long[] expected = new long[rows];
+    long[] chosen = mask(rows, _ -> random.nextBoolean());
+    long sum = 0;
+    for (int row = 0; row < rows; row++) {
+      BigDecimal number = numbers[row];
+if (number != null) {
+        expected[row] = number.movePointRight(column.scale()).longValueExact();
+        assertThat(expected[row])
+            .isBetween(column.minimum(), column.maximum())
+            .isStrictlyBetween(-(1L << 62), 1L << 62);
+        sum += Masks.get(chosen, row) ? expected[row] : 0;
+      }
+    }
+    long[] unscaled = new long[rows + 128];
+    Arrays.fill(unscaled, 77);
+    column.unscaled(unscaled);
+    assertThat(Arrays.copyOf(unscaled, rows)).isEqualTo(expected);
+    assertThat(column.sum(chosen)).isEqualTo(sum);
+    for (int round = 0; round < 4; round++) {
+      long low =
+          round == 0 ? Long.MIN_VALUE : expected[random.nextInt(rows)] + random.nextInt(3) - 1;
+      long high =
+          round == 1 ? Long.MAX_VALUE : expected[random.nextInt(rows)] + random.nextInt(3) - 1;
+      long[] mask = dirtyMask(rows);
+      column.between(low, high, mask);
+      assertMask(
+          mask, rows, row -> numbers[row] != null && expected[row] >= low && expected[row] <= high);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.spinecut.tree;
+
+import static io.spinecut.tree.ColumnChecks.assertMask;
+import static io.spinecut.tree.ColumnChecks.dirtyMask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the contracts of {@link Tile}, {@link Skeleton} and {@link Profile}. The expanded tile's
+ * labels, parentheses and values are taken as true, since a round trip checks those.
+ */
+final class TileChecks {
+  private static final LabelTest ANY = LabelTest.of(NodeKind.values());
+
+  private final Tile tile;
+  private final int rows;
+  private final List<Label> labels;
+  private final int[] depths;
+  private final long[] ranks;
+  private final Random random;
+
+  private TileChecks(Tile tile, Random random) {
+    this.tile = tile;
+    this.random = random;
+    rows = tile.rows();
+    int[] codes = new int[rows + 128];
+    List<Label> dictionary = tile.labels(codes);
+    labels = IntStream.range(0, rows).mapToObj(row -> dictionary.get(codes[row])).toList();
+    long[] parentheses = dirtyMask(2 * rows + 128);
+    tile.parentheses(parentheses);
+    assertThat(Masks.count(parentheses, 2 * rows)).isEqualTo(rows);
+    int[] opens = new int[rows];
+    Masks.list(parentheses, 2 * rows, opens);
+    depths = IntStream.range(0, rows).map(row -> 2 * row - opens[row]).toArray();
+    ranks = new long[rows + 128];
+    tile.ranks(ranks);
+  }
+
+  static void checkAll(Ingested ingested, Random random) {
+    Manifest manifest = ingested.manifest();
+    List<Piece> pieces = ingested.pieces();
+    for (int number = 0; number < pieces.size(); number++) {
+      Skeleton skeleton = pieces.get(number).skeleton();
+      assertThat(skeleton.hole() >= 0).isEqualTo(hasChildren(manifest.skeleton(), number));
+      assertThat(extentOf(skeleton)).isEqualTo(manifest.skeleton().extent(number));
+      for (int part = 0; part < skeleton.size(); part++) {
+        if (part != skeleton.hole()) {
+          Tile tile = pieces.get(number).tile(part);
+          assertThat(tile.hole() >= 0).isEqualTo(hasChildren(skeleton, part));
+          assertThat(tile.rows()).isBetween(1, Tile.MAX_ROWS);
+          TileChecks stored = new TileChecks(tile, random);
+          TileChecks expanded = new TileChecks(tile.expanded(), random);
+          stored.checkSelections();
+          expanded.checkSelections();
+          assertThat(expanded.extent()).isEqualTo(skeleton.extent(part));
+          stored.checkAgainst(expanded);
+          stored.checkProfile(manifest.profile());
+          expanded.checkProfile(manifest.profile());
+        }
+      }
+    }
+  }
+
+  private static boolean hasChildren(Skeleton skeleton, int part) {
+    return part + 1 < skeleton.size() && skeleton.parent(part + 1) == part;
+  }
+
+  private static Extent extentOf(Skeleton skeleton) {
+    boolean[] aboveHole = new boolean[skeleton.size()];
+    for (int part = skeleton.hole(); part >= 0; part = skeleton.parent(part)) {
+      aboveHole[part] = true;
+    }
+    long before = 0;
+    long after = 0;
+    long levels = 0;
+    for (int part = 0; part < skeleton.size(); part++) {
+      Extent extent = skeleton.extent(part);
+      if (aboveHole[part]) {
+        before += extent.before();
+        after += extent.after();
+        levels += extent.levels();
+      } else if (skeleton.hole() < 0 || part < skeleton.hole()) {
+        before += extent.before() + extent.after();
+      } else {
+        after += extent.before() + extent.after();
+      }
+    }
+    return new Extent(before, after, levels);
+  }
+
+  private Label anyLabel() {
+    return labels.get(random.nextInt(rows));
+  }
+
+  private List<LabelTest> tests() {
+    Label label = anyLabel();
+    return List.of(
+        ANY,
+        LabelTest.of(NodeKind.ELEMENT),
+        LabelTest.of(NodeKind.TEXT, NodeKind.HOLE),
+        LabelTest.named(label.kind(), label.name()),
+        LabelTest.named(NodeKind.ELEMENT, "absent"),
+        new LabelTest(
+            Set.of(NodeKind.ELEMENT, NodeKind.ATTRIBUTE),
+            null,
+            other -> other.name().hashCode() % 2 == 0));
+  }
+
+  private boolean hasChildRows(int row) {
+    return row + 1 < rows && depths[row + 1] > depths[row];
+  }
+
+  private void checkSelections() {
+    @Nullable String[] all = ColumnChecks.check(tile.value(ANY), rows, random);
+    for (int row = 0; row < rows; row++) {
+      assertThat(labels.get(row).kind() == NodeKind.HOLE).isEqualTo(row == tile.hole());
+      assertThat(hasChildRows(row) && all[row] != null).isFalse();
+    }
+    for (LabelTest test : tests()) {
+      long[] mask = dirtyMask(rows);
+      tile.select(test, mask);
+      assertMask(mask, rows, row -> test.matches(labels.get(row)));
+      @Nullable String[] some = ColumnChecks.check(tile.value(test), rows, random);
+      for (int row = 0; row < rows; row++) {
+        if (test.matches(labels.get(row)) || some[row] != null) {
+          assertThat(some[row]).isEqualTo(all[row]);
+        }
+      }
+    }
+  }
+
+  private Extent extent() {
+    long before = 0;
+    long after = 0;
+    for (int row = 0; row < rows; row++) {
+      assertThat(ranks[row]).isEqualTo(before + after);
+      int node = labels.get(row).kind().isNode() ? 1 : 0;
+      before += tile.hole() < 0 || row < tile.hole() ? node : 0;
+      after += tile.hole() >= 0 && row > tile.hole() ? node : 0;
+    }
+    return new Extent(before, after, tile.hole() < 0 ? 0 : depths[tile.hole()]);
+  }
+
+  private void checkAgainst(TileChecks expanded) {
+    @Nullable String[] own = ColumnChecks.strings(tile.value(ANY), rows);
+    @Nullable String[] values = ColumnChecks.strings(expanded.tile.value(ANY), expanded.rows);
+    List<Integer> attributeRows = new ArrayList<>();
+    int[] owners = new int[expanded.rows];
+    int[] places = new int[rows];
+    int place = 0;
+    for (int row = 0; row < rows; row++) {
+      assertThat(expanded.labels.get(place)).isEqualTo(labels.get(row));
+      assertThat(expanded.ranks[place]).isEqualTo(ranks[row]);
+      assertThat(expanded.depths[place]).isEqualTo(depths[row]);
+      places[row] = place++;
+      for (;
+          place < expanded.rows && expanded.labels.get(place).kind() == NodeKind.ATTRIBUTE;
+          place++) {
+        attributeRows.add(place);
+        owners[place] = row;
+      }
+      boolean textChild = labels.get(row).kind() == NodeKind.ELEMENT && own[row] != null;
+      assertThat(values[textChild ? place++ : places[row]]).isEqualTo(own[row]);
+    }
+    assertThat(place).isEqualTo(expanded.rows);
+    assertThat(tile.attribute("absent")).isNull();
+    for (int round = 0; round < Math.min(4, attributeRows.size()); round++) {
+      String name =
+          expanded.labels.get(attributeRows.get(random.nextInt(attributeRows.size()))).name();
+      @Nullable String[] byRow = new String[rows];
+      @Nullable String[] byPlace = new String[expanded.rows];
+      for (int attribute : attributeRows) {
+        if (expanded.labels.get(attribute).name().equals(name)) {
+          byRow[owners[attribute]] = values[attribute];
+          byPlace[places[owners[attribute]]] = values[attribute];
+        }
+      }
+      assertThat(Arrays.asList(ColumnChecks.check(tile.attribute(name), rows, random)))
+          .isEqualTo(Arrays.asList(byRow));
+      assertThat(
+              Arrays.asList(
+                  ColumnChecks.check(expanded.tile.attribute(name), expanded.rows, random)))
+          .isEqualTo(Arrays.asList(byPlace));
+    }
+  }
+
+  private void checkProfile(Profile profile) {
+    @Nullable String[] values = ColumnChecks.strings(tile.value(ANY), rows);
+    boolean stored = !tile.expanded().equals(tile);
+    for (int row = 0; row < rows; row++) {
+      Label label = labels.get(row);
+      if (label.kind() != NodeKind.HOLE) {
+        LabelTest test =
+            new LabelTest(Set.of(label.kind()), row % 50 == 0 ? null : label.name(), label::equals);
+        String value = values[row];
+boolean otherText = value != null && !value.isBlank() && Numeral.parse(value) == null;
+        assertThat(profile.mayOccur(test)).isTrue();
+        assertThat(!stored || !hasChildRows(row) || profile.mayHaveChildRows(test)).isTrue();
+        assertThat(!otherText || profile.mayBeNonNumeric(test)).isTrue();
+      }
+    }
+  }
+}
