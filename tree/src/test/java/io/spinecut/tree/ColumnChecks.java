@@ -79,14 +79,17 @@ final class ColumnChecks {
       assertMask(
           retained,
           rows,
-          row -> Masks.get(chosen, row) && values[row] != null && test.test(Objects.requireNonNull(values[row])));
+          row ->
+              Masks.get(chosen, row)
+                  && values[row] != null
+                  && test.test(Objects.requireNonNull(values[row])));
     }
     int[] codes = new int[rows + 128];
     int bound = column.codes(codes);
     Map<Integer, String> meanings = new HashMap<>();
     for (int row = 0; row < rows && bound >= 0; row++) {
       String value = values[row];
-if (value != null) {
+      if (value != null) {
         assertThat(codes[row]).isBetween(0, bound - 1);
         assertThat(meanings.computeIfAbsent(codes[row], _ -> value)).isEqualTo(value);
       }
@@ -102,7 +105,7 @@ if (value != null) {
     long sum = 0;
     for (int row = 0; row < rows; row++) {
       BigDecimal number = numbers[row];
-if (number != null) {
+      if (number != null) {
         expected[row] = number.movePointRight(column.scale()).longValueExact();
         assertThat(expected[row])
             .isBetween(column.minimum(), column.maximum())

@@ -200,7 +200,7 @@ final class TileChecks {
         LabelTest test =
             new LabelTest(Set.of(label.kind()), row % 50 == 0 ? null : label.name(), label::equals);
         String value = values[row];
-boolean otherText = value != null && !value.isBlank() && Numeral.parse(value) == null;
+        boolean otherText = value != null && !value.isBlank() && Numeral.parse(value) == null;
         assertThat(profile.mayOccur(test)).isTrue();
         assertThat(!stored || !hasChildRows(row) || profile.mayHaveChildRows(test)).isTrue();
         assertThat(!otherText || profile.mayBeNonNumeric(test)).isTrue();
