@@ -1,8 +1,12 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.api.ExportRoute;
 import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.api.UploadRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.ingest.RemoteIngest;
+import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
@@ -11,6 +15,7 @@ import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.RemoteStorage;
 import io.spinecut.cluster.storage.StorageSettings;
+import java.security.SecureRandom;
 import java.time.Duration;
 
 /** A coordinator's part in storage: manifests, uploads, exports and the healer. */
@@ -18,6 +23,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(200);
 
   private final Manifests manifests;
+  private final Uploads uploads;
   private final Chore healer;
 
   private CoordinatorStorage(
@@ -30,6 +36,13 @@ public final class CoordinatorStorage implements AutoCloseable {
             Concurrency.system(),
             settings);
     manifests = new Manifests(view, peers.network(), peers.concurrency());
+    uploads =
+        new Uploads(
+            peers,
+            address -> new RemoteIngest(channels.get(address), settings.callTimeout()),
+            manifests,
+            new SecureRandom(),
+            Runtime.getRuntime().maxMemory() * 2 / 5);
     healer = new Chore("healer", TICK, TICK, new Healer(node, peers, manifests)::tick);
   }
 
@@ -49,7 +62,10 @@ public final class CoordinatorStorage implements AutoCloseable {
   }
 
   /** Adds the routes for uploads and exports. */
-  public void addRoutes(Routes routes) {}
+  public void addRoutes(Routes routes) {
+    new UploadRoutes(uploads).addTo(routes);
+    new ExportRoute(uploads.exports()).addTo(routes);
+  }
 
   @Override
   public void close() {

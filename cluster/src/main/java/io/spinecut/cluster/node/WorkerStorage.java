@@ -1,6 +1,10 @@
 package io.spinecut.cluster.node;
 
 import io.grpc.BindableService;
+import io.spinecut.cluster.ingest.BackgroundThreads;
+import io.spinecut.cluster.ingest.IngestEndpoint;
+import io.spinecut.cluster.ingest.IngestWorker;
+import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
@@ -35,7 +39,14 @@ public final class WorkerStorage implements AutoCloseable {
             store,
             address -> new RemoteStorage(channels.get(address), settings.callTimeout()),
             Concurrency.system());
-    services = List.of(new StorageEndpoint(files));
+    var ingest =
+        new IngestWorker(
+            store,
+            files,
+            address -> new RemoteIngest(channels.get(address), settings.callTimeout()),
+            new BackgroundThreads(Runtime.getRuntime().availableProcessors()));
+    long memoryBytes = Runtime.getRuntime().maxMemory() / 3;
+    services = List.of(new StorageEndpoint(files), new IngestEndpoint(ingest, memoryBytes));
     // Workers that start together should not all scrub together.
     Duration delay = Duration.ofMillis(random.nextLong(settings.scrubInterval().toMillis() + 1));
     scrub =

@@ -16,6 +16,17 @@ import java.util.List;
 public final class Groups {
   private Groups() {}
 
+  /** A group as an ingest commits it: these disks hold these files, since generation 0. */
+  public static Group of(List<Member> holders, List<FileName> files) {
+    Group.Builder group =
+        Group.newBuilder()
+            .setDigest(FileName.digest(files))
+            .setBytes(files.stream().mapToLong(FileName::length).sum())
+            .setChunks((int) files.stream().filter(f -> f.kind() == FileName.Kind.CHUNK).count());
+    holders.forEach(holder -> group.addDisks(holder.getDiskId()).putJoined(holder.getDiskId(), 0));
+    return group.build();
+  }
+
   /** The folder in which an assigned disk keeps a group's files. */
   public static Holding holding(Placement placement, int group, long disk) {
     long since = placement.getGroups(group).getJoinedOrThrow(disk);

@@ -5,14 +5,10 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
-import java.util.random.RandomGenerator;
 
 /** Chooses workers for copies: never two on a machine, and on different racks where it can. */
 public final class Spread {
@@ -20,35 +16,6 @@ public final class Spread {
 
   public static boolean takesCopies(Member member) {
     return member.getRole() == Member.Role.WORKER && member.getState() == Member.State.ACTIVE;
-  }
-
-  /**
-   * Deals the workers into groups of three, so that any prefix of the list loads them evenly. Each
-   * round gives every worker one turn as a group's first member, which does the group's computing.
-   * Its partners are the least used workers, with ties broken at random, so that a worker's copies
-   * are shared with many others: when it fails or stalls, they all take a little of its work.
-   */
-  public static List<List<Member>> deal(List<Member> workers, int rounds, RandomGenerator random) {
-    requireMachines(workers);
-    Map<Long, Integer> used = new HashMap<>();
-    List<Member> order = new ArrayList<>(workers);
-    List<List<Member>> groups = new ArrayList<>();
-    for (int round = 0; round < rounds; round++) {
-      Collections.shuffle(order, random);
-      for (Member first : order) {
-        List<Member> group = new ArrayList<>(List.of(first));
-        used.merge(first.getDiskId(), 1, Integer::sum);
-        while (group.size() < Catalog.COPIES) {
-          Member partner =
-              next(group, workers, w -> used.getOrDefault(w.getDiskId(), 0) + random.nextDouble())
-                  .orElseThrow();
-          used.merge(partner.getDiskId(), 1, Integer::sum);
-          group.add(partner);
-        }
-        groups.add(List.copyOf(group));
-      }
-    }
-    return groups;
   }
 
   /** The candidate to add to a group: on a new machine, then on a new rack, then least loaded. */

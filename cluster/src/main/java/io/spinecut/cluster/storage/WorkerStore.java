@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
@@ -194,7 +196,11 @@ public final class WorkerStore implements AutoCloseable {
       return name;
     } catch (IOException | RuntimeException e) {
       deleteQuietly(partial);
-      throw e instanceof RuntimeException other ? other : failure(e);
+      throw switch (e) {
+        case UncheckedIOException unchecked -> failure(unchecked.getCause());
+        case RuntimeException other -> other;
+        default -> failure(e);
+      };
     }
   }
 
@@ -256,12 +262,16 @@ public final class WorkerStore implements AutoCloseable {
     throw corrupt(file);
   }
 
-  /** Maps a file after checking all of it. */
-  public Disk.Mapping mapChecked(Holding holding, FileName file) {
-    if (!check(holding, file, _ -> {})) {
-      throw corrupt(file);
+  /** Maps a file for a reader that checks what it reads. If that fails, the file is set aside. */
+  public <T> T withMapped(Holding holding, FileName file, Function<MemorySegment, T> reader) {
+    try (Disk.Mapping mapping = map(holding, file)) {
+      return reader.apply(mapping.bytes());
+    } catch (SpinecutException e) {
+      if (e.kind() == CORRUPT) {
+        check(holding, file, _ -> {});
+      }
+      throw e;
     }
-    return map(holding, file);
   }
 
   Disk.Mapping map(Holding holding, FileName file) {
@@ -399,16 +409,19 @@ public final class WorkerStore implements AutoCloseable {
     }
   }
 
-  private SpinecutException failure(Exception cause) {
+  private SpinecutException failure(@Nullable Exception cause) {
     if (cause instanceof NoSuchFileException) {
       return new SpinecutException(UNAVAILABLE, "NO_COPY", "the worker has no such file", cause);
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      return Concurrency.interrupted();
     }
     if (!failing) {
       LOG.warn("the disk failed, and takes no new data until it passes a test write", cause);
     }
     failing = true;
     return new SpinecutException(
-        UNAVAILABLE, "DISK_FAILED", "the worker's disk failed: " + cause.getMessage(), cause);
+        UNAVAILABLE, "DISK_FAILED", "the worker's disk failed: " + cause, cause);
   }
 
   static SpinecutException corrupt(FileName file) {

@@ -1,0 +1,44 @@
+package io.spinecut.cluster.api;
+
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Exports;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.formats.Format;
+import java.io.IOException;
+import java.util.Objects;
+
+/** Streams a version's text. */
+public final class ExportRoute {
+  private final Exports exports;
+
+  public ExportRoute(Exports exports) {
+    this.exports = exports;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(
+        HandlerType.GET,
+        "/v1/documents/{name}/content",
+        Role.READ,
+        (context, _) -> export(context));
+  }
+
+  private void export(Context context) throws IOException {
+    String document = Requests.name("a document's name", context.pathParam("name"));
+    long number = Requests.number(context, "version", Long.MAX_VALUE).orElse(Catalog.LATEST);
+    Version version = exports.resolve(document, number);
+    Format format =
+        Format.parse(
+            Objects.requireNonNullElse(
+                context.queryParam("format"), VersionInfo.of(version).format()));
+    context
+        .contentType("application/" + format)
+        .header("Content-Disposition", "attachment")
+        .header("Spinecut-Version", Long.toString(version.getNumber()));
+    exports.export(version, format, context.res().getOutputStream());
+  }
+}

@@ -1,0 +1,195 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.UploadStatus;
+import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.source.Limits;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Stores documents: in one request, or in ranges that can be resumed and sent side by side. */
+public final class UploadRoutes {
+  private static final Pattern VERSION = Pattern.compile("\"?([0-9]{1,18})\"?");
+  private static final long MAX_OFFSET = 1L << 56;
+
+  /** Many clients see no reply until they have sent their whole body, so this much is read out. */
+  private static final long DRAIN_BYTES = 64 << 20;
+
+  private final Uploads uploads;
+
+  public UploadRoutes(Uploads uploads) {
+    this.uploads = uploads;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.PUT, "/v1/documents/{name}", Role.WRITE, draining(this::put));
+    routes.add(HandlerType.POST, "/v1/uploads", Role.WRITE, this::begin);
+    routes.add(HandlerType.GET, "/v1/uploads/{id}", Role.WRITE, this::status);
+    routes.add(HandlerType.PUT, "/v1/uploads/{id}", Role.WRITE, draining(this::send));
+    routes.add(HandlerType.DELETE, "/v1/uploads/{id}", Role.WRITE, this::abort);
+    routes.add(HandlerType.POST, "/v1/uploads/{id}/commit", Role.WRITE, this::commit);
+  }
+
+  private void put(Context context, Caller caller) throws IOException {
+    long length = Math.max(0, context.req().getContentLengthLong());
+    Uploads.Request request = request(context, caller, context.pathParam("name"), length);
+    InputStream body = context.req().getInputStream();
+    replySaved(context, uploads.put(request, dtd(context, body), body));
+  }
+
+  private void begin(Context context, Caller caller) {
+    String document = Objects.requireNonNullElse(context.queryParam("document"), "");
+    ApiServer.audit(context, "document", Requests.name("a document's name", document));
+    Json.reply(context, 200, json(uploads.begin(request(context, caller, document, 0))));
+  }
+
+  private void status(Context context, Caller caller) {
+    Json.reply(context, 200, json(uploads.status(caller.user(), id(context))));
+  }
+
+  private void send(Context context, Caller caller) throws IOException {
+    long offset = Requests.number(context, "offset", MAX_OFFSET).orElse(0);
+    OptionalLong stop = Requests.number(context, "stop", MAX_OFFSET);
+    if (stop.isPresent() && stop.getAsLong() <= offset) {
+      throw SpinecutException.invalid("BAD_REQUEST", "'stop' must be greater than 'offset'");
+    }
+    InputStream body = context.req().getInputStream();
+    Json.reply(
+        context,
+        200,
+        json(uploads.send(caller.user(), id(context), offset, stop, dtd(context, body), body)));
+  }
+
+  private void commit(Context context, Caller caller) {
+    replySaved(context, uploads.commit(caller.user(), id(context)));
+  }
+
+  private void abort(Context context, Caller caller) {
+    uploads.abort(caller.user(), id(context));
+    Json.reply(context, 200, Json.object().put("upload", id(context)).put("state", "aborted"));
+  }
+
+  private static String id(Context context) {
+    return Requests.name("an upload's ID", context.pathParam("id"));
+  }
+
+  private static Uploads.Request request(Context context, Caller caller, String name, long length) {
+    String key = context.header("Idempotency-Key");
+    return new Uploads.Request(
+        caller.user(),
+        Requests.name("a document's name", name),
+        key == null ? "" : Requests.name("an Idempotency-Key", key),
+        ifMatch(context),
+        Format.parse(Objects.requireNonNullElse(context.queryParam("format"), "xml")),
+        Requests.number(context, "size", MAX_OFFSET).orElse(Math.min(length, MAX_OFFSET)));
+  }
+
+  private static OptionalLong ifMatch(Context context) {
+    String header = context.header("If-Match");
+    if (header == null) {
+      return OptionalLong.empty();
+    }
+    Matcher version = VERSION.matcher(header.strip());
+    if (!version.matches()) {
+      throw SpinecutException.invalid("BAD_REQUEST", "If-Match takes a version's number");
+    }
+    return OptionalLong.of(Long.parseLong(version.group(1)));
+  }
+
+  /** An external DTD comes first in the body. */
+  private static byte @Nullable [] dtd(Context context, InputStream body) throws IOException {
+    OptionalLong length = Requests.number(context, "dtdBytes", Limits.MARKUP_BYTES);
+    if (length.isEmpty()) {
+      return null;
+    }
+    byte[] dtd = body.readNBytes((int) length.getAsLong());
+    if (dtd.length < length.getAsLong()) {
+      throw SpinecutException.invalid("BAD_REQUEST", "the body is shorter than 'dtdBytes'");
+    }
+    return dtd;
+  }
+
+  private static Routes.Handler draining(Routes.Handler handler) {
+    return (context, caller) -> {
+      try {
+        handler.handle(context, caller);
+      } catch (SpinecutException e) {
+        drain(context);
+        throw e;
+      }
+      drain(context);
+    };
+  }
+
+  private static void drain(Context context) {
+    try {
+      InputStream body = context.req().getInputStream();
+      byte[] buffer = new byte[64 << 10];
+      for (long left = DRAIN_BYTES; left > 0 && body.readNBytes(buffer, 0, buffer.length) > 0; ) {
+        left -= buffer.length;
+      }
+    } catch (IOException clientGone) {
+      // The reply is ready, whether or not anyone is left to read it.
+    }
+  }
+
+  private static void replySaved(Context context, Version version) {
+    ApiServer.audit(context, "document", version.getDocument());
+    ApiServer.audit(context, "version", version.getNumber());
+    Json.reply(context, 201, json(version));
+  }
+
+  private static ObjectNode json(Version version) {
+    VersionInfo info = VersionInfo.of(version);
+    return Json.object()
+        .put("document", version.getDocument())
+        .put("version", version.getNumber())
+        .put("nodes", info.nodes())
+        .put("depth", info.depth())
+        .put("chunks", info.chunks())
+        .put("format", info.format())
+        .put("sourceBytes", info.sourceBytes())
+        .put("storedBytes", info.storedBytes());
+  }
+
+  private static ObjectNode json(UploadStatus status) {
+    ObjectNode json = Json.object().put("upload", status.upload());
+    if (status.version().isPresent()) {
+      return json.put("state", "committed").set("version", json(status.version().get()));
+    }
+    json.put("state", status.complete() ? "complete" : "open")
+        .put("splittable", status.splittable())
+        .put("activity", status.activity());
+    ArrayNode saved = json.putArray("saved");
+    for (UploadStatus.Range range : status.saved()) {
+      saved
+          .addObject()
+          .put("start", range.start())
+          .put("end", range.end())
+          .put("last", range.last());
+    }
+    ArrayNode checks = json.putArray("checks");
+    for (UploadStatus.Check check : status.checks()) {
+      checks
+          .addObject()
+          .put("start", check.start())
+          .put("end", check.end())
+          .put("crc32c", Integer.toUnsignedLong(check.checksum()));
+    }
+    return json;
+  }
+}

@@ -1,0 +1,70 @@
+package io.spinecut.cluster.ingest;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs an ingest's computing on threads that give way to queries. Java ignores thread priorities on
+ * Linux, so each thread raises its own niceness, which Linux keeps for each thread.
+ */
+public final class BackgroundThreads implements IngestWorker.Compute {
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
+
+  /** About a tenth of a core when a query wants all of it. */
+  private static final int NICENESS = Integer.getInteger("spinecut.storage.ingestNiceness", 10);
+
+  private final ThreadPoolExecutor pool;
+
+  /** The threads end when they have been idle for a while, so there is nothing to close. */
+  public BackgroundThreads(int threads) {
+    var factory = Thread.ofPlatform().name("ingest-", 0).daemon().factory();
+    pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            work ->
+                factory.newThread(() -> {
+                  giveWay();
+                  work.run();
+                }));
+    pool.allowCoreThreadTimeOut(true);
+  }
+
+  /** An interrupt doesn't end the wait, since the work may still be using the caller's buffers. */
+  @Override
+  public byte[] run(Supplier<byte[]> work) {
+    try {
+      return CompletableFuture.supplyAsync(work, pool).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static void giveWay() {
+    if (!"Linux".equals(System.getProperty("os.name"))) {
+      return;
+    }
+    try {
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT))
+          .invoke(NICENESS);
+    } catch (Throwable e) {
+      LOG.warn("ingest will run at the same priority as queries", e);
+    }
+  }
+}

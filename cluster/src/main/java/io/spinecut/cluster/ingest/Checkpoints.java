@@ -1,0 +1,102 @@
+package io.spinecut.cluster.ingest;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.ingest.proto.Checkpoint;
+import io.spinecut.cluster.ingest.proto.SavedFile;
+import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.cluster.ingest.proto.Segment;
+import io.spinecut.cluster.storage.Copies;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.formats.Prolog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Reads back what the {@link Checkpointer}s of an upload have recorded. */
+final class Checkpoints {
+  static final String SEGMENT_PREFIX = "segment-";
+
+  private static final int WIDTH = 16;
+
+  private final Services services;
+  private final Copies copies;
+  private final Cache<String, Checkpoint> cache =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+          .weigher((String _, Checkpoint checkpoint) -> checkpoint.getSerializedSize())
+          .build();
+
+  Checkpoints(Services services) {
+    this.services = services;
+    this.copies = new Copies(services.peers().network());
+  }
+
+  SavedWork load(OpenUpload upload) {
+    Map<String, ByteString> parts = new TreeMap<>(services.peers().catalog().progress(upload.id()));
+    List<Segment> segments = new ArrayList<>();
+    parts.forEach((name, record) -> {
+      if (name.startsWith(SEGMENT_PREFIX)) {
+        segments.add(Envelope.unwrap(record.toByteArray(), Segment.parser()));
+      }
+    });
+    int series = segments.stream().mapToInt(Segment::getSeries).max().orElse(0);
+    segments.removeIf(segment -> segment.getSeries() != series);
+    if (!segments.isEmpty()) {
+      services.peers().view().refresh();
+    }
+    List<SavedWork.Request> requests =
+        services
+            .peers()
+            .concurrency()
+            .map(segments, WIDTH, segment -> read(upload, segment))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
+    return new SavedWork(upload, series, parts.hashCode(), requests);
+  }
+
+  /** What has lost all three of its workers counts as never sent. */
+  private Optional<SavedWork.Request> read(OpenUpload upload, Segment segment) {
+    List<SavedSlice> slices = new ArrayList<>();
+    for (SavedFile file = segment.getCheckpoint(); survives(file); ) {
+      Checkpoint checkpoint = read(upload, file);
+      checkpoint.getSlicesList().stream().filter(s -> survives(s.getDraft())).forEach(slices::add);
+      if (!checkpoint.hasPrevious()) {
+        Prolog prolog = Prolog.fromBytes(checkpoint.getProlog().toByteArray());
+        var check =
+            new UploadStatus.Check(segment.getStart(), segment.getEnd(), segment.getChecksum());
+        return Optional.of(new SavedWork.Request(check, prolog, slices));
+      }
+      file = checkpoint.getPrevious();
+    }
+    return Optional.empty();
+  }
+
+  private boolean survives(SavedFile file) {
+    return file.getDisksList().stream()
+        .flatMap(disk -> services.peers().view().holder(disk).stream())
+        .anyMatch(worker -> worker.getState() != Member.State.DEAD);
+  }
+
+  private Checkpoint read(OpenUpload upload, SavedFile file) {
+    String key = upload.id() + "/" + file.getFile();
+    Checkpoint checkpoint = cache.getIfPresent(key);
+    if (checkpoint == null) {
+      var sources = services.roster().sources(file.getDisksList(), upload.drafts());
+      checkpoint =
+          Envelope.unwrap(
+              copies.read(FileName.parse(file.getFile()), sources), Checkpoint.parser());
+      cache.put(key, checkpoint);
+    }
+    return checkpoint;
+  }
+}

@@ -1,0 +1,119 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.Concurrency.Pending;
+import io.spinecut.cluster.storage.Copies;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.formats.Exporter;
+import io.spinecut.formats.Format;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.ChunkFile;
+import io.spinecut.tree.Manifest;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.stream.IntStream;
+
+/** Ingest in reverse: streams a version back as text, reading its chunks from the workers. */
+public final class Exports {
+  private static final Duration HOLD = Duration.ofHours(1);
+  private static final long RENEW_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** The walk goes back to a chunk for the closes of its pieces, as a rule to a recent one. */
+  private static final int KEPT_CHUNKS = 4;
+
+  private final Services services;
+  private final Peers peers;
+  private final Manifests manifests;
+
+  Exports(Services services, Manifests manifests) {
+    this.services = services;
+    this.peers = services.peers();
+    this.manifests = manifests;
+  }
+
+  /** Finds a version, or the latest, and keeps its files for a while even if it is removed. */
+  public Version resolve(String document, long version) {
+    return peers.catalog().resolve(document, version, HOLD);
+  }
+
+  /**
+   * If this throws, what it has written is a prefix, and the caller must not pass it off as whole.
+   */
+  public void export(Version version, Format format, OutputStream out) throws IOException {
+    Manifest manifest = manifests.load(version);
+    long largest =
+        IntStream.range(0, manifest.chunkCount()).mapToLong(manifest::chunkBytes).max().orElse(0);
+    try (var _ = services.memory().admit((KEPT_CHUNKS + 1) * largest)) {
+      Exporter.export(manifest, new Reader(version, manifest)::chunk, format, out);
+    }
+  }
+
+  private final class Reader {
+    private final Version version;
+    private final Manifest manifest;
+    private final LinkedHashMap<Integer, Pending<Chunk>> recent = new LinkedHashMap<>();
+    private long renewedNanos = peers.concurrency().nanoTime();
+    private int last = -1;
+
+    Reader(Version version, Manifest manifest) {
+      this.version = version;
+      this.manifest = manifest;
+    }
+
+    /** Reads one ahead, in the direction that the walk is going: down a chain, then back up it. */
+    Chunk chunk(int chunk) {
+      renew();
+      int next = chunk + Integer.signum(chunk - last);
+      last = chunk;
+      Pending<Chunk> wanted = request(chunk);
+      if (next >= 0 && next < manifest.chunkCount()) {
+        request(next);
+      }
+      try {
+        return wanted.join();
+      } catch (SpinecutException e) {
+        // It may have been asked for long ago, before its copies moved.
+        recent.remove(chunk);
+        peers.view().refresh();
+        return request(chunk).join();
+      }
+    }
+
+    private Pending<Chunk> request(int chunk) {
+      Pending<Chunk> known = recent.get(chunk);
+      Pending<Chunk> pending = known != null ? known : peers.concurrency().fork(() -> read(chunk));
+      recent.putLast(chunk, pending);
+      if (recent.size() > KEPT_CHUNKS) {
+        recent.pollFirstEntry();
+      }
+      return pending;
+    }
+
+    private Chunk read(int chunk) {
+      Placement placement = peers.view().placement(version);
+      FileName file = Manifests.chunkFile(manifest, chunk);
+      var sources = Groups.sources(peers.view(), placement, placement.getChunkGroups(chunk));
+      return ChunkFile.open(MemorySegment.ofArray(new Copies(peers.network()).read(file, sources)));
+    }
+
+    private void renew() {
+      long now = peers.concurrency().nanoTime();
+      if (now - renewedNanos > RENEW_NANOS) {
+        renewedNanos = now;
+        try {
+          resolve(version.getDocument(), version.getNumber());
+        } catch (SpinecutException removedOrUnreachable) {
+          // The last hold lasts a while yet. If the files go first, reading them fails.
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.proto.DraftCopies;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.SavedFile;
+import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.cluster.ingest.proto.SealRequest;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.formats.SliceChain;
+import io.spinecut.tree.ChunkPlan;
+import io.spinecut.tree.ChunkReport;
+import io.spinecut.tree.Manifest;
+import io.spinecut.tree.Run;
+import io.spinecut.tree.SpinePlan;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * Turns a complete chain of drafts into a committed version: plans, seals, stores the manifest,
+ * confirms every copy, and only then commits. A chunk stays with the workers that have its draft,
+ * so only runs cross the network on their way to a sealer.
+ */
+final class Finisher {
+  private static final int SEALS_PER_CORE = 3;
+  private static final int CONFIRM_WIDTH = 64;
+  private static final int COMMIT_TRIES = 4;
+
+  /** The files of one placement group, and every disk that has been given any of them. */
+  private record Pile(int index, List<FileName> files, Set<Long> holders) {}
+
+  private final Services services;
+  private final Manifests manifests;
+  private final OpenUpload upload;
+  private final SliceChain chain;
+  private final List<SavedSlice> slices;
+  private final Concurrency concurrency;
+  private final AtomicLong heartbeatNanos;
+  private final List<Pile> piles = new ArrayList<>();
+  private final List<Integer> chunkGroups = new ArrayList<>();
+
+  Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
+    this.services = services;
+    this.manifests = manifests;
+    this.upload = upload;
+    this.chain = work.chain();
+    this.slices = work.proven();
+    this.concurrency = services.peers().concurrency();
+    this.heartbeatNanos = new AtomicLong(concurrency.nanoTime());
+  }
+
+  /** Throws the source's first error if it has one. */
+  Version finish() {
+    formGroups();
+    SpinePlan plan = chain.plan();
+    List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
+    int cores = services.roster().workers().stream().mapToInt(w -> Math.max(1, w.getCores())).sum();
+    List<Replicator.Stored> sealed =
+        concurrency.map(
+            chunks, Math.max(1, SEALS_PER_CORE * cores), chunk -> seal(plan.chunk(chunk)));
+    Manifest manifest =
+        chain.finish(
+            plan,
+            sealed.stream()
+                .map(chunk -> ChunkReport.fromBytes(chunk.product().getReport().toByteArray()))
+                .toList());
+    for (int chunk : chunks) {
+      add(chunkGroups.get(chunk), Manifests.chunkFile(manifest, chunk), sealed.get(chunk));
+    }
+    byte[] content = manifest.toBytes();
+    FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
+    add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
+    Version version = commit(VersionInfo.of(file, manifest));
+    // A rival finisher may have committed first, with slices cut in other places.
+    if (VersionInfo.of(version).manifestFile().equals(file)) {
+      manifests.remember(version, manifest);
+    }
+    return version;
+  }
+
+  private void formGroups() {
+    record Key(int turn, Set<Long> disks) {}
+    Map<Key, Integer> groups = new HashMap<>();
+    for (SavedSlice slice : slices) {
+      Key key = new Key(slice.getTurn(), Set.copyOf(slice.getDraft().getDisksList()));
+      chunkGroups.add(groups.computeIfAbsent(key, _ -> piles.size()));
+      if (groups.size() > piles.size()) {
+        piles.add(new Pile(piles.size(), new ArrayList<>(), new LinkedHashSet<>()));
+      }
+    }
+  }
+
+  private void add(int group, FileName file, Replicator.Stored stored) {
+    piles.get(group).files.add(file);
+    piles.get(group).holders.addAll(stored.disks());
+  }
+
+  private Replicator.Stored seal(ChunkPlan plan) {
+    heartbeat();
+    Replicator.Maker sealer =
+        (worker, target) ->
+            services
+                .network()
+                .ingest(worker.getAddress())
+                .seal(request(plan, worker).setTarget(target).build());
+    List<Long> disks = draftDisks(plan.chunk());
+    Holding holding = holding(chunkGroups.get(plan.chunk()));
+    if (chain.isMalformed()) {
+      Product report = services.replicator().makeOnce(disks, holding, sealer);
+      return new Replicator.Stored(report, List.of());
+    }
+    return services.replicator().store(disks, holding, sealer);
+  }
+
+  private SealRequest.Builder request(ChunkPlan plan, Member sealer) {
+    SealRequest.Builder request =
+        SealRequest.newBuilder()
+            .setPlan(ByteString.copyFrom(plan.toBytes()))
+            .setOwn(copies(plan.chunk(), sealer))
+            .setDiscard(chain.isMalformed());
+    for (Run run : plan.incoming()) {
+      request.addIncoming(copies(run.source(), sealer));
+    }
+    return request;
+  }
+
+  /** The reader's own copy comes first, if it has one. */
+  private DraftCopies copies(int chunk, Member reader) {
+    SavedFile draft = slices.get(chunk).getDraft();
+    LinkedHashSet<Long> disks = new LinkedHashSet<>(draft.getDisksList());
+    if (disks.contains(reader.getDiskId())) {
+      disks.addFirst(reader.getDiskId());
+    }
+    return DraftCopies.newBuilder()
+        .setFile(draft.getFile())
+        .addAllSources(services.roster().sources(disks, upload.drafts()))
+        .build();
+  }
+
+  /** Renews the lease, shows waiting uploaders that work goes on, and notices an abort. */
+  private void heartbeat() {
+    long now = concurrency.nanoTime();
+    long last = heartbeatNanos.get();
+    long interval = services.peers().settings().checkpointInterval().toNanos();
+    if (now - last >= interval && heartbeatNanos.compareAndSet(last, now)) {
+      try {
+        upload.saveProgress("sealing", Int64Value.of(now));
+      } catch (SpinecutException e) {
+        if (!e.retryable()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Version commit(VersionInfo info) {
+    for (int tries = 1; ; tries++) {
+      Placement placement =
+          Placement.newBuilder()
+              .setUploadId(upload.id())
+              .addAllGroups(concurrency.map(piles, CONFIRM_WIDTH, this::confirm))
+              .addAllChunkGroups(chunkGroups)
+              .build();
+      try {
+        return upload.commit(placement, info.toBytes());
+      } catch (SpinecutException e) {
+        if (!e.retryable() || tries == COMMIT_TRIES) {
+          throw e;
+        }
+        services.peers().view().refresh();
+      }
+    }
+  }
+
+  private Group confirm(Pile pile) {
+    List<Member> holders =
+        services.replicator().confirm(List.copyOf(pile.holders), holding(pile.index), pile.files);
+    pile.holders.addAll(Roster.disks(holders));
+    return Groups.of(holders, pile.files);
+  }
+
+  private List<Long> draftDisks(int chunk) {
+    return slices.get(chunk).getDraft().getDisksList();
+  }
+
+  private Holding holding(int group) {
+    return Holdings.of(upload.id(), group, 0);
+  }
+}

@@ -1,0 +1,169 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.ingest.proto.ExtractRequest;
+import io.spinecut.cluster.ingest.proto.IngestGrpc;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.SealRequest;
+import io.spinecut.cluster.ingest.proto.SliceMessage;
+import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.proto.Block;
+import io.spinecut.formats.source.Bytes;
+import io.spinecut.tree.SpinecutException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Serves an {@link IngestWorker} over gRPC. A call waits until its memory is free, and reads no
+ * payload meanwhile, so the wait reaches the uploader through flow control.
+ */
+public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
+  private static final int UNIT_BYTES = 256 << 10;
+
+  /** What a tokenizer or a sealer needs besides its input. */
+  private static final int WORKING_BYTES = 8 << 20;
+
+  private static final long READY_POLL_NANOS = 500_000;
+
+  private final IngestWorker worker;
+  private final Buffers buffers = new Buffers();
+  private final int totalUnits;
+  private final Semaphore memory;
+
+  /** One call is always let in, however large it is. */
+  public IngestEndpoint(IngestWorker worker, long memoryBytes) {
+    this.worker = worker;
+    this.totalUnits = Math.clamp(memoryBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
+    this.memory = new Semaphore(totalUnits, true);
+  }
+
+  private int reserve(long bytes) {
+    int units = (int) Math.min(totalUnits, Math.ceilDiv(bytes + WORKING_BYTES, UNIT_BYTES));
+    memory.acquireUninterruptibly(units);
+    return units;
+  }
+
+  @Override
+  public StreamObserver<SliceMessage> tokenize(StreamObserver<Product> reply) {
+    return new IncomingSlice(reply);
+  }
+
+  private final class IncomingSlice implements StreamObserver<SliceMessage> {
+    private final StreamObserver<Product> reply;
+    private TokenizeRequest request = TokenizeRequest.getDefaultInstance();
+    private byte[] buffer = {};
+    private int received;
+    private int units;
+
+    IncomingSlice(StreamObserver<Product> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void onNext(SliceMessage message) {
+      if (units == 0) {
+        request = message.getRequest();
+        int length =
+            Math.ceilDiv(request.getPayloadBytes() + Bytes.PADDING, UNIT_BYTES) * UNIT_BYTES;
+        units = reserve(length);
+        buffer = buffers.take(length);
+      }
+      message.getData().copyTo(buffer, received);
+      received += message.getData().size();
+    }
+
+    @Override
+    public void onCompleted() {
+      try {
+        Replies.unary(
+            reply,
+            () -> {
+              if (received != request.getPayloadBytes()) {
+                throw SpinecutException.unavailable("SHORT_SLICE", "part of a slice is missing");
+              }
+              return worker.tokenize(request, buffer);
+            });
+      } finally {
+        release();
+      }
+    }
+
+    @Override
+    public void onError(Throwable cancelled) {
+      release();
+    }
+
+    private void release() {
+      if (units > 0) {
+        buffers.give(buffer);
+        memory.release(units);
+        units = 0;
+      }
+    }
+  }
+
+  @Override
+  public void seal(SealRequest request, StreamObserver<Product> reply) {
+    Replies.unary(
+        reply,
+        () -> {
+          // The runs that come in cost no more than the draft's own, and are copied once.
+          int units = reserve(2 * FileName.parse(request.getOwn().getFile()).length());
+          try {
+            return worker.seal(request);
+          } finally {
+            memory.release(units);
+          }
+        });
+  }
+
+  /** It reserves nothing: sealers that hold memory wait for it, and it only streams. */
+  @Override
+  public void extract(ExtractRequest request, StreamObserver<Block> reply) {
+    try {
+      var out =
+          new BufferedOutputStream(new Blocks((ServerCallStreamObserver<Block>) reply), UNIT_BYTES);
+      worker.extract(request, out);
+      out.flush();
+    } catch (IOException | RuntimeException e) {
+      reply.onError(RpcErrors.toStatus(e));
+      return;
+    }
+    reply.onCompleted();
+  }
+
+  /** Sends what is written, no faster than the caller reads it. */
+  private static final class Blocks extends OutputStream {
+    private final ServerCallStreamObserver<Block> reply;
+
+    Blocks(ServerCallStreamObserver<Block> reply) {
+      this.reply = reply;
+      reply.setOnReadyThreshold(4 * UNIT_BYTES);
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      // gRPC runs no callback of a call while its handler is running, so this has to poll.
+      while (!reply.isReady()) {
+        if (reply.isCancelled()) {
+          throw SpinecutException.unavailable("CALLER_GONE", "the sealer has gone");
+        }
+        LockSupport.parkNanos(READY_POLL_NANOS);
+      }
+      reply.onNext(Block.newBuilder().setData(ByteString.copyFrom(bytes, offset, length)).build());
+    }
+  }
+}

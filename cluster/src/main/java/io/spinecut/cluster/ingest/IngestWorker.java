@@ -1,0 +1,138 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.ingest.proto.DraftCopies;
+import io.spinecut.cluster.ingest.proto.ExtractRequest;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.SealRequest;
+import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.storage.Copies;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.StorageService;
+import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.cluster.storage.proto.FillRequest;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.formats.Prolog;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.tree.ChunkPlan;
+import io.spinecut.tree.Draft;
+import io.spinecut.tree.Run;
+import io.spinecut.tree.TileLimits;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A worker's side of {@link IngestService}. */
+public final class IngestWorker {
+  /** Where long computations run. They never wait for another node. */
+  public interface Compute {
+    byte[] run(Supplier<byte[]> work);
+  }
+
+  private final WorkerStore store;
+  private final StorageService files;
+  private final IngestService.Network network;
+  private final Compute compute;
+
+  /** {@code files} is this worker's own service. */
+  public IngestWorker(
+      WorkerStore store, StorageService files, IngestService.Network network, Compute compute) {
+    this.store = store;
+    this.files = files;
+    this.network = network;
+    this.compute = compute;
+  }
+
+  /** The buffer starts with the payload, and has room for the tokenizer's padding after it. */
+  public Product tokenize(TokenizeRequest request, byte[] buffer) {
+    Prolog prolog = Prolog.fromBytes(request.getProlog().toByteArray());
+    SourceSlice slice =
+        SourceSlice.of(request.getContext().toByteArray(), buffer, request.getPayloadBytes());
+    return produce(
+        request.getTarget(),
+        FileName.Kind.DRAFT,
+        slice.from().offset(),
+        out -> prolog.tokenize(slice, out, TileLimits.DEFAULT).toBytes());
+  }
+
+  public void extract(ExtractRequest request, OutputStream out) {
+    Run run =
+        new Run(
+            request.getSource(),
+            request.getTarget(),
+            request.getOpens(),
+            request.getFirst(),
+            request.getLevels());
+    store.withMapped(
+        request.getHolding(),
+        FileName.parse(request.getDraft()),
+        bytes -> {
+          Draft.of(bytes).extract(run, out);
+          return run;
+        });
+  }
+
+  public Product seal(SealRequest request) {
+    Target target = request.getTarget();
+    Holding drafts = Holdings.drafts(target.getHolding().getUpload());
+    DraftCopies own = request.getOwn();
+    files.fill(
+        FillRequest.newBuilder()
+            .setTarget(Holdings.target(target.getDisk(), drafts))
+            .addFiles(own.getFile())
+            .addAllSources(own.getSourcesList())
+            .build());
+    ChunkPlan plan = ChunkPlan.fromBytes(request.getPlan().toByteArray());
+    List<MemorySegment> runs = new ArrayList<>();
+    for (Run run : plan.incoming()) {
+      runs.add(MemorySegment.ofArray(fetch(run, request.getIncoming(runs.size()))));
+    }
+    Function<OutputStream, byte[]> sealer =
+        out ->
+            store.withMapped(
+                drafts,
+                FileName.parse(own.getFile()),
+                bytes -> Draft.of(bytes).seal(plan, runs, out).toBytes());
+    if (request.getDiscard()) {
+      byte[] report = compute.run(() -> sealer.apply(OutputStream.nullOutputStream()));
+      return Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
+    }
+    return produce(target, FileName.Kind.CHUNK, plan.chunk(), sealer);
+  }
+
+  private byte[] fetch(Run run, DraftCopies draft) {
+    ExtractRequest.Builder request =
+        ExtractRequest.newBuilder()
+            .setDraft(draft.getFile())
+            .setSource(run.source())
+            .setTarget(run.target())
+            .setOpens(run.opens())
+            .setFirst(run.first())
+            .setLevels(run.levels());
+    return Copies.firstOf(
+        FileName.parse(draft.getFile()),
+        draft.getSourcesList(),
+        source ->
+            network
+                .ingest(source.getAddress())
+                .extract(request.setHolding(source.getHolding()).build()));
+  }
+
+  /** Only the writer takes a turn at computing, so the next one starts while this file syncs. */
+  private Product produce(
+      Target target, FileName.Kind kind, long number, Function<OutputStream, byte[]> writer) {
+    Product.Builder product = Product.newBuilder();
+    FileName file =
+        store.write(
+            target,
+            kind,
+            number,
+            out -> product.setReport(ByteString.copyFrom(compute.run(() -> writer.apply(out)))));
+    return product.setFile(file.toString()).build();
+  }
+}

@@ -1,0 +1,87 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.proto.SourceDescription;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.formats.Format;
+import io.spinecut.tree.SpinecutException;
+import java.util.function.IntFunction;
+
+/**
+ * An upload's record in the catalog. The catalog numbers the attempts at an upload, but here they
+ * work side by side, so each write is simply made under the latest number.
+ */
+final class OpenUpload {
+  private final Catalog catalog;
+  private final String id;
+  private final SourceDescription source;
+  private volatile int attempt;
+
+  OpenUpload(Catalog catalog, Upload upload) {
+    this.catalog = catalog;
+    this.id = upload.getId();
+    this.source = Envelope.unwrap(upload.getSource().toByteArray(), SourceDescription.parser());
+    this.attempt = upload.getAttempt();
+  }
+
+  String id() {
+    return id;
+  }
+
+  Format format() {
+    return Format.parse(source.getFormat());
+  }
+
+  long sizeHint() {
+    return source.getSizeHint();
+  }
+
+  Holding drafts() {
+    return Holdings.drafts(id);
+  }
+
+  /** Renews the lease too. */
+  void saveProgress(String part, MessageLite record) {
+    ByteString bytes = ByteString.copyFrom(Envelope.wrap(record));
+    asLatest(latest -> catalog.saveProgress(id, latest, part, bytes));
+  }
+
+  void renew() {
+    asLatest(latest -> catalog.renewUpload(id, latest));
+  }
+
+  Version commit(Placement placement, ByteString info) {
+    return asLatest(latest -> catalog.commit(id, latest, placement, info));
+  }
+
+  /** Does nothing to an upload that has committed. If it fails, the lease does the same later. */
+  void abort() {
+    try {
+      catalog.abortUpload(id, catalog.upload(id).orElseThrow().getAttempt());
+    } catch (SpinecutException e) {
+      if (!e.retryable()) {
+        throw e;
+      }
+    }
+  }
+
+  private <T> T asLatest(IntFunction<T> write) {
+    while (true) {
+      try {
+        return write.apply(attempt);
+      } catch (SpinecutException e) {
+        if (!e.code().equals("UPLOAD_SUPERSEDED")) {
+          throw e;
+        }
+        attempt = catalog.upload(id).orElseThrow().getAttempt();
+      }
+    }
+  }
+}

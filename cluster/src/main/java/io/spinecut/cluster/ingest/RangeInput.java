@@ -1,0 +1,50 @@
+package io.spinecut.cluster.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.CRC32C;
+
+/** A request's stretch of a source. It keeps a checksum by which a client can know it again. */
+final class RangeInput extends InputStream {
+  /** The range ended before the source did, which a splitter must not take for the source's end. */
+  static final class Exhausted extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final InputStream body;
+  private final long start;
+  private final boolean reachesEnd;
+  private final CRC32C checksum = new CRC32C();
+  private long position;
+
+  RangeInput(InputStream body, long start, boolean reachesEnd) {
+    this.body = body;
+    this.start = start;
+    this.position = start;
+    this.reachesEnd = reachesEnd;
+  }
+
+  /** What has been read so far. */
+  UploadStatus.Check check() {
+    return new UploadStatus.Check(start, position, (int) checksum.getValue());
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return readNBytes(one, 0, 1) == 1 ? one[0] & 0xff : -1;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int count = body.read(into, offset, length);
+    if (count < 0 && !reachesEnd) {
+      throw new Exhausted();
+    }
+    if (count > 0) {
+      checksum.update(into, offset, count);
+      position += count;
+    }
+    return count;
+  }
+}

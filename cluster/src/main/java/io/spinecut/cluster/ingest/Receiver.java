@@ -1,0 +1,169 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.ingest.proto.SavedFile;
+import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.Concurrency.Pending;
+import io.spinecut.formats.SliceReport;
+import io.spinecut.formats.Splitter;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Turns one request's bytes into saved drafts. It reads and cuts on the calling thread, while many
+ * slices are with the workers; they count as saved in source order.
+ */
+final class Receiver {
+  /** Slices in flight for each worker core: one arriving, one being tokenized, one being copied. */
+  private static final int SLICES_PER_CORE = 3;
+
+  /** Finished slices cost no memory, so this many may wait for a slow one before them. */
+  private static final int MAX_WAITING = 4_096;
+
+  private record Job(Pending<SavedSlice> slice, UploadStatus.Check readSoFar) {}
+
+  private final Services services;
+  private final OpenUpload upload;
+  private final SliceSizes sizes;
+  private final Dealer dealer;
+  private final long maxInFlight;
+  private final Queue<Job> jobs = new ArrayDeque<>();
+  private final Queue<Pending<SavedSlice>> inFlight = new ArrayDeque<>();
+  private final List<SavedSlice> saved = new ArrayList<>();
+  private boolean malformed;
+
+  Receiver(Services services, OpenUpload upload) {
+    List<Member> workers = services.roster().workers();
+    this.services = services;
+    this.upload = upload;
+    this.dealer = new Dealer(upload.id(), workers);
+    this.sizes =
+        SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
+    this.maxInFlight =
+        SLICES_PER_CORE * workers.stream().mapToLong(w -> Math.max(1, w.getCores())).sum();
+  }
+
+  SliceSizes sizes() {
+    return sizes;
+  }
+
+  /** The slices saved so far, in order. */
+  List<SavedSlice> saved() {
+    return saved;
+  }
+
+  /**
+   * Saves slices up to the first cut at or after {@code stop}, the source's end or its first error.
+   * Whatever has been read in whole slices is saved even if the input then breaks off.
+   */
+  void receive(Splitter splitter, RangeInput input, long stop, Checkpointer checkpointer)
+      throws IOException {
+    try {
+      try {
+        send(splitter, input, stop, checkpointer);
+      } catch (IOException e) {
+        collect(0, checkpointer);
+        if (!malformed && !(e instanceof RangeInput.Exhausted)) {
+          throw e;
+        }
+      } catch (SpinecutException e) {
+        if (e.kind() != SpinecutException.Kind.INVALID) {
+          throw e;
+        }
+        // The source can't be read any further, but a slice in flight may hold an earlier error.
+        collect(0, checkpointer);
+        if (!malformed) {
+          throw e;
+        }
+      }
+      collect(0, checkpointer);
+    } finally {
+      // Those after a failure are of no use. They give their memory back when they end.
+      jobs.clear();
+    }
+  }
+
+  private void send(Splitter splitter, RangeInput input, long stop, Checkpointer checkpointer)
+      throws IOException {
+    ByteString prolog = ByteString.copyFrom(splitter.prolog().toBytes());
+    long offset = splitter.boundary().offset();
+    for (long number = offset / sizes.at(offset); !malformed && offset < stop; number++) {
+      splitter.stopAt(Math.min(stop, offset + sizes.at(offset)));
+      SourceSlice slice = splitter.next();
+      if (slice == null) {
+        return;
+      }
+      offset = splitter.boundary().offset();
+      Pending<SavedSlice> pending = start(slice, prolog, dealer.turn(number));
+      jobs.add(new Job(pending, input.check()));
+      inFlight.add(pending);
+      collect(MAX_WAITING, checkpointer);
+      awaitRoom();
+    }
+  }
+
+  private void awaitRoom() {
+    inFlight.removeIf(Pending::isDone);
+    while (inFlight.size() >= maxInFlight) {
+      services.peers().concurrency().sleep(SliceMemory.POLL);
+      inFlight.removeIf(Pending::isDone);
+    }
+  }
+
+  private Pending<SavedSlice> start(SourceSlice slice, ByteString prolog, int turn) {
+    List<Long> group = Roster.disks(dealer.group(turn));
+    TokenizeRequest request =
+        TokenizeRequest.newBuilder()
+            .setProlog(prolog)
+            .setContext(ByteString.copyFrom(slice.context()))
+            .setPayloadBytes(slice.payload().remaining())
+            .build();
+    SliceMemory.Payload payload = services.memory().copy(slice.payload());
+    Concurrency concurrency = services.peers().concurrency();
+    return concurrency.fork(() -> {
+      try (var _ = payload.held()) {
+        return save(request, payload, group, turn);
+      }
+    });
+  }
+
+  private SavedSlice save(
+      TokenizeRequest request, SliceMemory.Payload payload, List<Long> group, int turn) {
+    Replicator.Stored draft =
+        services
+            .replicator()
+            .store(
+                group,
+                upload.drafts(),
+                (worker, target) ->
+                    services
+                        .network()
+                        .ingest(worker.getAddress())
+                        .tokenize(request.toBuilder().setTarget(target).build(), payload.pages()));
+    return SavedSlice.newBuilder()
+        .setDraft(
+            SavedFile.newBuilder().setFile(draft.product().getFile()).addAllDisks(draft.disks()))
+        .setReport(draft.product().getReport())
+        .setTurn(turn)
+        .build();
+  }
+
+  /** Takes the slices that are done, and waits until at most {@code left} remain. */
+  private void collect(int left, Checkpointer checkpointer) {
+    while (!malformed && !jobs.isEmpty() && (jobs.size() > left || jobs.element().slice.isDone())) {
+      Job job = jobs.remove();
+      SavedSlice slice = job.slice.join();
+      saved.add(slice);
+      malformed = SliceReport.fromBytes(slice.getReport().toByteArray()).error() != null;
+      checkpointer.add(slice, job.readSoFar);
+    }
+  }
+}

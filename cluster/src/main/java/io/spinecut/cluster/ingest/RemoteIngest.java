@@ -1,0 +1,93 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Channel;
+import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.BlockingClientCall;
+import io.spinecut.cluster.ingest.proto.ExtractRequest;
+import io.spinecut.cluster.ingest.proto.IngestGrpc;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.SealRequest;
+import io.spinecut.cluster.ingest.proto.SliceMessage;
+import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.RemoteStorage;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Calls a worker's {@link IngestService} over gRPC. */
+public final class RemoteIngest implements IngestService {
+  /**
+   * Computing queues behind other slices and gives way to queries, so it gets this many timeouts. A
+   * worker that is paused or cut off is noticed sooner, by the channel's keep-alive.
+   */
+  private static final int PATIENCE = 12;
+
+  private static final int WRITE_AHEAD_BYTES = 1 << 20;
+
+  private final Channel channel;
+  private final Duration timeout;
+
+  public RemoteIngest(Channel channel, Duration timeout) {
+    this.channel = channel;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public Product tokenize(TokenizeRequest request, List<ByteBuffer> payload) {
+    BlockingClientCall<SliceMessage, Product> call =
+        IngestGrpc.newBlockingV2Stub(channel)
+            .withDeadlineAfter(timeout.multipliedBy(PATIENCE))
+            .withOnReadyThreshold(WRITE_AHEAD_BYTES)
+            .tokenize();
+    try {
+      call.write(SliceMessage.newBuilder().setRequest(request).build());
+      for (ByteBuffer page : payload) {
+        call.write(
+            SliceMessage.newBuilder().setData(UnsafeByteOperations.unsafeWrap(page)).build());
+      }
+      call.halfClose();
+      Product product = Objects.requireNonNull(call.read());
+      call.read();
+      return product;
+    } catch (StatusException e) {
+      throw RpcErrors.fromStatus(e);
+    } catch (InterruptedException e) {
+      call.cancel("interrupted", e);
+      throw Concurrency.interrupted();
+    }
+  }
+
+  @Override
+  public byte[] extract(ExtractRequest request) {
+    long extraSeconds = RemoteStorage.seconds(FileName.parse(request.getDraft()).length());
+    List<ByteString> blocks = new ArrayList<>();
+    try {
+      IngestGrpc.newBlockingStub(channel)
+          .withDeadlineAfter(timeout.plusSeconds(extraSeconds))
+          .extract(request)
+          .forEachRemaining(block -> blocks.add(block.getData()));
+    } catch (StatusRuntimeException e) {
+      throw RpcErrors.fromStatus(e);
+    }
+    return ByteString.copyFrom(blocks).toByteArray();
+  }
+
+  @Override
+  public Product seal(SealRequest request) {
+    try {
+      return IngestGrpc.newBlockingStub(channel)
+          .withDeadlineAfter(timeout.multipliedBy(PATIENCE))
+          .seal(request);
+    } catch (StatusRuntimeException e) {
+      throw RpcErrors.fromStatus(e);
+    }
+  }
+}

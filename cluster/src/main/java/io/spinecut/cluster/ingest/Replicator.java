@@ -1,0 +1,179 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.proto.FillRequest;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes files durable on three machines, whichever workers fail meanwhile. One worker makes a file
+ * and two others copy it from there, so a coordinator sends each byte once.
+ */
+final class Replicator {
+  private static final int LEAST_TRIES = 6;
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+  /** A file, and the three disks that have synced it. */
+  record Stored(Product product, List<Long> disks) {}
+
+  /** Has a worker make a file on the target. */
+  interface Maker extends BiFunction<Member, Target, Product> {}
+
+  private final Peers peers;
+  private final Roster roster;
+
+  Replicator(Peers peers, Roster roster) {
+    this.peers = peers;
+    this.roster = roster;
+  }
+
+  Stored store(List<Long> preferred, Holding holding, Maker maker) {
+    return persist(() -> {
+      Member worker = roster.idlest(roster.team(preferred));
+      Product product = make(worker, holding, maker);
+      try {
+        List<Long> first = List.of(worker.getDiskId());
+        return new Stored(
+            product,
+            Roster.disks(copy(first, preferred, holding, List.of(product.getFile()), first)));
+      } catch (SpinecutException e) {
+        if (e.code().equals("NO_SOURCE")) {
+          roster.suspect(worker);
+        }
+        throw e;
+      }
+    });
+  }
+
+  /** Stores bytes that the coordinator has. */
+  Stored store(List<Long> preferred, Holding holding, FileName file, byte[] content) {
+    return store(
+        preferred,
+        holding,
+        (worker, target) -> {
+          peers.storage(worker).write(target, file, content);
+          return Product.newBuilder().setFile(file.toString()).build();
+        });
+  }
+
+  /** Runs the maker on some worker, for its report alone. */
+  Product makeOnce(List<Long> preferred, Holding holding, Maker maker) {
+    return persist(() -> make(roster.idlest(roster.team(preferred)), holding, maker));
+  }
+
+  /**
+   * Asks three workers afresh, by disk id, whether they have the files, and has them copy what they
+   * lack from the holders. Returns the three that said yes.
+   */
+  List<Member> confirm(List<Long> holders, Holding holding, List<FileName> files) {
+    List<String> names = files.stream().map(FileName::toString).toList();
+    return persist(() -> copy(List.of(), holders, holding, names, holders));
+  }
+
+  private Product make(Member worker, Holding holding, Maker maker) {
+    try {
+      return roster.occupy(
+          worker, () -> maker.apply(worker, Holdings.target(worker.getDiskId(), holding)));
+    } catch (SpinecutException e) {
+      if (e.retryable()) {
+        roster.suspect(worker);
+      }
+      throw e;
+    }
+  }
+
+  /** Fills a team until all three have the files, replacing members that fail. */
+  private List<Member> copy(
+      List<Long> synced,
+      List<Long> preferred,
+      Holding holding,
+      List<String> files,
+      List<Long> holders) {
+    Set<Long> done = new LinkedHashSet<>(synced);
+    for (int round = 1; ; round++) {
+      List<Member> team = roster.team(Stream.concat(done.stream(), preferred.stream()).toList());
+      List<Member> targets = team.stream().filter(w -> !done.contains(w.getDiskId())).toList();
+      Set<Long> sources = new LinkedHashSet<>(done);
+      sources.addAll(holders);
+      FillRequest request =
+          FillRequest.newBuilder()
+              .addAllFiles(files)
+              .addAllSources(roster.sources(sources, holding))
+              .build();
+      List<Optional<SpinecutException>> failures =
+          peers.concurrency().map(targets, Catalog.COPIES, w -> fill(w, holding, request));
+      List<Member> failed = new ArrayList<>();
+      for (int i = 0; i < targets.size(); i++) {
+        if (failures.get(i).isEmpty()) {
+          done.add(targets.get(i).getDiskId());
+        } else {
+          failed.add(targets.get(i));
+        }
+      }
+      if (failed.isEmpty()) {
+        return team;
+      }
+      List<SpinecutException> causes = failures.stream().flatMap(Optional::stream).toList();
+      // If nobody else could read the files either, the fault is the source's.
+      if (done.size() < 2 && causes.stream().allMatch(e -> e.code().equals("NO_SOURCE"))) {
+        throw causes.getFirst();
+      }
+      failed.forEach(roster::suspect);
+      if (round == LEAST_TRIES) {
+        throw causes.getFirst();
+      }
+      pause(round);
+    }
+  }
+
+  private Optional<SpinecutException> fill(Member worker, Holding holding, FillRequest request) {
+    try {
+      Target target = Holdings.target(worker.getDiskId(), holding);
+      peers.storage(worker).fill(request.toBuilder().setTarget(target).build());
+      return Optional.empty();
+    } catch (SpinecutException e) {
+      if (!e.retryable()) {
+        throw e;
+      }
+      return Optional.of(e);
+    }
+  }
+
+  /** Retries for long enough to ride through the restart of a worker that has no stand-in. */
+  private <T> T persist(Supplier<T> attempt) {
+    long start = peers.concurrency().nanoTime();
+    long patience = peers.settings().callTimeout().toNanos();
+    for (int tries = 1; ; tries++) {
+      try {
+        return attempt.get();
+      } catch (SpinecutException e) {
+        boolean spent = tries >= LEAST_TRIES && peers.concurrency().nanoTime() - start > patience;
+        if (!e.retryable() || spent) {
+          throw e;
+        }
+      }
+      pause(tries);
+    }
+  }
+
+  /** The first retry goes at once, as a rule to another worker. */
+  private void pause(int tries) {
+    long millis = Math.min(LONGEST_PAUSE.toMillis(), 20L * (tries - 1) * (tries - 1));
+    peers.concurrency().sleep(Duration.ofMillis(millis));
+  }
+}

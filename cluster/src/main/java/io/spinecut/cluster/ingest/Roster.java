@@ -1,0 +1,110 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Spread;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Source;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * What a coordinator's uploads have learnt about the workers: which have just failed, and which are
+ * busy. They go round a failed worker at once, without waiting for the catalog to call it dead.
+ */
+final class Roster {
+  private final Peers peers;
+  private final Map<Long, Long> suspectedNanos = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> jobs = new ConcurrentHashMap<>();
+
+  Roster(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** The workers that the catalog lets take copies. */
+  List<Member> workers() {
+    return peers.view().members().stream().filter(Spread::takesCopies).toList();
+  }
+
+  void suspect(Member worker) {
+    suspectedNanos.put(worker.getDiskId(), peers.concurrency().nanoTime());
+  }
+
+  boolean isSuspect(Member worker) {
+    Long since = suspectedNanos.get(worker.getDiskId());
+    long term = 3 * peers.settings().callTimeout().toNanos();
+    return since != null && peers.concurrency().nanoTime() - since < term;
+  }
+
+  /**
+   * Three workers on three machines: the preferred disks where they are sound, and stand-ins for
+   * the rest. A group always gets the same stand-in, so that a failure doesn't multiply the groups.
+   */
+  List<Member> team(List<Long> preferred) {
+    List<Member> team = new ArrayList<>();
+    for (long disk : preferred) {
+      List<Member> sound =
+          peers.view().holder(disk).filter(w -> Spread.takesCopies(w) && !isSuspect(w)).stream()
+              .toList();
+      if (team.size() < Catalog.COPIES) {
+        Spread.next(team, sound, _ -> 0).ifPresent(team::add);
+      }
+    }
+    while (team.size() < Catalog.COPIES) {
+      List<Member> workers = workers();
+      Spread.requireMachines(workers);
+      long seed =
+          team.stream().mapToLong(Member::getDiskId).sum()
+              + preferred.stream().mapToLong(d -> d).sum();
+      List<Member> trusted = workers.stream().filter(worker -> !isSuspect(worker)).toList();
+      team.add(
+          Spread.next(team, trusted, w -> new SplittableRandom(seed ^ w.getDiskId()).nextDouble())
+              .or(() ->
+                  Spread.next(team, workers, w -> suspectedNanos.getOrDefault(w.getDiskId(), 0L)))
+              .orElseThrow());
+    }
+    return team;
+  }
+
+  /** The member with the fewest jobs for its cores; a suspect only if all are. */
+  Member idlest(List<Member> team) {
+    return team.stream()
+        .min(
+            Comparator.comparingLong((Member w) ->
+                    isSuspect(w) ? suspectedNanos.getOrDefault(w.getDiskId(), 0L) : Long.MIN_VALUE)
+                .thenComparingDouble(
+                    w -> (jobs.getOrDefault(w.getDiskId(), 0) + 1.0) / Math.max(1, w.getCores())))
+        .orElseThrow();
+  }
+
+  /** Counts the job against the worker while it runs. */
+  <T> T occupy(Member worker, Supplier<T> job) {
+    jobs.merge(worker.getDiskId(), 1, Integer::sum);
+    try {
+      return job.get();
+    } finally {
+      jobs.merge(worker.getDiskId(), -1, Integer::sum);
+    }
+  }
+
+  /** Where these disks keep a holding, with the workers most likely to answer first. */
+  List<Source> sources(Collection<Long> disks, Holding holding) {
+    return disks.stream()
+        .flatMap(disk -> peers.view().holder(disk).stream())
+        .sorted(Comparator.comparing(w -> w.getState() == Member.State.DEAD || isSuspect(w)))
+        .map(worker -> Holdings.source(worker.getAddress(), holding))
+        .toList();
+  }
+
+  static List<Long> disks(List<Member> workers) {
+    return workers.stream().map(Member::getDiskId).toList();
+  }
+}

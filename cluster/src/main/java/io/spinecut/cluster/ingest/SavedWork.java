@@ -1,0 +1,157 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.formats.Prolog;
+import io.spinecut.formats.SliceChain;
+import io.spinecut.formats.SliceReport;
+import io.spinecut.formats.source.Boundary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Fits together the slices of all of an upload's requests, which may overlap, leave gaps, or start
+ * at a wrong guess. Those that follow one another from the source's start are proven, and only they
+ * ever become chunks. Beyond them lie stretches that may yet be.
+ */
+final class SavedWork {
+  /** What one request saved. */
+  record Request(UploadStatus.Check check, Prolog prolog, List<SavedSlice> slices) {}
+
+  /** {@code farthest} is the last slice of the longest stretch that starts with this one. */
+  private record Link(SavedSlice slice, SliceReport report, int request, SliceReport farthest) {}
+
+  private static final Comparator<Link> FARTHEST_FIRST =
+      Comparator.comparingLong((Link link) -> link.farthest.to().offset())
+          .thenComparing(link -> link.farthest.last())
+          .reversed();
+
+  private final String upload;
+  private final int series;
+  private final int activity;
+  private final List<Request> requests;
+  private final NavigableMap<Long, List<Link>> byStart = new TreeMap<>();
+  private final Set<Integer> refuted = new HashSet<>();
+  private final SliceChain chain;
+  private final List<SavedSlice> proven = new ArrayList<>();
+
+  SavedWork(OpenUpload upload, int series, int activity, List<Request> requests) {
+    this.upload = upload.id();
+    this.series = series;
+    this.activity = activity;
+    this.requests = requests;
+    this.chain = new SliceChain(upload.format());
+    link();
+    while (!chain.isComplete() && extend()) {}
+  }
+
+  private void link() {
+    List<Link> unlinked = new ArrayList<>();
+    for (int request = 0; request < requests.size(); request++) {
+      for (SavedSlice slice : requests.get(request).slices) {
+        SliceReport report = SliceReport.fromBytes(slice.getReport().toByteArray());
+        unlinked.add(new Link(slice, report, request, report));
+      }
+    }
+    unlinked.sort(
+        Comparator.comparingLong((Link link) -> link.report.from().offset())
+            .thenComparingLong(link -> link.report.to().offset())
+            .reversed());
+    for (Link link : unlinked) {
+      List<Link> next = endsSource(link.report) ? null : byStart.get(link.report.to().offset());
+      SliceReport farthest = next == null ? link.report : next.getFirst().farthest;
+      List<Link> rivals =
+          byStart.computeIfAbsent(link.report.from().offset(), _ -> new ArrayList<>());
+      rivals.add(new Link(link.slice, link.report, link.request, farthest));
+      rivals.sort(FARTHEST_FIRST);
+    }
+  }
+
+  private boolean extend() {
+    for (Link link : byStart.getOrDefault(chain.boundary().offset(), List.of())) {
+      if (chain.add(link.report)) {
+        proven.add(link.slice);
+        return true;
+      }
+      refuted.add(link.request);
+    }
+    return false;
+  }
+
+  private static boolean endsSource(SliceReport report) {
+    return report.last() || report.error() != null;
+  }
+
+  int series() {
+    return series;
+  }
+
+  SliceChain chain() {
+    return chain;
+  }
+
+  /** The slices of the chain. */
+  List<SavedSlice> proven() {
+    return proven;
+  }
+
+  Optional<Prolog> prolog() {
+    return requests.stream().map(Request::prolog).findFirst();
+  }
+
+  /** Where a request can go on from this offset without a guess. */
+  Optional<Boundary> boundaryAt(long offset) {
+    if (offset == chain.boundary().offset()) {
+      return Optional.of(chain.boundary());
+    }
+    return stretches().stream()
+        .map(Link::farthest)
+        .filter(last -> !endsSource(last) && last.to().offset() == offset)
+        .map(SliceReport::to)
+        .findFirst();
+  }
+
+  /** The first links of the stretches that lie beyond the chain and don't overlap. */
+  private List<Link> stretches() {
+    List<Link> stretches = new ArrayList<>();
+    long end = chain.boundary().offset();
+    for (Map.Entry<Long, List<Link>> entry : byStart.entrySet()) {
+      for (Link link : entry.getValue()) {
+        if (!chain.isComplete() && entry.getKey() > end && !refuted.contains(link.request)) {
+          stretches.add(link);
+          end = link.farthest.to().offset();
+        }
+      }
+    }
+    return stretches;
+  }
+
+  UploadStatus status() {
+    List<UploadStatus.Range> saved = new ArrayList<>();
+    if (!proven.isEmpty()) {
+      saved.add(new UploadStatus.Range(0, chain.boundary().offset(), chain.isComplete()));
+    }
+    for (Link link : stretches()) {
+      saved.add(
+          new UploadStatus.Range(
+              link.report.from().offset(), link.farthest.to().offset(), endsSource(link.farthest)));
+    }
+    return new UploadStatus(
+        upload,
+        Optional.empty(),
+        saved,
+        requests.stream()
+            .map(Request::check)
+            .sorted(Comparator.comparingLong(UploadStatus.Check::start))
+            .toList(),
+        chain.isComplete(),
+        prolog().map(Prolog::allowsGuessing).orElse(true),
+        activity);
+  }
+}

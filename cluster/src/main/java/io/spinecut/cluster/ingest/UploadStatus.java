@@ -1,0 +1,41 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.proto.Version;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How far an upload has come.
+ *
+ * @param version present once it has committed, and then nothing else matters
+ * @param saved the stretches that are on three machines, in order
+ * @param checks checksums that cover them, for a client to compare with its source before it
+ *     resumes
+ * @param complete whether nothing more need be sent before the commit
+ * @param splittable false once it is known that a range can't start at an arbitrary byte
+ * @param activity changes every few seconds while anybody is sending or committing
+ */
+public record UploadStatus(
+    String upload,
+    Optional<Version> version,
+    List<Range> saved,
+    List<Check> checks,
+    boolean complete,
+    boolean splittable,
+    int activity) {
+
+  /**
+   * Bytes of the source.
+   *
+   * @param last whether it holds the source's end or an error, so that nothing need follow it
+   */
+  public record Range(long start, long end, boolean last) {}
+
+  /** The CRC-32C of bytes of the source. */
+  public record Check(long start, long end, int checksum) {}
+
+  static UploadStatus committed(Version version) {
+    return new UploadStatus(
+        version.getUploadId(), Optional.of(version), List.of(), List.of(), true, false, 0);
+  }
+}

@@ -1,0 +1,341 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.proto.SourceDescription;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Spread;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.Prolog;
+import io.spinecut.formats.Splitter;
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Compression;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.io.SequenceInputStream;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's entry point for ingest: a whole document in one call, or ranges of it in many. It
+ * keeps nothing between calls, so each may go to another coordinator. A malformed source is refused
+ * with its first error, and its upload is aborted.
+ */
+public final class Uploads {
+  /** An upload without a key can't be resumed, so its drafts aren't kept long after a crash. */
+  private static final Duration KEYLESS_LEASE = Duration.ofMinutes(10);
+
+  /** A request's buffers besides the splitter's window. */
+  private static final int REQUEST_BYTES = 2 << 20;
+
+  /**
+   * A new version to make.
+   *
+   * @param key makes at most one version for this user and document; empty for none
+   * @param sizeHint the source's length, or 0 if it is unknown
+   */
+  public record Request(
+      String user,
+      String document,
+      String key,
+      OptionalLong ifMatch,
+      Format format,
+      long sizeHint) {}
+
+  private final Catalog catalog;
+  private final Services services;
+  private final Checkpoints checkpoints;
+  private final Manifests manifests;
+  private final RandomGenerator random;
+
+  /** The uploads and exports of this coordinator together hold about {@code memoryBytes}. */
+  public Uploads(
+      Peers peers,
+      IngestService.Network network,
+      Manifests manifests,
+      RandomGenerator random,
+      long memoryBytes) {
+    Roster roster = new Roster(peers);
+    var memory = new SliceMemory(peers.concurrency(), memoryBytes);
+    this.catalog = peers.catalog();
+    this.services = new Services(peers, network, roster, new Replicator(peers, roster), memory);
+    this.checkpoints = new Checkpoints(services);
+    this.manifests = manifests;
+    this.random = random;
+  }
+
+  public Exports exports() {
+    return new Exports(services, manifests);
+  }
+
+  /** Stores a whole source, compressed or not, and returns once it is on three machines. */
+  public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
+    Upload record = open(request);
+    if (record.hasVersion()) {
+      return record.getVersion();
+    }
+    OpenUpload upload = new OpenUpload(catalog, record);
+    try {
+      return finish(upload, receiveWhole(upload, record.getAttempt(), dtd, body));
+    } catch (IOException | RuntimeException e) {
+      if (request.key().isEmpty()) {
+        upload.abort();
+        throw e;
+      }
+      Optional<Version> rival = settle(upload, e);
+      if (rival.isEmpty()) {
+        throw e;
+      }
+      return rival.get();
+    }
+  }
+
+  /**
+   * This body may differ from an earlier one with the same key, so it starts a series of its own.
+   */
+  private SavedWork receiveWhole(
+      OpenUpload upload, int series, byte @Nullable [] dtd, InputStream body) throws IOException {
+    Receiver receiver = new Receiver(services, upload);
+    try (var _ = admit(receiver);
+        InputStream unpacked = Compression.unpack(body)) {
+      RangeInput input = new RangeInput(unpacked, 0, true);
+      Splitter splitter = Splitter.open(input, upload.format(), dtd, receiver.sizes().most());
+      Checkpointer checkpointer = checkpointer(upload, series, splitter);
+      try {
+        receiver.receive(splitter, input, Long.MAX_VALUE, checkpointer);
+      } catch (IOException e) {
+        checkpointer.flush();
+        throw e;
+      }
+      var own = new SavedWork.Request(input.check(), splitter.prolog(), receiver.saved());
+      return new SavedWork(upload, series, 0, List.of(own));
+    }
+  }
+
+  /** Opens the upload with the request's key, or finds it again. */
+  public UploadStatus begin(Request request) {
+    return status(open(request));
+  }
+
+  private Upload open(Request request) {
+    var source =
+        SourceDescription.newBuilder()
+            .setFormat(request.format().toString())
+            .setSizeHint(request.sizeHint());
+    Upload record =
+        catalog.beginUpload(
+            request.user(),
+            request.document(),
+            request.key(),
+            request.ifMatch(),
+            ByteString.copyFrom(Envelope.wrap(source.build())),
+            request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
+    if (!record.hasVersion()) {
+      Format first = new OpenUpload(catalog, record).format();
+      if (first != request.format()) {
+        throw new SpinecutException(
+            Kind.CONFLICT,
+            "SOURCE_CHANGED",
+            "this ID belongs to an upload in " + first + "; use another");
+      }
+      services.peers().view().refresh();
+    }
+    return record;
+  }
+
+  public UploadStatus status(String user, String id) {
+    return status(find(user, id));
+  }
+
+  private UploadStatus status(Upload record) {
+    return unlessCommitted(record, upload -> checkpoints.load(upload).status());
+  }
+
+  /**
+   * Saves the whole slices in a range of an uncompressed source, and returns the status afterwards.
+   * At the end of a saved stretch it goes on from there. Anywhere else it guesses where a token
+   * starts, which the slices before it later prove or refute; with no ground for a guess it saves
+   * nothing.
+   *
+   * @param stop it stops at the first cut at or after this, and the body must go on somewhat
+   *     further; if absent, the body's end is the source's end
+   * @param dtd only with offset 0
+   */
+  public UploadStatus send(
+      String user,
+      String id,
+      long offset,
+      OptionalLong stop,
+      byte @Nullable [] dtd,
+      InputStream body)
+      throws IOException {
+    Upload record = find(user, id);
+    if (record.hasVersion()) {
+      return status(record);
+    }
+    OpenUpload upload = new OpenUpload(catalog, record);
+    try {
+      receiveRange(
+          upload, new RangeInput(body, offset, stop.isEmpty()), stop.orElse(Long.MAX_VALUE), dtd);
+    } catch (RangeInput.Exhausted tooShort) {
+      // It held no whole prolog or no window to guess in, so there is nothing to save.
+    } catch (SpinecutException e) {
+      if (settle(upload, e).isEmpty()) {
+        throw e;
+      }
+    }
+    return status(user, id);
+  }
+
+  private void receiveRange(OpenUpload upload, RangeInput input, long stop, byte @Nullable [] dtd)
+      throws IOException {
+    SavedWork work = checkpoints.load(upload);
+    Receiver receiver = new Receiver(services, upload);
+    try (var _ = admit(receiver)) {
+      int most = receiver.sizes().most();
+      Splitter splitter =
+          input.check().start() == 0
+              ? Splitter.open(uncompressed(input), upload.format(), dtd, most)
+              : resume(work, input, most);
+      if (splitter != null) {
+        Checkpointer checkpointer = checkpointer(upload, work.series(), splitter);
+        try {
+          receiver.receive(splitter, input, stop, checkpointer);
+        } finally {
+          checkpointer.flush();
+        }
+      }
+    }
+  }
+
+  private static InputStream uncompressed(InputStream input) throws IOException {
+    var peeked = new PushbackInputStream(input, Compression.SIGNATURE_BYTES);
+    byte[] head = peeked.readNBytes(Compression.SIGNATURE_BYTES);
+    if (Compression.isCompressed(head)) {
+      throw new SpinecutException(
+          Kind.CONFLICT, "COMPRESSED_SOURCE", "unpack the source first, or send it in one request");
+    }
+    peeked.unread(head);
+    return peeked;
+  }
+
+  private static @Nullable Splitter resume(SavedWork work, RangeInput input, int most)
+      throws IOException {
+    long offset = input.check().start();
+    Prolog prolog =
+        work.prolog()
+            .orElseThrow(() ->
+                new SpinecutException(
+                    Kind.CONFLICT, "START_NOT_SAVED", "send a range at offset 0 before any other"));
+    Optional<Boundary> known = work.boundaryAt(offset);
+    if (known.isPresent()) {
+      return Splitter.resume(input, prolog, known.get(), most);
+    }
+    byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
+    Boundary guess = prolog.guess(window, offset);
+    if (guess == null) {
+      return null;
+    }
+    int skipped = (int) (guess.offset() - offset);
+    var rest = new ByteArrayInputStream(window, skipped, window.length - skipped);
+    return Splitter.resume(new SequenceInputStream(rest, input), prolog, guess, most);
+  }
+
+  /** Makes the version, once the status is complete. Repeating it returns the same version. */
+  public Version commit(String user, String id) {
+    return unlessCommitted(
+            find(user, id),
+            upload -> UploadStatus.committed(finish(upload, checkpoints.load(upload))))
+        .version()
+        .orElseThrow();
+  }
+
+  /** Gives up an open upload and frees its drafts. Its key can then start afresh. */
+  public void abort(String user, String id) {
+    Upload record = find(user, id);
+    if (catalog.abortUpload(id, record.getAttempt()).getState() != Upload.State.ABORTED) {
+      throw new SpinecutException(
+          Kind.CONFLICT, "UPLOAD_IN_USE", "the upload has committed, or was just resumed");
+    }
+  }
+
+  private Version finish(OpenUpload upload, SavedWork work) {
+    if (!work.chain().isComplete()) {
+      throw new SpinecutException(
+          Kind.CONFLICT,
+          "UPLOAD_INCOMPLETE",
+          "the source is saved only up to byte " + work.chain().boundary().offset());
+    }
+    Spread.requireMachines(services.roster().workers());
+    return new Finisher(services, manifests, upload, work).finish();
+  }
+
+  private UploadStatus unlessCommitted(Upload record, Function<OpenUpload, UploadStatus> work) {
+    if (record.hasVersion()) {
+      return UploadStatus.committed(record.getVersion());
+    }
+    OpenUpload upload = new OpenUpload(catalog, record);
+    try {
+      return work.apply(upload);
+    } catch (SpinecutException e) {
+      return UploadStatus.committed(settle(upload, e).orElseThrow(() -> e));
+    }
+  }
+
+  /**
+   * After a failure: aborts an upload that can never commit, and returns the version if another
+   * request has made it meanwhile, which also takes away the drafts that this one was using.
+   */
+  private Optional<Version> settle(OpenUpload upload, Exception failure) {
+    if (failure instanceof SpinecutException refusal
+        && (refusal.kind() == Kind.INVALID || refusal.code().equals("VERSION_MISMATCH"))) {
+      upload.abort();
+    }
+    try {
+      return catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
+    } catch (SpinecutException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  /** An upload of this user's that is open or has committed. */
+  private Upload find(String user, String id) {
+    Upload record =
+        catalog
+            .upload(id)
+            .filter(found -> found.getUser().equals(user))
+            .orElseThrow(() ->
+                new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_UPLOAD", "there is no such upload"));
+    if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
+      throw new SpinecutException(
+          Kind.CONFLICT,
+          "UPLOAD_CLOSED",
+          "the upload is closed: its source was malformed, it was aborted, its lease ran out, or the"
+              + " document was removed");
+    }
+    return record;
+  }
+
+  private SliceMemory.Held admit(Receiver receiver) {
+    return services.memory().admit(receiver.sizes().expectedLargest() + REQUEST_BYTES);
+  }
+
+  private Checkpointer checkpointer(OpenUpload upload, int series, Splitter splitter) {
+    String part = Checkpoints.SEGMENT_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
+    return new Checkpointer(services, upload, part, series, splitter.prolog());
+  }
+}
