@@ -1,6 +1,7 @@
 package io.spinecut.client;
 
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,11 @@ public final class SpinecutClient {
   private static final int WAIT_MILLIS = 1_000;
 
   private final Transport transport;
+  private final Duration patience;
 
   public SpinecutClient(ClientSettings settings) {
     this.transport = new Transport(settings);
+    this.patience = settings.patience();
   }
 
   /** Runs a query on the latest version, and waits for its answer. */
@@ -83,7 +86,7 @@ public final class SpinecutClient {
 
   /** The same, and reports how many bytes of the source have been sent so far. */
   public DocumentVersion ingest(Upload upload, LongConsumer sentBytes) {
-    return new Uploader(transport).send(upload, sentBytes);
+    return new Uploader(transport, patience, upload, sentBytes).send();
   }
 
   /** The latest version of each document. */

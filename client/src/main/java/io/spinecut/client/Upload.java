@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A new version to store.
  *
- * @param id makes at most one version, however often it is sent
+ * @param id makes at most one version, however often it is sent; sending it again resumes
  * @param format xml, json or jsonl
  * @param dtd the bytes of an external DTD
  * @param ifVersion store it only if this is still the latest version
@@ -16,7 +16,19 @@ public record Upload(
     String format,
     Source source,
     byte @Nullable [] dtd,
-    @Nullable Long ifVersion) {
+    @Nullable Long ifVersion,
+    Parts parts) {
+
+  /** An upload by one connection. */
+  public Upload(
+      String id,
+      String document,
+      String format,
+      Source source,
+      byte @Nullable [] dtd,
+      @Nullable Long ifVersion) {
+    this(id, document, format, source, dtd, ifVersion, Parts.WHOLE);
+  }
 
   /** An upload under a new ID. */
   public static Upload of(String document, String format, Source source) {
@@ -24,6 +36,10 @@ public record Upload(
   }
 
   public Upload withId(String newId) {
-    return new Upload(newId, document, format, source, dtd, ifVersion);
+    return new Upload(newId, document, format, source, dtd, ifVersion, parts);
+  }
+
+  public Upload withParts(Parts newParts) {
+    return new Upload(id, document, format, source, dtd, ifVersion, newParts);
   }
 }

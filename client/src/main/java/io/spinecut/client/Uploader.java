@@ -1,43 +1,277 @@
 package io.spinecut.client;
 
-import java.io.FilterInputStream;
+import static io.spinecut.client.SavedRanges.END;
+
+import io.spinecut.client.SavedRanges.Range;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Sends a document as one streamed request, and again under the same ID if that fails. */
+/**
+ * Sends one upload: asks what is saved, sends the rest in ranges, and commits. After any failure it
+ * asks again, so nothing that is saved is sent twice.
+ *
+ * <p>With several uploaders, each sends its own part and then waits for the version. The last to
+ * finish fills the small gaps between the parts, and commits. If nobody makes progress for a while,
+ * a waiting uploader takes over what is missing.
+ */
 final class Uploader {
+  /**
+   * The start goes first and alone: every range needs its prolog, and its refusals come at once.
+   */
+  private static final Range HEAD = new Range(0, 1 << 20);
+
+  /** How far past its stop a range is sent, to reach a cut. The last exceeds the longest token. */
+  private static final long[] OVERRUNS = {2 << 20, 10 << 20, 50 << 20};
+
+  private static final long SMALL_GAP_BYTES = 8 << 20;
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration STALL = Duration.ofSeconds(20);
+
   private final Transport transport;
+  private final Duration patience;
+  private final Upload upload;
+  private final Parts parts;
+  private final SourceRanges source;
+  private final LongConsumer sentBytes;
+  private final long[] sentByConnection;
 
-  Uploader(Transport transport) {
+  Uploader(Transport transport, Duration patience, Upload upload, LongConsumer sentBytes) {
     this.transport = transport;
-  }
-
-  DocumentVersion send(Upload upload, LongConsumer sentBytes) {
-    if (upload.dtd() != null) {
-      throw new ApiException(0, "UNSUPPORTED", "a streamed upload can't carry a DTD", false, null);
+    this.patience = patience;
+    this.upload = upload;
+    this.parts = upload.parts();
+    this.sentBytes = sentBytes;
+    this.sentByConnection = new long[parts.connections()];
+    Source given = upload.source();
+    if (!parts.equals(Parts.WHOLE) && (!given.repeatable() || given.size().isEmpty())) {
+      throw new ApiException(
+          0, "NOT_SPLITTABLE", "only an uncompressed file has parts", false, null);
     }
-    Request request =
-        new Request("PUT", "documents", upload.document())
-                .parameter("format", upload.format())
-                .header("Idempotency-Key", upload.id())
-                .header("If-Match", upload.ifVersion())
-                .stream(() -> counting(upload.source().open(0), sentBytes));
-    return new DocumentVersion(
-        transport.call(upload.source().repeatable() ? request : request.once()));
+    try {
+      this.source = new SourceRanges(given.repeatable() ? given : new RewindableSource(given));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  private static InputStream counting(InputStream source, LongConsumer sentBytes) {
-    return new FilterInputStream(source) {
-      private long total;
-
-      @Override
-      public int read(byte[] buffer, int offset, int length) throws IOException {
-        int count = in.read(buffer, offset, length);
-        total += Math.max(0, count);
-        sentBytes.accept(total);
-        return count;
+  DocumentVersion send() {
+    Request begin = new Request("POST", "uploads").parameter("document", upload.document());
+    SavedRanges saved = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
+    verify(saved);
+    try {
+      saved = advance(saved, HEAD, _ -> {});
+    } catch (ApiException e) {
+      if (e.code().equals("COMPRESSED_SOURCE") && parts.uploaders() == 1) {
+        return sendWhole();
       }
-    };
+      throw e;
+    }
+    return finish(sendPart(saved));
+  }
+
+  private Request describe(Request request) {
+    return request
+        .parameter("format", upload.format())
+        .parameter("size", upload.source().size().orElse(0))
+        .header("Idempotency-Key", upload.id())
+        .header("If-Match", upload.ifVersion());
+  }
+
+  /** Offsets in a compressed source mean nothing to the cluster, so a retry sends all of it. */
+  private DocumentVersion sendWhole() {
+    Request request = describe(new Request("PUT", "documents", upload.document()));
+    return new DocumentVersion(transport.call(withBody(request, 0, END, sentBytes)));
+  }
+
+  private Request withBody(Request request, long start, long end, LongConsumer position) {
+    byte @Nullable [] dtd = start == 0 ? upload.dtd() : null;
+    return request.parameter("dtdBytes", dtd == null ? null : dtd.length).stream(() -> {
+      InputStream range = source.open(start, end, position);
+      return dtd == null ? range : new SequenceInputStream(new ByteArrayInputStream(dtd), range);
+    });
+  }
+
+  /**
+   * Refuses to splice this source onto what was saved from another. It reads, and sends nothing.
+   */
+  private void verify(SavedRanges saved) {
+    long from = range(0).start();
+    long to = range(parts.connections() - 1).end();
+    boolean same = true;
+    long end = 0;
+    for (JsonObject check : saved.json().objects("checks")) {
+      long start = check.number("start");
+      end = Math.max(end, check.number("end"));
+      same =
+          same
+              && (start < from
+                  || start >= to
+                  || source.matches(start, check.number("end"), check.number("crc32c")));
+    }
+    for (JsonObject range : saved.json().objects("saved")) {
+      same =
+          same
+              && !(range.optionalText("ending").orElse("").equals("source")
+                  && source.hasByteAt(end));
+    }
+    if (!same) {
+      String message = "the source differs from what was saved under this ID; use another ID";
+      throw new ApiException(0, "SOURCE_CHANGED", message, false, null);
+    }
+  }
+
+  private Range range(int connection) {
+    long size = upload.source().size().orElse(0);
+    boolean last = connection == parts.connections() - 1 && parts.index() == parts.uploaders() - 1;
+    return new Range(parts.start(connection, size), last ? END : parts.start(connection + 1, size));
+  }
+
+  private SavedRanges sendPart(SavedRanges saved) {
+    if (!saved.open()) {
+      return saved;
+    }
+    if (parts.equals(Parts.WHOLE) || !saved.splittable()) {
+      return parts.index() == 0 ? advance(saved, new Range(0, END), sentBytes) : saved;
+    }
+    List<CompletableFuture<SavedRanges>> connections =
+        IntStream.range(0, parts.connections()).mapToObj(index -> start(saved, index)).toList();
+    try {
+      CompletableFuture.allOf(connections.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return status(saved);
+  }
+
+  private CompletableFuture<SavedRanges> start(SavedRanges saved, int connection) {
+    Range range = range(connection);
+    return CompletableFuture.supplyAsync(
+        () ->
+            advance(
+                saved, range, at -> report(connection, Math.min(at, range.end()) - range.start())),
+        work -> Thread.ofPlatform().name("spinecut-upload").daemon().start(work));
+  }
+
+  private synchronized void report(int connection, long bytes) {
+    sentByConnection[connection] = bytes;
+    sentBytes.accept(Arrays.stream(sentByConnection).sum());
+  }
+
+  /** Sends what a range lacks at its end. It gives up quietly if the cluster finds no cut in it. */
+  private SavedRanges advance(SavedRanges known, Range range, LongConsumer position) {
+    SavedRanges saved = known;
+    Retries retries = new Retries();
+    int overrun = 0;
+    for (long from;
+        overrun < OVERRUNS.length && (from = saved.resumePoint(range)) < range.end(); ) {
+      boolean stops = range.end() != END && source.hasByteAt(range.end() + OVERRUNS[overrun]);
+      Request request =
+          new Request("PUT", "uploads", saved.upload())
+              .parameter("offset", from)
+              .parameter("stop", stops ? range.end() : null);
+      withBody(request, from, stops ? range.end() + OVERRUNS[overrun] : END, position);
+      try {
+        saved = new SavedRanges(transport.call(request.once()));
+        overrun += saved.resumePoint(range) > from ? 0 : stops ? 1 : OVERRUNS.length;
+      } catch (ApiException e) {
+        retries.allow(e, from);
+        saved = status(saved);
+      }
+    }
+    return saved;
+  }
+
+  private DocumentVersion finish(SavedRanges known) {
+    SavedRanges saved = known;
+    Retries retries = new Retries();
+    boolean alone = parts.uploaders() == 1;
+    while (!saved.committed()) {
+      List<Range> gaps = saved.gaps();
+      if (gaps.isEmpty()) {
+        try {
+          Request commit = new Request("POST", "uploads", saved.upload(), "commit");
+          return new DocumentVersion(transport.call(commit.bytes(new byte[0]).once()));
+        } catch (ApiException e) {
+          // Saved slices stop counting when all three of their workers die.
+          if (!e.code().equals("UPLOAD_INCOMPLETE")) {
+            retries.allow(e, 0);
+          }
+          saved = status(saved);
+        }
+      } else if (alone
+          || gaps.stream().allMatch(gap -> gap.end() - gap.start() < SMALL_GAP_BYTES)) {
+        saved = fill(saved, gaps.getFirst());
+      } else {
+        saved = awaitOthers(saved);
+        alone = true;
+      }
+    }
+    return new DocumentVersion(saved.json().object("version"));
+  }
+
+  private SavedRanges fill(SavedRanges saved, Range gap) {
+    SavedRanges after = advance(saved, gap, _ -> {});
+    if (after.gaps().contains(gap)) {
+      String message = "the cluster saved nothing from byte " + gap.start();
+      throw new ApiException(0, "NO_PROGRESS", message, true, null);
+    }
+    return after;
+  }
+
+  /** Returns when the upload has committed, or has stalled. Uploaders lose patience one by one. */
+  private SavedRanges awaitOthers(SavedRanges known) {
+    long stallNanos = STALL.plus(STALL.dividedBy(4).multipliedBy(parts.index() % 8)).toNanos();
+    SavedRanges saved = known;
+    for (long changed = System.nanoTime();
+        !saved.committed() && System.nanoTime() - changed < stallNanos; ) {
+      pause();
+      SavedRanges now = status(saved);
+      changed = now.activity() == saved.activity() ? changed : System.nanoTime();
+      saved = now;
+    }
+    return saved;
+  }
+
+  private SavedRanges status(SavedRanges saved) {
+    return new SavedRanges(transport.call(new Request("GET", "uploads", saved.upload())));
+  }
+
+  private static void pause() {
+    try {
+      Thread.sleep(POLL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ApiException(0, "INTERRUPTED", "the upload was interrupted", true, e);
+    }
+  }
+
+  /** Patience starts afresh whenever an upload has got further since its last failure. */
+  private final class Retries {
+    private long failedAt = -1;
+    private long troubleNanos;
+
+    void allow(ApiException failure, long position) {
+      if (position != failedAt) {
+        failedAt = position;
+        troubleNanos = System.nanoTime();
+      }
+      if (!failure.retryable()
+          || failure.code().equals("CANNOT_REWIND")
+          || System.nanoTime() - troubleNanos >= patience.toNanos()) {
+        throw failure;
+      }
+      pause();
+    }
   }
 }

@@ -1,14 +1,19 @@
 package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
+import io.spinecut.cli.UsageException;
 import io.spinecut.cli.output.Meter;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.Ids;
+import io.spinecut.client.Parts;
 import io.spinecut.client.Source;
 import io.spinecut.client.Upload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +28,8 @@ import picocli.CommandLine.Parameters;
       "  spinecut generate --shape chain --size 1GB | spinecut ingest chain -"
     })
 final class IngestCommand extends ClientCommand {
+  private static final Pattern PART = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
+
   @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
   String document;
 
@@ -43,6 +50,19 @@ final class IngestCommand extends ClientCommand {
       description = "Store it only if N is still the latest version.")
   @Nullable Long ifVersion;
 
+  @Option(
+      names = "--part",
+      paramLabel = "K/N",
+      description =
+          "Be the Kth of N uploaders that run at once, each with the file and the same --id.")
+  String part = "1/1";
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Send N ranges of the file at once, through the coordinators in turn.")
+  int connections = 1;
+
   @Option(names = "--json", description = "Print the API's reply.")
   boolean json;
 
@@ -60,7 +80,17 @@ final class IngestCommand extends ClientCommand {
     long size = source.size().orElse(Meter.UNKNOWN);
     DocumentVersion saved;
     try (Meter meter = Meter.ofBytes(terminal)) {
-      saved = client().ingest(upload, sent -> meter.update(sent, size, ""));
+      LongConsumer progress = sent -> meter.update(sent, size, "");
+      if (!source.repeatable() || UnpackedSource.isNeeded(source)) {
+        source = new UnpackedSource(source, progress);
+        progress = _ -> {};
+      }
+      String format = input.format(file);
+      saved =
+          client()
+              .ingest(
+                  new Upload(uploadId, document, format, source, input.dtd(), ifVersion, parts),
+                  progress);
     } catch (ApiException e) {
       if (e.retryable() && id == null) {
         terminal.err().println("spinecut: to resume, run this again with --id " + uploadId);
@@ -68,6 +98,22 @@ final class IngestCommand extends ClientCommand {
       throw e;
     }
     terminal.println(json ? saved.json().toString() : summary(saved));
+  }
+
+  private Parts parts() {
+    Matcher numbers = PART.matcher(part);
+    if (!numbers.matches()) {
+      throw new UsageException("--part is written K/N, such as 2/4");
+    }
+    int uploaders = Integer.parseInt(numbers.group(2));
+    if (uploaders > 1 && id == null) {
+      throw new UsageException("--part needs the same --id on every uploader");
+    }
+    try {
+      return new Parts(Integer.parseInt(numbers.group(1)) - 1, uploaders, connections);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(String.valueOf(e.getMessage()));
+    }
   }
 
   private static String summary(DocumentVersion saved) {

@@ -15,6 +15,7 @@ import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -53,7 +54,6 @@ public final class UploadRoutes {
 
   private void begin(Context context, Caller caller) {
     String document = Objects.requireNonNullElse(context.queryParam("document"), "");
-    ApiServer.audit(context, "document", Requests.name("a document's name", document));
     Json.reply(context, 200, json(uploads.begin(request(context, caller, document, 0))));
   }
 
@@ -148,8 +148,6 @@ public final class UploadRoutes {
   }
 
   private static void replySaved(Context context, Version version) {
-    ApiServer.audit(context, "document", version.getDocument());
-    ApiServer.audit(context, "version", version.getNumber());
     Json.reply(context, 201, json(version));
   }
 
@@ -176,11 +174,10 @@ public final class UploadRoutes {
         .put("activity", status.activity());
     ArrayNode saved = json.putArray("saved");
     for (UploadStatus.Range range : status.saved()) {
-      saved
-          .addObject()
-          .put("start", range.start())
-          .put("end", range.end())
-          .put("last", range.last());
+      ObjectNode item = saved.addObject().put("start", range.start()).put("end", range.end());
+      if (range.ending() != UploadStatus.Ending.CUT) {
+        item.put("ending", range.ending().name().toLowerCase(Locale.ROOT));
+      }
     }
     ArrayNode checks = json.putArray("checks");
     for (UploadStatus.Check check : status.checks()) {

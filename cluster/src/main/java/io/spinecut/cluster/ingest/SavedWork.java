@@ -55,7 +55,7 @@ final class SavedWork {
     List<Link> unlinked = new ArrayList<>();
     for (int request = 0; request < requests.size(); request++) {
       for (SavedSlice slice : requests.get(request).slices) {
-        SliceReport report = SliceReport.fromBytes(slice.getReport().toByteArray());
+        SliceReport report = report(slice);
         unlinked.add(new Link(slice, report, request, report));
       }
     }
@@ -84,8 +84,19 @@ final class SavedWork {
     return false;
   }
 
+  private static SliceReport report(SavedSlice slice) {
+    return SliceReport.fromBytes(slice.getReport().toByteArray());
+  }
+
+  private static UploadStatus.Ending ending(SliceReport report) {
+    if (report.error() != null) {
+      return UploadStatus.Ending.ERROR;
+    }
+    return report.last() ? UploadStatus.Ending.SOURCE : UploadStatus.Ending.CUT;
+  }
+
   private static boolean endsSource(SliceReport report) {
-    return report.last() || report.error() != null;
+    return ending(report) != UploadStatus.Ending.CUT;
   }
 
   int series() {
@@ -135,12 +146,13 @@ final class SavedWork {
   UploadStatus status() {
     List<UploadStatus.Range> saved = new ArrayList<>();
     if (!proven.isEmpty()) {
-      saved.add(new UploadStatus.Range(0, chain.boundary().offset(), chain.isComplete()));
+      saved.add(
+          new UploadStatus.Range(0, chain.boundary().offset(), ending(report(proven.getLast()))));
     }
     for (Link link : stretches()) {
       saved.add(
           new UploadStatus.Range(
-              link.report.from().offset(), link.farthest.to().offset(), endsSource(link.farthest)));
+              link.report.from().offset(), link.farthest.to().offset(), ending(link.farthest)));
     }
     return new UploadStatus(
         upload,

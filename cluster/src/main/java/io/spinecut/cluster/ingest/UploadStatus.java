@@ -24,12 +24,15 @@ public record UploadStatus(
     boolean splittable,
     int activity) {
 
-  /**
-   * Bytes of the source.
-   *
-   * @param last whether it holds the source's end or an error, so that nothing need follow it
-   */
-  public record Range(long start, long end, boolean last) {}
+  /** Bytes of the source. */
+  public record Range(long start, long end, Ending ending) {}
+
+  /** What a range ends with. Only after a cut must more be sent. */
+  public enum Ending {
+    CUT,
+    SOURCE,
+    ERROR
+  }
 
   /** The CRC-32C of bytes of the source. */
   public record Check(long start, long end, int checksum) {}

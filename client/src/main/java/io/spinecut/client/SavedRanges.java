@@ -1,0 +1,64 @@
+package io.spinecut.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A coordinator's account of an upload. */
+record SavedRanges(JsonObject json) {
+  /** Stands for the source's end. */
+  static final long END = Long.MAX_VALUE;
+
+  record Range(long start, long end) {}
+
+  String upload() {
+    return json.text("upload");
+  }
+
+  boolean committed() {
+    return json.text("state").equals("committed");
+  }
+
+  /** Whether more must be sent. */
+  boolean open() {
+    return json.text("state").equals("open");
+  }
+
+  boolean splittable() {
+    return json.flag("splittable");
+  }
+
+  long activity() {
+    return json.count("activity");
+  }
+
+  private List<Range> saved() {
+    return json.objects("saved").stream()
+        .map(range ->
+            new Range(range.number("start"), range.has("ending") ? END : range.number("end")))
+        .toList();
+  }
+
+  /** Where to go on with a range: after the last of it that is saved. */
+  long resumePoint(Range wanted) {
+    long point = open() ? wanted.start : END;
+    for (Range range : saved()) {
+      point = range.start < wanted.end ? Math.max(point, range.end) : point;
+    }
+    return point;
+  }
+
+  List<Range> gaps() {
+    List<Range> gaps = new ArrayList<>();
+    long position = open() ? 0 : END;
+    for (Range range : saved()) {
+      if (range.start > position) {
+        gaps.add(new Range(position, range.start));
+      }
+      position = Math.max(position, range.end);
+    }
+    if (position != END) {
+      gaps.add(new Range(position, END));
+    }
+    return gaps;
+  }
+}
