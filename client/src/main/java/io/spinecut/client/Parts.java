@@ -22,9 +22,7 @@ public record Parts(int index, int uploaders, int connections) {
     }
   }
 
-  /**
-   * Where a connection's range starts; with {@code connections}, where this uploader's part ends.
-   */
+  /** Where a connection's range starts; one past the last, where this uploader's part ends. */
   public long start(int connection, long size) {
     long ranges = (long) uploaders * connections;
     long range = (long) index * connections + connection;

@@ -74,10 +74,10 @@ final class IngestCommand extends ClientCommand {
   protected void run() throws IOException {
     Source source = SourceOptions.open(file, terminal);
     String uploadId = id != null ? id : Ids.next();
-    var upload =
-        new Upload(
-            uploadId, document, input.format(file).toString(), source, input.dtd(), ifVersion);
-    long size = source.size().orElse(Meter.UNKNOWN);
+    Parts parts = parts();
+    long whole = source.size().orElse(0);
+    long size =
+        whole == 0 ? Meter.UNKNOWN : parts.start(connections, whole) - parts.start(0, whole);
     DocumentVersion saved;
     try (Meter meter = Meter.ofBytes(terminal)) {
       LongConsumer progress = sent -> meter.update(sent, size, "");
@@ -85,7 +85,7 @@ final class IngestCommand extends ClientCommand {
         source = new UnpackedSource(source, progress);
         progress = _ -> {};
       }
-      String format = input.format(file);
+      String format = input.format(file).toString();
       saved =
           client()
               .ingest(

@@ -38,14 +38,20 @@ public final class IngestWorker {
   private final StorageService files;
   private final IngestService.Network network;
   private final Compute compute;
+  private final TileLimits tiles;
 
   /** {@code files} is this worker's own service. */
   public IngestWorker(
-      WorkerStore store, StorageService files, IngestService.Network network, Compute compute) {
+      WorkerStore store,
+      StorageService files,
+      IngestService.Network network,
+      Compute compute,
+      TileLimits tiles) {
     this.store = store;
     this.files = files;
     this.network = network;
     this.compute = compute;
+    this.tiles = tiles;
   }
 
   /** The buffer starts with the payload, and has room for the tokenizer's padding after it. */
@@ -57,7 +63,7 @@ public final class IngestWorker {
         request.getTarget(),
         FileName.Kind.DRAFT,
         slice.from().offset(),
-        out -> prolog.tokenize(slice, out, TileLimits.DEFAULT).toBytes());
+        out -> prolog.tokenize(slice, out, tiles).toBytes());
   }
 
   public void extract(ExtractRequest request, OutputStream out) {

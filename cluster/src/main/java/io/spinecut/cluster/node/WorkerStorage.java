@@ -14,6 +14,7 @@ import io.spinecut.cluster.storage.StorageEndpoint;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.tree.TileLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -44,7 +45,8 @@ public final class WorkerStorage implements AutoCloseable {
             store,
             files,
             address -> new RemoteIngest(channels.get(address), settings.callTimeout()),
-            new BackgroundThreads(Runtime.getRuntime().availableProcessors()));
+            new BackgroundThreads(Runtime.getRuntime().availableProcessors()),
+            TileLimits.DEFAULT);
     long memoryBytes = Runtime.getRuntime().maxMemory() / 3;
     services = List.of(new StorageEndpoint(files), new IngestEndpoint(ingest, memoryBytes));
     // Workers that start together should not all scrub together.
