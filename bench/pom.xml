@@ -14,6 +14,11 @@
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml</groupId>
+      <artifactId>aalto-xml</artifactId>
+      <version>1.3.3</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -19,6 +19,7 @@ final class AttributeReader {
   private static final int MAX_BYTES =
       TokenSink.MAX_ATTRIBUTE_BYTES - 3 * Limits.DEFAULT_ATTRIBUTE_BYTES;
 
+  private static final int MAX_COUNT = 60_000;
   private static final int NO_QUOTE = 0;
 
   private final TokenSink sink;
@@ -29,6 +30,7 @@ final class AttributeReader {
       (text, length) -> normalize(text, 0, length, NO_QUOTE);
   private Set<String> namespaces = new HashSet<>();
   private int totalBytes;
+  private int count;
 
   AttributeReader(TokenSink sink, Dtd dtd, References references) {
     this.sink = sink;
@@ -41,6 +43,7 @@ final class AttributeReader {
     List<Dtd.Attribute> declared =
         dtd.hasAttributes() ? dtd.attributesOf(text(in, elementStart, elementEnd)) : List.of();
     totalBytes = 0;
+    count = 0;
     int at = elementEnd;
     while (in[at] != '>' && in[at] != '/') {
       if (!Bytes.isSpace(in[at])) {
@@ -67,6 +70,7 @@ final class AttributeReader {
     int close = plainEnd(in, open + 1, quote);
     boolean tokenized = dtd.hasAttributes() && isTokenized(declared, text(in, name, nameEnd));
     if (in[close] == quote && !tokenized) {
+      charge(close - name, close);
       add(in, name, nameEnd, in, open + 1, close);
       return close + 1;
     }
@@ -75,6 +79,7 @@ final class AttributeReader {
     if (tokenized) {
       collapseSpaces();
     }
+    charge(nameEnd - name + value.length(), close);
     add(in, name, nameEnd, value.bytes(), 0, value.length());
     return close + 1;
   }
@@ -140,11 +145,15 @@ final class AttributeReader {
     return references.end();
   }
 
-  private void add(byte[] in, int name, int nameEnd, byte[] bytes, int from, int to) {
-    totalBytes += nameEnd - name + to - from;
-    if (totalBytes > MAX_BYTES) {
-      throw tooLong(name);
+  private void charge(int bytes, int place) {
+    totalBytes += bytes;
+    if (totalBytes > MAX_BYTES || ++count > MAX_COUNT) {
+      throw tooLong(place);
     }
+  }
+
+  private void add(byte[] in, int name, int nameEnd, byte[] bytes, int from, int to) {
+
     boolean fresh =
         in[name] == 'x' && isNamespace(in, name, nameEnd)
             ? namespaces.add(text(in, name, nameEnd))
@@ -199,6 +208,7 @@ final class AttributeReader {
   }
 
   private static Malformed tooLong(int place) {
-    return new Malformed(place, "TOO_LONG", "the attributes of one element reach 16 MiB");
+    return new Malformed(
+        place, "TOO_LONG", "an element's attributes reach 16 MiB or number over 60,000");
   }
 }

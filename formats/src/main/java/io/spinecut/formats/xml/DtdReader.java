@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
@@ -31,6 +31,7 @@ import org.xml.sax.ext.DefaultHandler2;
  */
 final class DtdReader extends DefaultHandler2 {
   private static final String SUPPLIED = "spinecut:supplied-dtd";
+  private static final Pattern SUPPLEMENTARY = Pattern.compile("[\\x{10000}-\\x{10ffff}]");
   private static final Map<String, Integer> PARSER_LIMITS =
       Map.of(
           "jdk.xml.entityExpansionLimit", 100_000,
@@ -40,24 +41,24 @@ final class DtdReader extends DefaultHandler2 {
           "jdk.xml.elementAttributeLimit", 0,
           "jdk.xml.maxXMLNameLimit", Limits.NAME_BYTES);
 
-  private final byte[] supplied;
+  private final String supplied;
   private final Map<String, @Nullable String> entities = new LinkedHashMap<>();
   private final List<Dtd.Attribute> attributes = new ArrayList<>();
   private final Map<String, Integer> defaultBytes = new HashMap<>();
   private @Nullable Locator locator;
   private boolean complete;
 
-  private DtdReader(byte[] supplied) {
+  private DtdReader(String supplied) {
     this.supplied = supplied;
   }
 
   /** Reads a prolog that ends with its DOCTYPE and has no XML declaration. */
   static Dtd read(String prolog) throws SAXParseException {
-    return new DtdReader(new byte[0]).parse(prolog);
+    return new DtdReader("").parse(prolog);
   }
 
   /** Reads an internal subset and then an external one, so that the first takes precedence. */
-  static Dtd read(String internalSubset, byte[] external) throws SAXParseException {
+  static Dtd read(String internalSubset, String external) throws SAXParseException {
     return new DtdReader(external)
         .parse("<!DOCTYPE x SYSTEM '" + SUPPLIED + "' [" + internalSubset + "]>");
   }
@@ -75,9 +76,7 @@ final class DtdReader extends DefaultHandler2 {
       reader.setDTDHandler(this);
       reader.setErrorHandler(this);
       reader.setEntityResolver(this);
-      var source = new InputSource(new StringReader(prolog + "<x/>"));
-      source.setSystemId(XmlHeader.SYSTEM_ID);
-      reader.parse(source);
+      reader.parse(source(prolog + "<x/>", XmlHeader.SYSTEM_ID));
     } catch (SAXParseException e) {
       throw e;
     } catch (ParserConfigurationException e) {
@@ -104,15 +103,25 @@ final class DtdReader extends DefaultHandler2 {
 
   @Override
   public InputSource resolveEntity(String name, String publicId, String base, String systemId) {
-    var source =
-        new InputSource(
-            new ByteArrayInputStream(SUPPLIED.equals(systemId) ? supplied : new byte[0]));
-    source.setSystemId(SUPPLIED);
+    return source(SUPPLIED.equals(systemId) ? supplied : "", SUPPLIED);
+  }
+
+  /** The JDK's parser drops characters beyond U+FFFF from an entity, unless they are references. */
+  private static InputSource source(String text, String systemId) {
+    String spelled =
+        SUPPLEMENTARY.matcher(text).replaceAll(match -> "&#" + match.group().codePointAt(0) + ";");
+    var source = new InputSource(new StringReader(spelled));
+    source.setSystemId(systemId);
     return source;
   }
 
   @Override
-  public void internalEntityDecl(String name, String value) {
+  public void internalEntityDecl(String name, String value) throws SAXException {
+    if (name.startsWith("%") && SUPPLEMENTARY.matcher(value).find()) {
+      throw new SAXParseException(
+          "a parameter entity may not hold a character beyond U+FFFF; write it as &#38;#x...;",
+          locator);
+    }
     declare(name, value);
   }
 

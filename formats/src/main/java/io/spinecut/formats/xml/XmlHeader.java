@@ -10,9 +10,12 @@ import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Locator;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.input.XmlStreamReader;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXParseException;
 
@@ -161,8 +164,16 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     if (externalDtd.length > Limits.MARKUP_BYTES) {
       throw SpinecutException.invalid("TOO_LONG", "The DTD file is larger than 16 MiB");
     }
-    try {
-      return DtdReader.read(subset, externalDtd);
+    try (var stated = XmlStreamReader.builder().setByteArray(externalDtd).get()) {
+      String text =
+          Charset.forName(stated.getEncoding())
+              .newDecoder()
+              .decode(ByteBuffer.wrap(externalDtd))
+              .toString();
+      return DtdReader.read(subset, text.startsWith("\ufeff") ? text.substring(1) : text);
+    } catch (IOException | IllegalArgumentException e) {
+      throw SpinecutException.invalid(
+          "BAD_ENCODING", "The DTD file isn't in the encoding that it declares, or else in UTF-8");
     } catch (SAXParseException e) {
       throw SpinecutException.invalid(
           "MALFORMED_DTD", "Line " + e.getLineNumber() + " of the DTD file: " + e.getMessage());

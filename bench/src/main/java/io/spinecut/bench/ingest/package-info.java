@@ -1,0 +1,2 @@
+/** Ingest speed and stored size, beside Aalto and Jackson. */
+package io.spinecut.bench.ingest;

@@ -1,0 +1,84 @@
+package io.spinecut.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The tokenizers against Woodstox and Jackson, and against themselves under other cuts. */
+class DifferentialTest {
+  private static final int MUTATIONS = Integer.getInteger("spinecut.mutations", 600);
+
+  @ParameterizedTest
+  @EnumSource
+  void samplesCutAtEveryByteMatchThePeer(Format format) {
+    for (String sample : Samples.of(format)) {
+      assertThat(Cuts.everywhere(sample, format))
+          .doesNotStartWith("!")
+          .isEqualTo(Peers.read(sample.getBytes(UTF_8), format));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyPrefixHasOneOutcome(Format format) {
+    for (String sample : Samples.of(format)) {
+      for (int length = 0; length <= sample.length(); length++) {
+        TokenizerProperties.check(sample.substring(0, length).getBytes(UTF_8), format);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedSamplesHaveOneOutcome(Format format) {
+    var random = new Random(format.ordinal());
+    List<String> samples = Samples.of(format).stream().filter(text -> !text.isEmpty()).toList();
+    for (int i = 0; i < MUTATIONS; i++) {
+      byte[] source = samples.get(random.nextInt(samples.size())).getBytes(UTF_8);
+      for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
+        source = splice(source, random);
+      }
+      TokenizerProperties.check(source, format);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyShapeMatchesThePeerAndItsGuessesHold(Shape shape) {
+    for (Format format : Format.values()) {
+      Notation notation = Notation.valueOf(format.name());
+      if (!shape.supports(notation)) {
+        continue;
+      }
+      byte[] source = SyntheticDocument.ofSize(shape, notation, 300_000, 0, 7).toBytes();
+      IngestOptions options = Outcome.whole(format).withChunkBytes(20_011).withThreads(2);
+      String expected = Peers.read(source, format);
+      Cuts.assertSame(Outcome.of(source, options), expected, format + " in slices");
+      var ranges = new RangeIngest(source, options);
+      Cuts.assertSame(ranges.outcome(source.length / 7 + 1), expected, format + " in ranges");
+      assertThat(ranges.guesses()).isEqualTo(6);
+      assertThat(ranges.refuted()).isZero();
+      Cuts.assertSame(Outcome.of(Outcome.exported(source, options), options), expected, "export");
+    }
+  }
+
+  /** Replaces up to three bytes with up to three from elsewhere in the source. */
+  private static byte[] splice(byte[] source, Random random) {
+    int at = random.nextInt(source.length + 1);
+    int resume = Math.min(source.length, at + random.nextInt(4));
+    int from = random.nextInt(source.length + 1);
+    var out = new ByteArrayOutputStream();
+    out.write(source, 0, at);
+    out.write(source, from, Math.min(source.length - from, random.nextInt(4)));
+    out.write(source, resume, source.length - resume);
+    return out.toByteArray();
+  }
+}

@@ -1,0 +1,130 @@
+package io.spinecut.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.SourceSlice;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Encodings and compression. */
+class EncodingTest {
+  private static final IngestOptions XML = Outcome.whole(Format.XML);
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-8, UTF-8, true, é€𝄞",
+    "UTF-16, UTF-16LE, true, é€𝄞",
+    "UTF-16, UTF-16BE, true, é€𝄞",
+    "UTF-16, UTF-16LE, false, é€𝄞",
+    "ISO-8859-1, ISO-8859-1, false, café",
+    "windows-1251, windows-1251, false, привет",
+    "Shift_JIS, Shift_JIS, false, 表ソ能",
+    "UTF-16, UTF-8, true, é€",
+    "UTF-16, UTF-8, false, é€",
+    "UTF-8, UTF-16LE, true, é€",
+    "ISO-8859-1, UTF-8, true, é€",
+    "ISO-8859-1, windows-1252, false, “é€”"
+  })
+  void readsWhatIsSaved(String declared, String saved, boolean mark, String text) {
+    String source =
+        (mark ? "\ufeff" : "") + declaration(declared) + "<a><b>" + text + "</b><c/></a>";
+    assertThat(Cuts.everywhere(source.getBytes(Charset.forName(saved)), XML))
+        .isEqualTo("(a(b '" + text + "')(c))");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-8, ISO-8859-1, isn't valid UTF-8",
+    "ISO-8859-1, UTF-8, is saved as UTF-8",
+    "klingon, UTF-8, is unknown",
+    "ISO-2022-JP, UTF-8, isn't supported",
+    "UTF-32, UTF-32, UTF-32"
+  })
+  void refusesWhatItCannotReadRight(String declared, String saved, String cause) {
+    String source = declaration(declared) + "<a><b/>café</a>";
+    assertThat(Cuts.everywhere(source.getBytes(Charset.forName(saved)), XML))
+        .matches("![A-Z]+_ENCODING.*")
+        .contains(cause);
+  }
+
+  @Test
+  void placesErrorsInBytesOfTheSource() {
+    assertThat(Cuts.everywhere("\ufeff<a>€\n<b/></x>".getBytes(UTF_16LE), XML))
+        .startsWith("!MISMATCHED_TAG Line 2, byte 20");
+  }
+
+  @Test
+  void readsJsonAsWindowsSavesIt() {
+    for (Charset charset : List.of(UTF_8, UTF_16LE)) {
+      assertThat(Cuts.everywhere("\ufeff[\"é\"]\r\n".getBytes(charset), Outcome.whole(Format.JSON)))
+          .isEqualTo("(json:array(_:string 'é'))");
+    }
+  }
+
+  @Test
+  void resumesAnEncodedSourceFromEveryBoundary() throws IOException {
+    // The later text is valid UTF-8 by chance, which matters only before the encoding is confirmed.
+    String text = declaration("ISO-8859-1") + "<a><b>é</b><c>Ã©</c><d>Ã©</d></a>";
+    for (byte[] source : List.of(text.getBytes(ISO_8859_1), text.getBytes(UTF_16LE))) {
+      Splitter splitter = Splitter.open(new ByteArrayInputStream(source), Format.XML, null, 1);
+      List<SourceSlice> slices = drain(splitter);
+      assertThat(slices).hasSizeGreaterThan(3);
+      for (int i = 0; i < slices.size(); i++) {
+        Boundary from = slices.get(i).from();
+        var rest = new ByteArrayInputStream(source, (int) from.offset(), source.length);
+        assertThat(drain(Splitter.resume(rest, splitter.prolog(), from, 1)))
+            .map(SourceSlice::payload)
+            .isEqualTo(slices.stream().skip(i).map(SourceSlice::payload).toList());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz", "zstd"})
+  void unpacksConcatenatedMembersAndRefusesATruncatedOne(String codec) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    for (String part : List.of("<a>one", "two</a>")) {
+      try (OutputStream out =
+          new CompressorStreamFactory().createCompressorOutputStream(codec, packed)) {
+        out.write(part.getBytes(UTF_8));
+      }
+    }
+    byte[] source = packed.toByteArray();
+    assertThat(Outcome.of(source, XML)).isEqualTo("(a 'onetwo')");
+    assertThat(Outcome.of(Arrays.copyOf(source, source.length - 2), XML))
+        .startsWith("!BAD_COMPRESSION");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.JSON, JSON", "a.ndjson.gz, JSONL", "a.json.d/map.osm.bz2, XML", "-, XML"})
+  void tellsTheFormatFromAName(String name, Format format) {
+    assertThat(Format.ofFileName(name)).isEqualTo(format);
+  }
+
+  private static List<SourceSlice> drain(Splitter splitter) throws IOException {
+    List<SourceSlice> slices = new ArrayList<>();
+    for (SourceSlice slice; (slice = splitter.next()) != null; ) {
+      slices.add(slice.copy());
+    }
+    return slices;
+  }
+
+  private static String declaration(String encoding) {
+    return "<?xml version=\"1.0\" encoding=\"" + encoding + "\"?>";
+  }
+}
