@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -39,6 +40,15 @@ public final class Execution {
         .setParameterExceptionHandler((e, _) -> reportUsage(e, err))
         .setExecutionExceptionHandler((e, _, _) -> report(e, err))
         .execute(arguments);
+  }
+
+  /** Runs a command whose fields are already set. */
+  static int run(Callable<Integer> command, Terminal terminal) {
+    try {
+      return command.call();
+    } catch (Exception e) {
+      return report(e, terminal.err());
+    }
   }
 
   private static int reportUsage(ParameterException e, PrintStream err) {

@@ -1,6 +1,8 @@
 package io.spinecut.cli;
 
+import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.command.Commands;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -30,6 +32,10 @@ public final class Main {
 
   /** Runs one command and returns its exit status. */
   public static int run(Terminal terminal, String... arguments) {
+    Optional<BaseCommand> plain = Commands.plainQuery(terminal, arguments);
+    if (plain.isPresent()) {
+      return Execution.run(plain.get(), terminal);
+    }
     CommandLine root = new CommandLine(new Main());
     Commands.addTo(root, terminal, arguments.length == 0 ? "" : arguments[0]);
     return Execution.run(root, terminal, arguments);

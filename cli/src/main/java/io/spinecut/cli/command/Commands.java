@@ -2,6 +2,7 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine;
 
 /** The list of commands. */
@@ -38,6 +39,20 @@ public final class Commands {
     for (String name : NAMES.contains(wanted) ? List.of(wanted) : NAMES) {
       root.addSubcommand(name, create(name, terminal));
     }
+  }
+
+  /** {@code query NAME QUERY} with no option needs no parser, which would take half of its time. */
+  public static Optional<BaseCommand> plainQuery(Terminal terminal, String... arguments) {
+    if (arguments.length != 3
+        || !arguments[0].equals("query")
+        || arguments[1].startsWith("-")
+        || arguments[2].startsWith("-")) {
+      return Optional.empty();
+    }
+    QueryCommand command = new QueryCommand(terminal);
+    command.document = arguments[1];
+    command.query = arguments[2];
+    return Optional.of(command);
   }
 
   private static Object create(String name, Terminal terminal) {

@@ -40,7 +40,7 @@ final class QueryCommand extends ClientCommand {
   @Option(names = "--version", paramLabel = "N", description = "Default: the latest.")
   @Nullable Long version;
 
-  @Mixin RowOptions rows;
+  @Mixin RowOptions rows = new RowOptions();
 
   @Option(names = "--json", description = "Print the API's whole reply, with one page of rows.")
   boolean json;

@@ -17,6 +17,12 @@ final class QueryText {
   private QueryText() {}
 
   static String resolve(String argument, Terminal terminal) throws IOException {
+    // The JVM puts this character wherever it could not decode an argument.
+    if (argument.indexOf('\uFFFD') >= 0) {
+      throw SpinecutException.invalid(
+          "BAD_ENCODING",
+          "the query is not in this locale's encoding; pass - and pipe it as UTF-8");
+    }
     if (!argument.equals("-")) {
       return argument;
     }

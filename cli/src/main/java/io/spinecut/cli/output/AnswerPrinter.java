@@ -36,11 +36,10 @@ public final class AnswerPrinter {
 
   /** A scalar is printed as it is in every format, and an empty sequence prints nothing. */
   public void print(Answer answer) throws IOException {
-    switch (answer) {
-      case Scalar scalar when scalar.type() == Answer.Type.EMPTY -> {}
-      case Scalar scalar -> terminal.println(scalar.text());
-      case Table page when page.rows().isEmpty() -> {}
-      case Table page -> print(page);
+    if (answer instanceof Scalar scalar && scalar.type() != Answer.Type.EMPTY) {
+      terminal.println(scalar.text());
+    } else if (answer instanceof Table page && !page.rows().isEmpty()) {
+      print(page);
     }
   }
 

@@ -44,6 +44,7 @@ public final class Training {
     var terminal =
         new Terminal(InputStream.nullInputStream(), system.out(), system.err(), environment, false);
     int status = Main.run(terminal, "query", "d", "1", "--limit", "1", "--output", "csv");
+    status |= Main.run(terminal, "query", "d", "1");
     status |= Main.run(terminal, "ls");
     server.stop(0);
     System.exit(status);
