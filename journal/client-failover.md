@@ -1,0 +1,22 @@
+# Failing over from a paused coordinator
+
+**Problem.** A killed coordinator resets its connections, and a client moves on at once. A paused one
+accepts the connection and says nothing, which is also what a healthy one does during a long query.
+The extra wait may be 3 s at most, and the goal is 1.5 s.
+
+| Option | Verdict (reasoned, unless a figure is given) |
+|---|---|
+| A read timeout near 1 s | Every slow query would be dropped and sent elsewhere. That coordinator adopts it and runs it again, so overload would feed itself |
+| Hedge every request after a fixed delay | The same duplication, for each query slower than the delay |
+| Very short long-polls, and treat a late 202 as death | Works, but a waiting query repeats its request several times a second |
+| **Probe `/health` while a reply is late** | Chosen. It asks the right question, costs no catalog work, and one probe serves all of a client's requests |
+
+The probe starts after 0.2 s of silence. After 0.6 s with no sign of life, the request also goes to the
+next coordinator. The first attempt stays open, so a false alarm, such as a long collection pause, costs
+one duplicate run and no waiting; the ledger keeps it to one answer.
+
+A query that gets 202 goes back to the same coordinator. Taking turns there would have each
+coordinator adopt it in turn.
+
+`rm` is the one request that isn't safe to repeat: a late duplicate could remove a version stored
+after the first had been acknowledged. It fails over only if the connection was never made.
