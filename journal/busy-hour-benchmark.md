@@ -7,7 +7,7 @@
 | A closed loop slows its arrivals when the cluster stalls | Arrivals are drawn beforehand, and a wait counts from the planned time |
 | One shared client learns of a paused coordinator once, for everybody | 250 clients, each of which must find out for itself |
 | At 4 queries a second, a fault can fall between queries | Six more arrive within 0.1 s of it, one of them just before |
-| The checker or the generator competes with the cluster, or is skipped for speed | Answers to hundreds of variants of each query come from one sequential pass, before the clock starts |
+| The checker competes with the cluster, or is skipped for speed | Answers to hundreds of variants of each query come from one sequential pass, before the clock starts |
 | The popular document is the easy one | The most popular is the largest, and a caterpillar |
 | A throttled re-ingest | It runs flat out |
 
