@@ -44,7 +44,7 @@ interface FoldKernel {
    * @param spine the matrix that a summarizing kernel carries up the spine, in place of terms
    */
   void run(
-      int[] depths,
+      char[] depths,
       int from,
       int to,
       int spineDepth,

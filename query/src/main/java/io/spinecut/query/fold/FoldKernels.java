@@ -149,7 +149,7 @@ final class FoldKernels {
 
   /** Takes the row's totals off the stacks, and reads its coefficients. */
   private void loadRow() {
-    code.aload(DEPTHS).iload(ROW).iaload().istore(depth);
+    code.aload(DEPTHS).iload(ROW).caload().istore(depth);
     for (int total = 0; total < totals; total++) {
       code.aload(stacks[total]).iload(depth).iconst_1().iadd().dup2().laload().lstore(seen[total]);
       code.loadConstant(form.identity(total)).lastore();

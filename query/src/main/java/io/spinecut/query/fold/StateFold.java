@@ -78,21 +78,21 @@ public final class StateFold extends Homomorphism<Long, byte[]> {
 
   /** Folds rows in reverse, noting their states, down to the first that is above {@code limit}. */
   private static int fold(
-      int[] depths, long[] tables, byte[] stack, byte[] found, int last, int limit) {
+      char[] depths, long[] tables, int[] stack, byte[] found, int last, int limit) {
     int row = last;
     for (; row >= 0 && depths[row] >= limit; row--) {
       int depth = depths[row];
-      byte state = stack[depth + 1];
+      int state = stack[depth + 1];
       stack[depth + 1] = 0;
-      stack[depth] |= (byte) lookUp(tables[row], state);
-      found[row] = state;
+      stack[depth] |= lookUp(tables[row], state);
+      found[row] = (byte) state;
     }
     return row;
   }
 
-  private static byte[] stack(Shape shape) {
-    byte[] stack = shape.scratch().bytes();
-    Arrays.fill(stack, 0, shape.height() + 2, (byte) 0);
+  private static int[] stack(Shape shape) {
+    int[] stack = shape.scratch().ints();
+    Arrays.fill(stack, 0, shape.height() + 2, 0);
     return stack;
   }
 
@@ -108,24 +108,24 @@ public final class StateFold extends Homomorphism<Long, byte[]> {
   @Override
   public Long summarize(Frame frame) {
     Shape shape = frame.shape();
-    int[] depths = shape.depths();
+    char[] depths = shape.depths();
     int hole = shape.hole();
     long[] tables = tables(frame, 0);
-    byte[] stack = stack(shape);
+    int[] stack = stack(shape);
     byte[] found = frame.scratch().bytes();
     long spine = 0;
     int row = shape.rows() - 1;
     if (hole >= 0) {
       for (; row > hole; row--) {
         int depth = depths[row];
-        stack[depth] |= (byte) lookUp(tables[row], stack[depth + 1]);
+        stack[depth] |= lookUp(tables[row], stack[depth + 1]);
         stack[depth + 1] = 0;
       }
       spine = hole();
       // Once the table is the same in every state, the hole no longer matters.
       for (int level = depths[hole]; level > 0; level--) {
         if (spine == everywhere(lookUp(spine, 0))) {
-          stack[level] |= (byte) lookUp(spine, 0);
+          stack[level] |= lookUp(spine, 0);
           spine = 0;
           break;
         }

@@ -123,6 +123,18 @@ public final class Lanes {
     }
   }
 
+  /** A byte of 1 for each row of the mask, and of 0 for the others. */
+  public static byte[] toBytes(long[] mask, byte[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      for (int lane = 0; lane < 64; lane += BYTES.length()) {
+        ByteVector.zero(BYTES)
+            .blend((byte) 1, VectorMask.fromLong(BYTES, mask[word] >>> lane))
+            .intoArray(into, word * 64 + lane);
+      }
+    }
+    return into;
+  }
+
   /** The rows whose byte has a given bit. */
   public static long[] havingBit(byte[] values, int bit, long[] into, int rows) {
     for (int word = 0, words = Bits.words(rows); word < words; word++) {

@@ -27,7 +27,7 @@ public final class LongScans {
     if (axis == Axis.BEFORE || axis == Axis.AFTER) {
       running(axis == Axis.BEFORE ? 1 : -1, sum, values, outside, into, rows);
     } else {
-      int[] depths = shape.depths();
+      char[] depths = shape.depths();
       long[] stack = shape.scratch().longs();
       if (axis.looksInside()) {
         Arrays.fill(stack, 0, shape.height() + 2, identity);
@@ -50,7 +50,7 @@ public final class LongScans {
     return sum ? left + right : Math.max(left, right);
   }
 
-  private static void parent(int[] depths, long[] values, long[] stack, long[] into, int rows) {
+  private static void parent(char[] depths, long[] values, long[] stack, long[] into, int rows) {
     for (int row = 0; row < rows; row++) {
       int depth = depths[row];
       into[row] = stack[depth];
@@ -59,7 +59,7 @@ public final class LongScans {
   }
 
   private static void ancestor(
-      boolean sum, int[] depths, long[] values, long[] stack, long[] into, int rows) {
+      boolean sum, char[] depths, long[] values, long[] stack, long[] into, int rows) {
     for (int row = 0; row < rows; row++) {
       int depth = depths[row];
       long seen = stack[depth];
@@ -69,7 +69,7 @@ public final class LongScans {
   }
 
   private static void upward(
-      boolean sum, boolean deep, int[] depths, long[] values, long[] stack, long[] into, int rows) {
+      boolean sum, boolean deep, char[] depths, long[] values, long[] stack, long[] into, int rows) {
     long identity = sum ? 0 : Long.MIN_VALUE;
     for (int row = rows - 1; row >= 0; row--) {
       int depth = depths[row];
@@ -82,7 +82,7 @@ public final class LongScans {
   }
 
   private static void sibling(
-      int step, boolean sum, int[] depths, long[] values, long[] stack, long[] into, int rows) {
+      int step, boolean sum, char[] depths, long[] values, long[] stack, long[] into, int rows) {
     long identity = sum ? 0 : Long.MIN_VALUE;
     for (int done = 0, row = step > 0 ? 0 : rows - 1; done < rows; done++, row += step) {
       int depth = depths[row];

@@ -18,9 +18,10 @@ public final class Scratch {
   private final Shelf<long[]> masks = new Shelf<>(capacity -> new long[capacity / 64 + 2]);
   private final Shelf<long[]> longs = new Shelf<>(long[]::new);
   private final Shelf<int[]> ints = new Shelf<>(int[]::new);
+  private final Shelf<char[]> chars = new Shelf<>(char[]::new);
   private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
   private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 2]);
-  private final List<Shelf<?>> shelves = List.of(masks, longs, ints, bytes, parentheses);
+  private final List<Shelf<?>> shelves = List.of(masks, longs, ints, chars, bytes, parentheses);
   private int capacity;
   private int rows;
   private long @Nullable [] all;
@@ -69,6 +70,10 @@ public final class Scratch {
 
   public int[] ints() {
     return ints.lend();
+  }
+
+  public char[] chars() {
+    return chars.lend();
   }
 
   public byte[] bytes() {
