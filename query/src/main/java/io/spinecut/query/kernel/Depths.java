@@ -40,8 +40,8 @@ final class Depths {
   }
 
   /**
-   * Writes each row's depth, which is twice its number less the place of its open, and returns a bound
-   * on them.
+   * Writes each row's depth, which is twice its number less the place of its open, and returns a
+   * bound on them.
    */
   static int decode(long[] parentheses, int rows, char[] depths) {
     int row = 0;
@@ -53,7 +53,11 @@ final class Depths {
         ShortVector lanes = ShortVector.zero(SHORTS).addIndex(1);
         for (int at = 0; at < 64; at += 32) {
           ShortVector places = lanes.compress(VectorMask.fromLong(SHORTS, bits >>> at));
-          lanes.add(lanes).sub(places).add((short) (2 * row - 64 * word - at)).intoCharArray(depths, row);
+          lanes
+              .add(lanes)
+              .sub(places)
+              .add((short) (2 * row - 64 * word - at))
+              .intoCharArray(depths, row);
           row += Integer.bitCount((int) (bits >>> at));
         }
       } else {
@@ -69,7 +73,9 @@ final class Depths {
     return Math.min(height, rows);
   }
 
-  /** The first row from {@code from} on whose depth is at most {@code limit}; past the last, 0 is. */
+  /**
+   * The first row from {@code from} on whose depth is at most {@code limit}; past the last, 0 is.
+   */
   static int nextAtMost(char[] depths, int limit, int from) {
     for (int row = from; ; row += STEP) {
       long bits = atMost(depths, row, limit);
@@ -91,7 +97,10 @@ final class Depths {
     return -1;
   }
 
-  /** Clears from the mask the rows between {@code from} and {@code to} that are deeper than the limit. */
+  /**
+   * Clears from the mask the rows between {@code from} and {@code to} that are deeper than the
+   * limit.
+   */
   static void retainAtMost(char[] depths, int limit, long[] mask, int from, int to) {
     for (int word = from >>> 6, words = Bits.words(to); word < words; word++) {
       long bits = 0;
@@ -103,17 +112,21 @@ final class Depths {
   }
 
   private static long atMost(char[] depths, int from, int limit) {
-    return signed(depths, from).compare(VectorOperators.LE, (short) (limit ^ Short.MIN_VALUE)).toLong();
+    return signed(depths, from)
+        .compare(VectorOperators.LE, (short) (limit ^ Short.MIN_VALUE))
+        .toLong();
   }
 
   /** Depths shifted into the signed range, in which every processor compares. */
   private static ShortVector signed(char[] depths, int from) {
-    return ShortVector.fromCharArray(SHORTS, depths, from).lanewise(VectorOperators.XOR, Short.MIN_VALUE);
+    return ShortVector.fromCharArray(SHORTS, depths, from)
+        .lanewise(VectorOperators.XOR, Short.MIN_VALUE);
   }
 
   /**
-   * Writes the ancestors of the marked rows. A row is one if every row after it, up to and including
-   * the next mark, is deeper; so this is a running minimum, backward, that starts afresh at each mark.
+   * Writes the ancestors of the marked rows. A row is one if every row after it, up to and
+   * including the next mark, is deeper; so this is a running minimum, backward, that starts afresh
+   * at each mark.
    */
   static void ancestors(char[] depths, long[] marks, long[] into, int last) {
     ShortVector carried = ShortVector.broadcast(SHORTS, Short.MIN_VALUE);
@@ -148,6 +161,7 @@ final class Depths {
   }
 
   private static ShortVector reach(ShortVector least, VectorShuffle<Short> later, long open) {
-    return least.lanewise(VectorOperators.MIN, least.rearrange(later), VectorMask.fromLong(SHORTS, open));
+    return least.lanewise(
+        VectorOperators.MIN, least.rearrange(later), VectorMask.fromLong(SHORTS, open));
   }
 }

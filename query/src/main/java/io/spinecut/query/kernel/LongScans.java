@@ -69,7 +69,13 @@ public final class LongScans {
   }
 
   private static void upward(
-      boolean sum, boolean deep, char[] depths, long[] values, long[] stack, long[] into, int rows) {
+      boolean sum,
+      boolean deep,
+      char[] depths,
+      long[] values,
+      long[] stack,
+      long[] into,
+      int rows) {
     long identity = sum ? 0 : Long.MIN_VALUE;
     for (int row = rows - 1; row >= 0; row--) {
       int depth = depths[row];

@@ -13,7 +13,8 @@ public final class MaskScans {
       return scratch.none();
     }
     return switch (axis) {
-      case CHILD -> coversEveryChild(shape, marks) ? realParents(shape) : oneLevel(shape, axis, marks);
+      case CHILD ->
+          coversEveryChild(shape, marks) ? realParents(shape) : oneLevel(shape, axis, marks);
       case PARENT, PRECEDING_SIBLING, FOLLOWING_SIBLING -> oneLevel(shape, axis, marks);
       case ANCESTOR -> descendantsOf(shape, marks);
       case DESCENDANT -> ancestorsOf(shape, marks);
@@ -22,7 +23,9 @@ public final class MaskScans {
     };
   }
 
-  /** Runs a stack indexed by depth over the marks as bytes, replacing each with what its row sees. */
+  /**
+   * Runs a stack indexed by depth over the marks as bytes, replacing each with what its row sees.
+   */
   private static long[] oneLevel(Shape shape, Axis axis, long[] marks) {
     Scratch scratch = shape.scratch();
     int rows = shape.rows();

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import jdk.incubator.vector.ShortVector;
 
-/** What the processor has that the Vector API would otherwise emulate, a hundred times more slowly. */
+/**
+ * What the processor has that the Vector API would otherwise emulate, a hundred times more slowly.
+ */
 final class Processor {
   /** Compressing 32 shorts takes AVX-512 VBMI2, which the first AVX-512 processors lack. */
   static final boolean COMPRESSES_SHORTS =
@@ -16,7 +18,10 @@ final class Processor {
 
   private static boolean hasFlag(String flag) {
     try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-      return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(line -> line.contains(flag));
+      return lines
+          .filter(line -> line.startsWith("flags"))
+          .limit(1)
+          .anyMatch(line -> line.contains(flag));
     } catch (IOException _) {
       return false;
     }
