@@ -1,18 +1,98 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.operator.Grouping;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.syntax.Parser;
+import io.spinecut.query.syntax.Program;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
 
-/** Translates a query into operators. */
+/**
+ * An accepted query, which can be translated into operators for any document. Whether a query is
+ * accepted, and whether its answer is a scalar or a table, never depends on the document.
+ */
 public final class Compiler {
-  private Compiler() {}
+  private static final Profile ANY_DOCUMENT =
+      new Profile() {
+        @Override
+        public boolean mayOccur(LabelTest test) {
+          return true;
+        }
 
-  public static Compiler of(String text) {
-    return new Compiler();
+        @Override
+        public boolean mayHaveChildRows(LabelTest test) {
+          return true;
+        }
+
+        @Override
+        public boolean mayBeNonNumeric(LabelTest test) {
+          return true;
+        }
+      };
+
+  private final Program program;
+  private final Output general;
+
+  private Compiler(Program program) {
+    this.program = program;
+    this.general = translate(program, ANY_DOCUMENT, Results.Form.EITHER);
   }
 
-  @SuppressWarnings("DoNotCallSuggester")
+  /**
+   * Parses and checks a query.
+   *
+   * @throws SpinecutException if it is malformed, past a limit, or can't run in linear time
+   */
+  public static Compiler of(String text) {
+    return new Compiler(Parser.parse(text));
+  }
+
+  /** The operators for one document. They depend only on the answers that the profile gives. */
   public Output compile(Profile profile) {
-    throw new UnsupportedOperationException("no translation yet");
+    Output output;
+    try {
+      boolean scalar = general.result() instanceof Output.Scalar;
+      output = translate(program, profile, scalar ? Results.Form.SCALAR : Results.Form.TABLE);
+    } catch (SpinecutException _) {
+      // A simplification can hide from a later rule the form that it accepts.
+      output = general;
+    }
+    Output.Result result = Results.withColumnsOf(general.result(), output.result());
+    return new Output(result, output.checks(), output.expanded(), Hints.of(program, profile));
+  }
+
+  private static Output translate(Program program, Profile profile, Results.Form form) {
+    try {
+      return translate(program, profile, form, false);
+    } catch (Compilation.ExpandedViewNeeded _) {
+      return translate(program, profile, form, true);
+    }
+  }
+
+  private static Output translate(
+      Program program, Profile profile, Results.Form form, boolean expanded) {
+    Compilation first = new Compilation(program, profile, expanded, List.of());
+    Output output = attempt(first, form);
+    List<List<Grouping.Aggregate>> totals = first.requestedTotals();
+    return totals.stream().allMatch(List::isEmpty)
+        ? output
+        : attempt(new Compilation(program, profile, expanded, totals), form);
+  }
+
+  private static Output attempt(Compilation compilation, Results.Form form) {
+    Program program = compilation.program();
+    return compilation.at(
+        program.body().position(),
+        () -> {
+          Context context = Context.outermost(compilation);
+          Value value = new Translator(program).translate(context, program.body());
+          Output.Result result = Results.of(context, value, form);
+          Output output =
+              new Output(result, compilation.checks(), compilation.isExpanded(), List.of());
+          PlanLimits.check(output);
+          return output;
+        });
   }
 }

@@ -1,0 +1,111 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of numbers, with what is known about it.
+ *
+ * @param valid exactly the rows that have a number
+ * @param literal the number on all those rows, if it stands in the query
+ */
+record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal literal) {
+  static final Amounts NONE = new Amounts(Arithmetic.NONE, Mask.NONE, null);
+  static final Amounts ZERO = new Amounts(Arithmetic.ZERO, Mask.ALL, BigDecimal.ZERO);
+  static final Amounts ONE = new Amounts(Arithmetic.ONE, Mask.ALL, BigDecimal.ONE);
+
+  /** Each node's place in document order. */
+  static final Amounts RANK = everywhere(Nodes.POSITION);
+
+  static Amounts of(long value) {
+    return of(BigDecimal.valueOf(value));
+  }
+
+  static Amounts of(BigDecimal value) {
+    return new Amounts(Arithmetic.constant(value), Mask.ALL, value);
+  }
+
+  /** A column that has a number on every row. */
+  static Amounts everywhere(Operator<Numbers> operator) {
+    return new Amounts(operator, Mask.ALL, null);
+  }
+
+  static Amounts of(Operator<Numbers> operator) {
+    return within(Mask.ALL, operator);
+  }
+
+  /** A column that is known to have no number outside the mask. */
+  static Amounts within(Mask rows, Operator<Numbers> operator) {
+    return new Amounts(operator, rows.and(Mask.of(Arithmetic.valid(operator))), null);
+  }
+
+  boolean isConstant() {
+    return operator.scope() == Operator.Scope.CONSTANT;
+  }
+
+  Amounts where(Mask rows) {
+    if (valid.implies(rows)) {
+      return this;
+    }
+    Mask both = valid.and(rows);
+    return both.isNone()
+        ? NONE
+        : new Amounts(Arithmetic.where(rows.operator(), operator), both, literal);
+  }
+
+  /** These where they are valid, and the others elsewhere. */
+  Amounts orElse(Amounts others) {
+    if (valid.isAll() || others.valid.isNone()) {
+      return this;
+    }
+    return valid.isNone() ? others : either(Arithmetic::orElse, others);
+  }
+
+  Amounts orZero() {
+    return orElse(ZERO);
+  }
+
+  /** Applies an operator whose result is valid where either operand is. */
+  Amounts either(BinaryOperator<Operator<Numbers>> body, Amounts other) {
+    return new Amounts(body.apply(operator, other.operator), valid.or(other.valid), null);
+  }
+
+  /** Applies an operator whose result is valid where both operands are. */
+  Amounts both(BinaryOperator<Operator<Numbers>> body, Amounts other) {
+    Mask rows = valid.and(other.valid);
+    return rows.isNone() ? NONE : new Amounts(body.apply(operator, other.operator), rows, null);
+  }
+
+  Amounts plus(Amounts other) {
+    return literal != null && other.literal != null
+        ? of(literal.add(other.literal)).where(valid.and(other.valid))
+        : both(Arithmetic::add, other);
+  }
+
+  Amounts minus(Amounts other) {
+    return other.literal != null && literal != null
+        ? of(literal.subtract(other.literal)).where(valid.and(other.valid))
+        : both(Arithmetic::subtract, other);
+  }
+
+  /** False where either has no number. */
+  Mask compare(Relation relation, Amounts other) {
+    if (valid.isNone() || other.valid.isNone()) {
+      return Mask.NONE;
+    }
+    if (literal != null && other.literal != null) {
+      return Mask.of(relation.holds(literal.compareTo(other.literal))).and(valid).and(other.valid);
+    }
+    return Mask.of(Arithmetic.compare(operator, relation, other.operator));
+  }
+
+  Mask equalTo(Amounts other) {
+    return compare(Relation.EQUAL, other);
+  }
+}

@@ -1,0 +1,210 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Remote;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Atom.Unit;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.operator.Abridgement;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.tree.Profile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Conversions between atomic types, and the application of functions to atoms. */
+final class Atoms {
+  private Atoms() {}
+
+  /** The untyped value of the node on the row in hand. */
+  static Textual valueOf(Context context, Nodes self) {
+    Profile profile = context.compilation().profile();
+    Text text =
+        self.attribute() != null
+            ? new Text.Attribute(
+                self.attribute(), profile.mayBeNonNumeric(context.labelsOf(self).toTest()))
+            : new Text.StringValue(context.live(), profile);
+    return new Textual(context.live().isNone() ? Text.of("") : text, Mask.ALL, true);
+  }
+
+  /**
+   * Applies a function. If one argument is on other rows and the rest are constant, the function
+   * goes to those rows, where it can use the stored column, and its result stays there for now.
+   */
+  static Atom apply(
+      Context context, List<Atom> arguments, BiFunction<Context, List<Atom>, Atom> body) {
+    context.compilation().spend();
+    for (int i = 0; i < arguments.size(); i++) {
+      if (arguments.get(i) instanceof Remote(Nodes node, Atom there, Atom otherwise)
+          && othersAreConstant(arguments, i)) {
+        List<Atom> sent = new ArrayList<>(arguments.stream().map(Atom::here).toList());
+        sent.set(i, there);
+        Atom found = apply(context.enter(node), sent, body);
+        sent.set(i, otherwise);
+        Context missing = context.where(node.route().exists().not());
+        return new Remote(node, found, apply(missing, sent, body));
+      }
+    }
+    return body.apply(context, arguments.stream().map(Atom::here).toList());
+  }
+
+  static Atom apply(Context context, Atom argument, BiFunction<Context, Atom, Atom> body) {
+    return apply(context, List.of(argument), (there, atoms) -> body.apply(there, atoms.getFirst()));
+  }
+
+  private static boolean othersAreConstant(List<Atom> arguments, int index) {
+    for (int i = 0; i < arguments.size(); i++) {
+      if (i != index && !arguments.get(i).isConstant()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The first where it is present, and otherwise the second. At most one is, on any row. */
+  static Atom orElse(Atom first, Atom second) {
+    if (first.present().isNone() || second.present().isNone()) {
+      return second.present().isNone() ? first : second;
+    }
+    Mask present = first.present().or(second.present());
+    if (first instanceof Truth a && second instanceof Truth b) {
+      return new Truth(a.value().or(b.value()), present);
+    }
+    if (first instanceof Numeric a && second instanceof Numeric b && a.unit() == b.unit()) {
+      return new Numeric(a.amounts().orElse(b.amounts()), a.nan().or(b.nan()), a.unit());
+    }
+    if (first instanceof Textual a && second instanceof Textual b) {
+      return new Textual(
+          Text.choose(a.present(), a.text(), b.text()), present, a.untyped() || b.untyped());
+    }
+    if (first instanceof Textual a && a.untyped() && isNumber(second)) {
+      return orElse(a, new Textual(string(second).text(), second.present(), true));
+    }
+    if (second instanceof Textual b && b.untyped() && isNumber(first)) {
+      return orElse(second, first);
+    }
+    throw Refusal.unsupported(
+        ("this may be " + first.type() + " or " + second.type())
+            + ", and has to be one of them: convert with string() or number()");
+  }
+
+  static boolean isNumber(Atom atom) {
+    return atom instanceof Numeric number && number.unit() == Unit.NUMBER;
+  }
+
+  /** The same atom, given that it is known to be present on every row that matters. */
+  static Atom alwaysPresent(Atom atom) {
+    return switch (atom) {
+      case Truth truth -> Truth.of(truth.value());
+      case Textual text -> new Textual(text.text(), Mask.ALL, text.untyped());
+      case Numeric number when number.nan().isNone() ->
+          new Numeric(
+              new Amounts(number.amounts().operator(), Mask.ALL, null), Mask.NONE, number.unit());
+      case Numeric _, Remote _ -> atom;
+    };
+  }
+
+  /** What {@code number()} makes of an atom on the rows in hand, where it is present. */
+  static Numeric number(Context context, Atom atom) {
+    return switch (atom.here()) {
+      case Numeric number when number.unit() == Unit.NUMBER -> number;
+      case Truth truth -> Numeric.of(truth.value().indicator().orZero().where(truth.present()));
+      case Textual text -> {
+        Amounts amounts = text.text().number(context.where(text.present())).where(text.present());
+        yield new Numeric(amounts, text.present().and(amounts.valid().not()), Unit.NUMBER);
+      }
+      default -> throw Refusal.type("a date can only be compared, sorted or shown");
+    };
+  }
+
+  /** An atom as an operand of arithmetic. */
+  static Numeric operand(Context context, Atom atom) {
+    if (atom instanceof Truth || (atom instanceof Textual text && !text.untyped())) {
+      throw Refusal.type(
+          "expected a number but found " + atom.type() + ": convert it with number()");
+    }
+    return number(context, atom);
+  }
+
+  /**
+   * The number of a text, failing the query where it is neither a number nor, if allowed, blank.
+   */
+  static Amounts checkedNumber(Context context, Textual text, boolean allowBlank) {
+    Context present = context.where(text.present());
+    Amounts amounts = text.text().number(present);
+    Mask failing = allowBlank ? text.text().nonNumeric(present, amounts) : amounts.valid().not();
+    String subject = text.text() instanceof Text.Attribute(String name, _) ? "@" + name : "a value";
+    refuseValue(
+        present, text.text(), failing, "NOT_A_NUMBER", subject + " has to be a number here");
+    return amounts.where(text.present());
+  }
+
+  /** Fails the query on the first live row of the mask, quoting its text. */
+  static void refuseValue(Context context, Text text, Mask failing, String code, String message) {
+    if (!failing.isNone()) {
+      var head = new Abridgement.Head(4 * (Compilation.QUOTED_CHARACTERS + 1));
+      context
+          .compilation()
+          .check(context.live().and(failing), code, message, text.abridged(context, head));
+    }
+  }
+
+  /** An atom on the rows in hand as a string, where it is present. */
+  static Textual string(Atom atom) {
+    Text text =
+        switch (atom.here()) {
+          case Textual textual -> textual.text();
+          case Truth truth -> Text.choose(truth.value(), Text.of("true"), Text.of("false"));
+          case Numeric number when number.unit() != Unit.NUMBER -> Dates.print(number);
+          case Numeric number ->
+              Text.choose(
+                  number.nan(),
+                  Text.of("NaN"),
+                  Text.of(Strings.fromNumber(number.amounts().operator())));
+          case Remote _ -> throw new IllegalStateException("the value was brought here");
+        };
+    return new Textual(text, atom.present(), false);
+  }
+
+  /** As a function's string argument, which is "" where the atom is absent. */
+  static Text text(Atom atom) {
+    Textual string = string(atom);
+    return Text.choose(string.present(), string.text(), Text.of(""));
+  }
+
+  /** The effective Boolean value. */
+  static Mask truth(Context context, Atom atom) {
+    return ((Truth) apply(context, atom, Atoms::truthHere).here()).value();
+  }
+
+  private static Atom truthHere(Context context, Atom atom) {
+    return Truth.of(
+        switch (atom) {
+          case Truth truth -> truth.value();
+          case Textual text ->
+              Comparisons.atoms(context, Relation.NOT_EQUAL, text, Textual.of(Text.of("")));
+          default -> number(context, atom).amounts().compare(Relation.NOT_EQUAL, Amounts.ZERO);
+        });
+  }
+
+  /** A cast to a Boolean, which takes true, false, 1 and 0 from a string. */
+  static Truth castToTruth(Context context, Atom atom) {
+    if (!(atom instanceof Textual text)) {
+      return new Truth(truth(context, atom), atom.present());
+    }
+    Context present = context.where(text.present());
+    Text word = StringFunctions.normalized(present, text.text());
+    Mask yes = isOneOf(present, word, "true", "1");
+    Mask failing = yes.or(isOneOf(present, word, "false", "0")).not();
+    refuseValue(
+        present, text.text(), failing, "TYPE_ERROR", "a value has to be true or false here");
+    return new Truth(yes.and(text.present()), text.present());
+  }
+
+  private static Mask isOneOf(Context context, Text text, String first, String second) {
+    return Comparisons.texts(context, Relation.EQUAL, text, Text.of(first))
+        .or(Comparisons.texts(context, Relation.EQUAL, text, Text.of(second)));
+  }
+}

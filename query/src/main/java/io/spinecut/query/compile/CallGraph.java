@@ -1,0 +1,56 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Exprs;
+import io.spinecut.query.syntax.FunctionDeclaration;
+import io.spinecut.query.syntax.Program;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Which of the user's functions call which. */
+final class CallGraph {
+  private final Program program;
+  private final Map<FunctionDeclaration, Set<FunctionDeclaration>> reached =
+      new IdentityHashMap<>();
+
+  CallGraph(Program program) {
+    this.program = program;
+  }
+
+  boolean isRecursive(FunctionDeclaration function) {
+    return reachedFrom(function).contains(function);
+  }
+
+  /** The functions that both call this one and are called by it, in the order declared. */
+  List<FunctionDeclaration> cycleOf(FunctionDeclaration function) {
+    return program.functions().stream()
+        .filter(other -> reachedFrom(function).contains(other))
+        .filter(other -> reachedFrom(other).contains(function))
+        .toList();
+  }
+
+  private Set<FunctionDeclaration> reachedFrom(FunctionDeclaration function) {
+    return reached.computeIfAbsent(function, this::search);
+  }
+
+  private Set<FunctionDeclaration> search(FunctionDeclaration function) {
+    Set<FunctionDeclaration> found = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Expr> pending = new ArrayDeque<>(List.of(function.body()));
+    while (!pending.isEmpty()) {
+      Expr expr = pending.pop();
+      pending.addAll(Exprs.operands(expr));
+      if (expr instanceof Expr.Call call) {
+        program
+            .function(call.name(), call.arguments().size())
+            .filter(found::add)
+            .ifPresent(callee -> pending.add(callee.body()));
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,314 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.operator.Abridgement;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Comparisons. A general one asks whether some pair of items compares so, and is linear when one
+ * side can be taken to the other's rows, or when the least and greatest items decide it.
+ */
+final class Comparisons {
+  private Comparisons() {}
+
+  /** A value comparison, which is empty if a side is. */
+  static Atom value(Context context, Relation relation, Value left, Value right) {
+    return Atoms.apply(
+        context,
+        Sequences.operands(context, left, right),
+        (there, both) ->
+            new Truth(
+                atomsHere(there, relation, both.getFirst(), both.getLast()),
+                both.getFirst().present().and(both.getLast().present())));
+  }
+
+  /** {@code is}, {@code <<} or {@code >>}. */
+  static Atom order(Context context, Relation relation, Value left, Value right) {
+    return value(context, relation, ranks(context, left), ranks(context, right));
+  }
+
+  private static Value ranks(Context context, Value value) {
+    return Sequences.map(
+        context,
+        value,
+        (inner, item, _) -> {
+          if (Sequences.nodes(inner, item).attribute() != null) {
+            context.compilation().requireExpandedView();
+          }
+          return Numeric.of(Amounts.RANK);
+        });
+  }
+
+  static Mask general(Context context, Relation relation, Value left, Value right) {
+    return sequences(
+        context, relation, Sequences.atomize(context, left), Sequences.atomize(context, right));
+  }
+
+  private static Mask any(Context context, Value atoms, BiFunction<Context, Atom, Mask> test) {
+    return Sequences.total(
+        context, atoms, Gather.ANY, (inner, item) -> test.apply(inner, (Atom) item));
+  }
+
+  private static Mask sequences(Context context, Relation relation, Value left, Value right) {
+    if (left instanceof Atom first && right instanceof Atom second) {
+      return atoms(context, relation, first, second);
+    }
+    if (right.isConstant() && !(left instanceof Atom)) {
+      return any(context, left, (inner, atom) -> sequences(inner, relation, atom, right));
+    }
+    if (right instanceof Items items) {
+      return items.items().stream()
+          .map(item -> sequences(context, relation, left, item))
+          .reduce(Mask.NONE, Mask::or);
+    }
+    if (right.isConstant() && !Sequences.isAtMostOne(right) && !left.isConstant()) {
+      return againstSet(context, relation, (Atom) left, right);
+    }
+    if (left.isConstant() || left instanceof Items) {
+      return sequences(context, relation.swapped(), right, left);
+    }
+    if (Sequences.isAtMostOne(right)) {
+      return againstOne(context, relation, left, Sequences.anyOne(context, right));
+    }
+    if (Sequences.isAtMostOne(left)) {
+      return againstOne(context, relation.swapped(), right, Sequences.anyOne(context, left));
+    }
+    return paths(context, relation, left, right);
+  }
+
+  /** A path against one value. */
+  private static Mask againstOne(Context context, Relation relation, Value many, Atom one) {
+    if (Sequences.isAtMostOne(many)) {
+      return atoms(context, relation, Sequences.anyOne(context, many), one);
+    }
+    if (takesValues(many)) {
+      Atom here = one.here();
+      return any(
+          context,
+          many,
+          (inner, atom) -> atoms(inner, relation, atom, (Atom) inner.adopt(here, context.focus())));
+    }
+    if (relation != Relation.EQUAL && isNumeric(many, one)) {
+      return byExtremes(context, relation.swapped(), one, many);
+    }
+    return atoms(context, relation, single(context.where(one.present()), requireField(many)), one);
+  }
+
+  /** Two paths, either of which may have several items. */
+  private static Mask paths(Context context, Relation relation, Value left, Value right) {
+    if (relation != Relation.EQUAL && relation != Relation.NOT_EQUAL && isNumeric(left, right)) {
+      boolean greater = relation.holds(1);
+      return extreme(context, left, greater, left, right)
+          .compare(relation, extreme(context, right, !greater, left, right));
+    }
+    if (takesValues(left) && takesValues(right)) {
+      Mask rightHasSeveral = Sequences.several(context, right);
+      Context swapped = context.where(rightHasSeveral);
+      Mask ifRightIsOne =
+          againstOne(
+              context.where(rightHasSeveral.not()),
+              relation,
+              left,
+              Sequences.anyOne(context, right));
+      Mask otherwise = againstOne(swapped, relation.swapped(), right, single(swapped, left));
+      return rightHasSeveral.not().and(ifRightIsOne).or(rightHasSeveral.and(otherwise));
+    }
+    if (!isField(right) || (takesValues(right) && isField(left))) {
+      return paths(context, relation.swapped(), right, requireField(left));
+    }
+    Atom one = single(context.where(Sequences.exists(context, left)), right);
+    return againstOne(context, relation, left, one);
+  }
+
+  private static Atom single(Context context, Value atoms) {
+    context.check(
+        Sequences.several(context, atoms),
+        "MORE_THAN_ONE",
+        "these paths compare in linear time only while one has a single item: take one with [1]");
+    return Sequences.anyOne(context, atoms);
+  }
+
+  /** Whether a value of the row in hand can be taken to the rows of the items. */
+  private static boolean takesValues(Value atoms) {
+    return switch (atoms) {
+      case Atom _ -> true;
+      case Each(Nodes over, Value body) -> over.route().isDownByLevels() && takesValues(body);
+      case Items items -> items.items().stream().allMatch(Comparisons::takesValues);
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether it reads children of one node, as a record's field does, and so is apt to be single.
+   */
+  private static boolean isField(Value atoms) {
+    return atoms instanceof Atom
+        || (atoms instanceof Each(Nodes over, Value body)
+            && isField(body)
+            && over.route().moves().stream()
+                .allMatch(link -> Route.isFunctional(link) || link.is(Reach.CHILD)));
+  }
+
+  private static Value requireField(Value atoms) {
+    if (!isField(atoms)) {
+      throw Refusal.join(
+          "this compares each node with every node of a path from it, which is a join and can take"
+              + " quadratic time. Compare with one node, as in @id = ancestor::a[1]/@id, with an"
+              + " aggregate, as in @w > max(.//@w), or as numbers, as in number(@w) > .//@w");
+    }
+    return atoms;
+  }
+
+  private static boolean isNumeric(Value left, Value right) {
+    return Sequences.sample(left) instanceof Numeric || Sequences.sample(right) instanceof Numeric;
+  }
+
+  private static Numeric asNumeric(Context context, Atom atom, Value left, Value right) {
+    Atom model = Sequences.sample(Sequences.sample(left) instanceof Numeric ? left : right);
+    Atom typed = typedLike(context, atom.here(), model);
+    requireSameType(typed, model);
+    return (Numeric) typed;
+  }
+
+  private static Amounts extreme(
+      Context context, Value atoms, boolean greatest, Value left, Value right) {
+    return Sequences.total(
+        context,
+        atoms,
+        greatest ? Gather.MAXIMUM : Gather.MINIMUM,
+        (inner, item) -> asNumeric(inner, (Atom) item, left, right).amounts());
+  }
+
+  /** One number against many, by any relation but equality. */
+  private static Mask byExtremes(Context context, Relation relation, Atom one, Value many) {
+    Numeric number = asNumeric(context, one.here(), one, many);
+    if (relation != Relation.NOT_EQUAL) {
+      return number
+          .amounts()
+          .compare(relation, extreme(context, many, relation.holds(-1), one, many));
+    }
+    Mask allEqual =
+        number
+            .amounts()
+            .equalTo(extreme(context, many, false, one, many))
+            .and(number.amounts().equalTo(extreme(context, many, true, one, many)))
+            .and(
+                any(context, many, (inner, atom) -> asNumeric(inner, atom, one, many).nan()).not());
+    return number.present().and(Sequences.exists(context, many)).and(allEqual.not());
+  }
+
+  /** A value against a document-wide sequence. */
+  private static Mask againstSet(Context context, Relation relation, Atom one, Value set) {
+    if (relation != Relation.EQUAL && isNumeric(one, set)) {
+      return byExtremes(context, relation, one, set);
+    }
+    Atom here = one.here();
+    Context detached = context.detach();
+    Mask holds = Mask.NONE;
+    for (Tables.Flat part : Tables.distinctRows(detached, set)) {
+      Atom item = typedLike(part.rows(), ((Atom) part.item()).here(), here);
+      Atom value = typedLike(context, here, item);
+      requireSameType(value, item);
+      Context rows = part.rows().where(item.present());
+      if (relation == Relation.EQUAL) {
+        Mask comparable = value instanceof Numeric number ? number.nan().not() : Mask.ALL;
+        holds = holds.or(comparable.and(new Groups(rows, List.of(item)).contain(context, value)));
+      } else {
+        for (boolean greatest : List.of(false, true)) {
+          if (relation.holds(greatest ? -1 : 1)) {
+            holds = holds.or(atoms(context, relation, value, Tables.extreme(rows, item, greatest)));
+          }
+        }
+      }
+    }
+    return holds;
+  }
+
+  /** The rows where both atoms are present and the relation holds. */
+  static Mask atoms(Context context, Relation relation, Atom left, Atom right) {
+    Atom result =
+        Atoms.apply(
+            context,
+            List.of(left, right),
+            (there, both) -> Truth.of(atomsHere(there, relation, both.getFirst(), both.getLast())));
+    return ((Truth) result.here()).value();
+  }
+
+  private static Mask atomsHere(Context outer, Relation relation, Atom left, Atom right) {
+    Mask present = left.present().and(right.present());
+    Context context = outer.where(present);
+    Atom first = typedLike(context, left, right);
+    Atom second = typedLike(context, right, left);
+    requireSameType(first, second);
+    if (first instanceof Textual a && second instanceof Textual b) {
+      return present.and(texts(context, relation, a.text(), b.text()));
+    }
+    Amounts a =
+        first instanceof Numeric number ? number.amounts() : Atoms.number(context, first).amounts();
+    Amounts b =
+        second instanceof Numeric number
+            ? number.amounts()
+            : Atoms.number(context, second).amounts();
+    return relation == Relation.NOT_EQUAL
+        ? present.and(a.equalTo(b).not())
+        : a.compare(relation, b);
+  }
+
+  /** An untyped value takes the type of what it is compared with. */
+  private static Atom typedLike(Context context, Atom atom, Atom other) {
+    if (!(atom instanceof Textual text) || !text.untyped()) {
+      return atom;
+    }
+    return switch (other) {
+      case Numeric number when Atoms.isNumber(number) -> Atoms.number(context, text);
+      case Numeric date -> Dates.cast(context, text, date.unit());
+      case Truth _ -> Atoms.castToTruth(context, text);
+      default -> atom;
+    };
+  }
+
+  private static void requireSameType(Atom left, Atom right) {
+    if (left.getClass() != right.getClass() || Atoms.isNumber(left) != Atoms.isNumber(right)) {
+      throw Refusal.type(
+          "can't compare "
+              + left.type()
+              + " with "
+              + right.type()
+              + ": use number() or string() on one");
+    }
+  }
+
+  static Mask texts(Context context, Relation relation, Text left, Text right) {
+    if (!(right.literal() instanceof String literal)) {
+      return left.literal() != null
+          ? texts(context, relation.swapped(), right, left)
+          : Mask.of(Strings.compare(left.whole(context), relation, right.whole(context)));
+    }
+    if (left.literal() instanceof String first) {
+      return Mask.of(relation.holds(Utf8.compare(Slice.of(first), Slice.of(literal))));
+    }
+    if (left instanceof Text.Name(boolean local)
+        && !local
+        && !literal.isEmpty()
+        && relation == Relation.EQUAL) {
+      return Mask.of(
+          Labels.named(NodeKind.ELEMENT, literal)
+              .or(Labels.named(NodeKind.ATTRIBUTE, literal))
+              .or(Labels.named(NodeKind.PROCESSING_INSTRUCTION, literal)));
+    }
+    var head = new Abridgement.Head(literal.getBytes(StandardCharsets.UTF_8).length + 1);
+    return Mask.of(Strings.compare(left.abridged(context, head), relation, right.whole(context)));
+  }
+}

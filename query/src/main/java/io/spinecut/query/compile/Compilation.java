@@ -1,0 +1,191 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.Answer;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.operator.Grouping;
+import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Output;
+import io.spinecut.query.syntax.Program;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one attempt to translate a query. */
+final class Compilation {
+  /** The most expressions to translate, counting each again for every call and list item. */
+  static final int MAX_EXPRESSIONS = 10_000;
+
+  /** How deep expressions may nest once calls are inlined. */
+  static final int MAX_DEPTH = 220;
+
+  /** The most characters of a value that an error quotes. */
+  static final int QUOTED_CHARACTERS = 40;
+
+  /** Abandons an attempt in the stored view. */
+  static final class ExpandedViewNeeded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ExpandedViewNeeded() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Program program;
+  private final Profile profile;
+  private final boolean expanded;
+  private final List<List<Grouping.Aggregate>> foreseen;
+  private final List<List<Grouping.Aggregate>> requested = new ArrayList<>();
+  private final List<Output.Check> checks = new ArrayList<>();
+  private int position;
+  private int expressions;
+  private int depth;
+
+  /**
+   * @param foreseen the totals that an earlier attempt asked of each grouping in turn
+   */
+  Compilation(
+      Program program, Profile profile, boolean expanded, List<List<Grouping.Aggregate>> foreseen) {
+    this.program = program;
+    this.profile = expanded ? new ExpandedProfile(profile) : profile;
+    this.expanded = expanded;
+    this.foreseen = foreseen;
+  }
+
+  /** In the expanded view an element's text always has a row of its own. */
+  private record ExpandedProfile(Profile stored) implements Profile {
+    @Override
+    public boolean mayOccur(LabelTest test) {
+      return stored.mayOccur(test);
+    }
+
+    @Override
+    public boolean mayHaveChildRows(LabelTest test) {
+      return test.kinds().contains(NodeKind.ELEMENT) || stored.mayHaveChildRows(test);
+    }
+
+    @Override
+    public boolean mayBeNonNumeric(LabelTest test) {
+      return stored.mayBeNonNumeric(test);
+    }
+  }
+
+  Program program() {
+    return program;
+  }
+
+  Profile profile() {
+    return profile;
+  }
+
+  boolean mayOccur(Labels labels) {
+    return profile.mayOccur(labels.toTest());
+  }
+
+  boolean isExpanded() {
+    return expanded;
+  }
+
+  void requireExpandedView() {
+    if (!expanded) {
+      throw new ExpandedViewNeeded();
+    }
+  }
+
+  /** Runs a part of the translation whose refusals and errors point at a place in the query. */
+  <T> T at(int place, Supplier<T> part) {
+    int outer = position;
+    position = place;
+    try {
+      spend();
+      if (++depth > MAX_DEPTH) {
+        throw Refusal.tooComplex("calls and expressions nest more than " + MAX_DEPTH + " deep");
+      }
+      return part.get();
+    } catch (Refusal refusal) {
+      throw error(refusal);
+    } finally {
+      position = outer;
+      depth--;
+    }
+  }
+
+  private SpinecutException error(Refusal refusal) {
+    return program.source().error(position, refusal.code(), Objects.toString(refusal.getMessage()));
+  }
+
+  /** Accounts for one more expression. */
+  void spend() {
+    if (++expressions > MAX_EXPRESSIONS) {
+      throw Refusal.tooComplex(
+          "with its calls and lists written out, the query has more than "
+              + MAX_EXPRESSIONS
+              + " expressions");
+    }
+  }
+
+  /**
+   * Makes the query fail if the mask has a row, naming the first.
+   *
+   * @param value the start of a value to quote, if any
+   */
+  void check(Mask failing, String code, String message, @Nullable Operator<Texts> value) {
+    if (failing.isNone()) {
+      return;
+    }
+    boolean inDocument = failing.scope() == Operator.Scope.DOCUMENT;
+    List<Operator<?>> facts = new ArrayList<>(List.of(value == null ? Strings.EMPTY : value));
+    if (inDocument) {
+      facts.add(new Text.Name(false).column().operator());
+      facts.add(Nodes.POSITION);
+    }
+    Operator<Texts> subject =
+        RowFunctions.text("subject of an error", facts, row -> subject(row, inDocument));
+    int place = position;
+    checks.add(
+        new Output.Check(
+            failing.operator(),
+            Field.of(new Field.StringCase(failing.operator(), subject)),
+            code,
+            cell ->
+                message + ((Answer.Atom) cell).text() + "\n" + program.source().pointAt(place)));
+  }
+
+  private static String subject(RowFunctions.Row row, boolean inDocument) {
+    String found = row.text(0).isEmpty() ? "" : "; found '" + quoted(row.text(0)) + "'";
+    if (!inDocument) {
+      return found;
+    }
+    String name = row.text(1).isEmpty() ? "the node" : "'" + quoted(row.text(1)) + "'";
+    return found + " (at " + name + ", position " + row.number(2) + " in the document)";
+  }
+
+  private static String quoted(String text) {
+    int kept = Math.min(text.codePointCount(0, text.length()), QUOTED_CHARACTERS);
+    String start = text.substring(0, text.offsetByCodePoints(0, kept));
+    return start.replaceAll("\\p{Cc}", " ") + (start.length() < text.length() ? "..." : "");
+  }
+
+  List<Output.Check> checks() {
+    return List.copyOf(checks);
+  }
+
+  /** Starts a grouping that will add its totals to the list, and returns those foreseen for it. */
+  List<Grouping.Aggregate> startGrouping(List<Grouping.Aggregate> totals) {
+    requested.add(totals);
+    return requested.size() <= foreseen.size() ? foreseen.get(requested.size() - 1) : List.of();
+  }
+
+  List<List<Grouping.Aggregate>> requestedTotals() {
+    return requested;
+  }
+}

@@ -1,0 +1,137 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.tree.NodeKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where an expression stands.
+ *
+ * @param live the rows for which it is really evaluated, and so those on which it can fail
+ * @param grouping the groups, if they are the rows in hand
+ * @param item the context item, which a function's body lacks
+ */
+record Context(
+    Compilation compilation,
+    Focus focus,
+    Mask live,
+    @Nullable Groups grouping,
+    @Nullable Item item,
+    Map<String, Binding> variables) {
+
+  /** A value and the focus whose rows it is for. */
+  record Binding(Value value, Focus focus) {}
+
+  /** A context item. Given whether to count from the last, its place gives its position. */
+  record Item(Binding binding, Function<Boolean, Amounts> place) {}
+
+  static Context outermost(Compilation compilation) {
+    return new Context(compilation, Focus.outermost(), Mask.ALL, null, null, Map.of())
+        .withItem(new Nodes(Route.ROOT, null), _ -> Amounts.ONE);
+  }
+
+  /** The context for the rows of some nodes. The context item and variables stay what they were. */
+  Context enter(Nodes nodes) {
+    Mask targets = nodes.route().forward(live);
+    return new Context(
+        compilation, focus.enter(live.labels(), nodes.route()), targets, null, item, variables);
+  }
+
+  /** A context of one row, for what doesn't depend on the rows in hand. */
+  Context detach() {
+    return focus.isSingle()
+        ? this
+        : new Context(compilation, focus.detach(), live.any(), null, item, variables);
+  }
+
+  /** The context whose rows are groups. Only constants can be brought in from this one. */
+  Context enter(Groups groups) {
+    Focus inner = focus.enter(Labels.ROWS, Route.jump(Mask.ALL, false));
+    return new Context(compilation, inner, groups.all(), groups, item, variables);
+  }
+
+  /** The context for the rows of another, which doesn't depend on the rows in hand. */
+  Context enter(Context rows) {
+    Focus inner = focus.enter(Labels.ROWS, Route.jump(Mask.ALL, false));
+    return new Context(compilation, inner, rows.live, rows.grouping, item, variables);
+  }
+
+  Context where(Mask rows) {
+    return new Context(compilation, focus, live.and(rows), grouping, item, variables);
+  }
+
+  Context withItem(Value value, Function<Boolean, Amounts> place) {
+    Item next = new Item(new Binding(value, focus), place);
+    return new Context(compilation, focus, live, grouping, next, variables);
+  }
+
+  Context with(String name, Value value) {
+    Map<String, Binding> more = new HashMap<>(variables);
+    more.put(name, new Binding(value, focus));
+    return new Context(compilation, focus, live, grouping, item, more);
+  }
+
+  /** The context in which a function's body starts. */
+  Context forFunction() {
+    return new Context(compilation, focus, live, grouping, null, Map.of());
+  }
+
+  Value adopt(Value value, Focus owner) {
+    return focus.adopt(value, owner);
+  }
+
+  Value variable(String name) {
+    Binding binding = variables.get(name);
+    if (binding == null) {
+      throw new Refusal("UNKNOWN_VARIABLE", "no variable $" + name + " is bound here");
+    }
+    return adopt(binding.value(), binding.focus());
+  }
+
+  Value contextItem() {
+    Binding binding = requireItem().binding();
+    return adopt(binding.value(), binding.focus());
+  }
+
+  /** The document node, which a query can only reach from a node. */
+  Nodes root() {
+    if (requireItem().binding().value() instanceof Atom atom) {
+      throw Refusal.type("a path can't start at " + atom.type() + ": bind '/' to a variable first");
+    }
+    return new Nodes(Route.ROOT, null);
+  }
+
+  /** The context item's position, counted from the first item or from the last. */
+  Value position(boolean fromLast) {
+    Item known = requireItem();
+    return adopt(Atom.Numeric.of(known.place().apply(fromLast)), known.binding().focus());
+  }
+
+  private Item requireItem() {
+    if (item == null) {
+      throw new Refusal(
+          "NO_CONTEXT_ITEM", "a function's body has no context item: start from a parameter");
+    }
+    return item;
+  }
+
+  /** The labels that the nodes of a route from the rows in hand may have. */
+  Labels labelsOf(Nodes nodes) {
+    return nodes.attribute() != null
+        ? Labels.named(NodeKind.ATTRIBUTE, nodes.attribute())
+        : nodes.route().labelsFrom(live.labels());
+  }
+
+  /** The rows on which a value is worth computing: more than the live ones, but free to find. */
+  Mask candidates() {
+    return Mask.of(live.labels());
+  }
+
+  /** Makes the query fail if any live row is in the mask. */
+  void check(Mask failing, String code, String message) {
+    compilation.check(live.and(failing), code, message, null);
+  }
+}

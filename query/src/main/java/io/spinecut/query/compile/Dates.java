@@ -1,0 +1,86 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Unit;
+import io.spinecut.query.operator.RowFunctions;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** ISO dates and times, held as the instant when they start. A missing time zone means UTC. */
+final class Dates {
+  private static final Pattern FORM =
+      Pattern.compile(
+          "\\s*+(\\d{4}-\\d\\d-\\d\\d)(T\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?)?(Z|[+-]\\d\\d:\\d\\d)?\\s*+");
+  private static final int NANO_DIGITS = 9;
+  private static final String MIDNIGHT = "T00:00:00Z";
+
+  private Dates() {}
+
+  static Numeric cast(Context context, Atom atom, Unit unit) {
+    if (atom instanceof Numeric date && date.unit() == unit) {
+      return date;
+    }
+    if (!(atom instanceof Textual text)) {
+      throw Refusal.type("a date is made from a string or a node, not from " + atom.type());
+    }
+    Context present = context.where(text.present());
+    String form = unit == Unit.DATE ? "2015-01-31" : "2015-01-31T18:30:00";
+    Mask rows = text.isConstant() ? Mask.ALL : context.candidates();
+    Amounts seconds =
+        Amounts.of(
+            RowFunctions.number(
+                "parse " + unit,
+                rows.and(text.present()).operator(),
+                List.of(text.text().whole(present)),
+                row -> parse(row.text(0), unit)));
+    Atoms.refuseValue(
+        present, text.text(), seconds.valid().not(), "NOT_A_DATE", "expected the form " + form);
+    return new Numeric(seconds, Mask.NONE, unit);
+  }
+
+  private static @Nullable BigDecimal parse(String text, Unit unit) {
+    Matcher match = FORM.matcher(text);
+    if (!match.matches() || (match.group(2) == null) != (unit == Unit.DATE)) {
+      return null;
+    }
+    try {
+      LocalDateTime local =
+          unit == Unit.DATE
+              ? LocalDate.parse(match.group(1)).atStartOfDay()
+              : LocalDateTime.parse(match.group(1) + match.group(2));
+      Instant instant =
+          local.toInstant(match.group(3) == null ? ZoneOffset.UTC : ZoneOffset.of(match.group(3)));
+      BigDecimal seconds = BigDecimal.valueOf(instant.getEpochSecond());
+      return instant.getNano() == 0
+          ? seconds
+          : seconds.add(BigDecimal.valueOf(instant.getNano(), NANO_DIGITS).stripTrailingZeros());
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
+  static Text print(Numeric date) {
+    return Text.of(
+        RowFunctions.text(
+            "print " + date.unit(),
+            List.of(date.amounts().operator()),
+            row -> row.number(0) instanceof BigDecimal seconds ? print(seconds, date.unit()) : ""));
+  }
+
+  private static String print(BigDecimal seconds, Unit unit) {
+    BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
+    long nanos = seconds.subtract(whole).movePointRight(NANO_DIGITS).longValue();
+    String text = Instant.ofEpochSecond(whole.longValue(), nanos).toString();
+    return unit == Unit.DATE ? text.replace(MIDNIGHT, "") : text;
+  }
+}

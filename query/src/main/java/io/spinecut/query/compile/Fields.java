@@ -1,0 +1,58 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Remote;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.operator.Abridgement;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns values into the fields that sinks show, sort and group by. */
+final class Fields {
+  private Fields() {}
+
+  /** A value to sort or group by. */
+  static Field key(Context context, Atom value) {
+    Atom atom = value.here();
+    var when = atom.present().operator();
+    return Field.of(
+        switch (atom) {
+          case Truth truth -> new Field.BooleanCase(when, truth.value().operator());
+          case Numeric number -> new Field.NumberCase(when, number.amounts().operator());
+          case Textual text ->
+              new Field.StringCase(when, text.text().whole(context.where(text.present())));
+          case Remote _ -> throw new IllegalStateException("the value was brought here");
+        });
+  }
+
+  static List<Output.Order> order(Context context, List<SortKey> keys) {
+    return keys.stream()
+        .map(key ->
+            new Output.Order(key(context, key.value()), key.descending(), key.emptyGreatest()))
+        .toList();
+  }
+
+  /** At most one item to show. Only the row's own node shows as a node; another shows its value. */
+  static Field shown(Context context, Value value) {
+    if (value instanceof Value.Nodes nodes
+        && nodes.attribute() == null
+        && nodes.route().moves().isEmpty()) {
+      Mask present = nodes.route().exists();
+      Text text = Atoms.valueOf(context.where(present), nodes).text();
+      var start = text.abridged(context, new Abridgement.Head(Field.NodeCase.TEXT_BYTES));
+      return Field.of(new Field.NodeCase(present.operator(), start));
+    }
+    if (value instanceof Value.Items(List<Value> items, boolean exclusive)
+        && (exclusive || items.isEmpty())) {
+      List<Field.Case> cases = new ArrayList<>();
+      items.forEach(item -> cases.addAll(shown(context, item).cases()));
+      return new Field(List.copyOf(cases));
+    }
+    Atom atom = Sequences.single(context, value);
+    boolean date = atom.here() instanceof Numeric number && number.unit() != Atom.Unit.NUMBER;
+    return key(context, date ? Atoms.string(atom.here()) : atom);
+  }
+}

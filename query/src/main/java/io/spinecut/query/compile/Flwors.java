@@ -1,0 +1,141 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Tables.Flat;
+import io.spinecut.query.syntax.Clause;
+import io.spinecut.query.syntax.Expr;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Translates one FLWOR expression. {@code for}, {@code let} and {@code where} nest like a path's
+ * steps. {@code order by} and {@code group by} need every tuple to have a row of its own.
+ */
+final class Flwors {
+  /** Stands for a tuple. Being an array, it can only be had on the tuple's own row. */
+  private static final Value TUPLE = new Value.Row(List.of(), List.of(), Mask.ALL);
+
+  private final Translator translator;
+  private final Set<String> bound = new LinkedHashSet<>();
+  private List<SortKey> order = List.of();
+
+  Flwors(Translator translator) {
+    this.translator = translator;
+  }
+
+  Value translate(Context outer, Expr.Flwor flwor) {
+    List<Clause> clauses = flwor.clauses();
+    Context context = outer;
+    int start = 0;
+    for (int i = 0; i < clauses.size(); i++) {
+      Clause clause = clauses.get(i);
+      if (clause instanceof Clause.OrderBy || clause instanceof Clause.GroupBy) {
+        Context before = start == 0 ? outer.detach() : context;
+        List<Clause> pending = clauses.subList(start, i);
+        context =
+            outer
+                .compilation()
+                .at(clause.position(), () -> reorder(tuples(before, pending), clause));
+        start = i + 1;
+      }
+    }
+    Value rest =
+        nest(
+            context,
+            clauses.subList(start, clauses.size()),
+            inner -> translator.translate(inner, flwor.result()));
+    return start == 0 || context.focus().isSingle()
+        ? rest.where(start == 0 ? Mask.ALL : context.live())
+        : new Value.Table(context, order, rest);
+  }
+
+  private Value nest(Context context, List<Clause> clauses, Function<Context, Value> result) {
+    if (clauses.isEmpty()) {
+      return result.apply(context);
+    }
+    List<Clause> rest = clauses.subList(1, clauses.size());
+    Clause clause = clauses.getFirst();
+    return context
+        .compilation()
+        .at(
+            clause.position(),
+            () ->
+                switch (clause) {
+                  case Clause.For(_, String name, Expr source) ->
+                      Sequences.map(
+                          context,
+                          translator.translate(context, source),
+                          (inner, item, _) -> nest(bind(inner, name, item), rest, result));
+                  case Clause.Let(_, String name, Expr value) ->
+                      nest(bind(context, name, translator.translate(context, value)), rest, result);
+                  case Clause.Where(_, Expr condition) -> {
+                    Mask kept = translator.test(context, condition);
+                    yield nest(context.where(kept), rest, result).where(kept);
+                  }
+                  case Clause.OrderBy _, Clause.GroupBy _ ->
+                      throw new IllegalStateException("not nested");
+                });
+  }
+
+  private Context bind(Context context, String name, Value value) {
+    bound.add(name);
+    return context.with(name, value);
+  }
+
+  /** The context whose live rows are the tuples that come out of the clauses. */
+  private Context tuples(Context context, List<Clause> clauses) {
+    List<Context> innermost = new ArrayList<>();
+    Value tuples =
+        nest(
+            context,
+            clauses,
+            inner -> {
+              innermost.add(inner);
+              return TUPLE;
+            });
+    if (innermost.size() != 1) {
+      throw Refusal.unsupported(
+          "to sort or group, 'for' has to range over one path: join several with '|'");
+    }
+    Value sequence = context.focus().isSingle() ? tuples : new Value.Table(context, order, tuples);
+    Flat flat = Tables.onePart(context, sequence, "sorting or grouping");
+    order = flat.order();
+    return innermost.getFirst();
+  }
+
+  private Context reorder(Context tuples, Clause clause) {
+    if (clause instanceof Clause.GroupBy(_, List<String> names)) {
+      return group(tuples, names);
+    }
+    List<SortKey> keys = new ArrayList<>();
+    for (Clause.OrderKey key : ((Clause.OrderBy) clause).keys()) {
+      Atom value = Sequences.single(tuples, translator.translate(tuples, key.value()));
+      keys.add(new SortKey(value, key.descending(), key.emptyGreatest()));
+    }
+    keys.addAll(order);
+    order = List.copyOf(keys);
+    return tuples;
+  }
+
+  private Context group(Context tuples, List<String> names) {
+    List<Atom> keys =
+        names.stream().map(name -> Sequences.single(tuples, tuples.variable(name))).toList();
+    if (!bound.containsAll(names)) {
+      throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
+    }
+    Groups groups = new Groups(tuples, keys);
+    Context grouped = tuples.enter(groups);
+    for (String name : bound) {
+      grouped =
+          grouped.with(
+              name,
+              names.contains(name)
+                  ? groups.key(names.indexOf(name))
+                  : new Value.Members(groups, tuples.variable(name), Mask.ALL));
+    }
+    order = List.of();
+    return grouped;
+  }
+}

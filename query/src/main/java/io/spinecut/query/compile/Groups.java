@@ -1,0 +1,86 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.Answer;
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.operator.Grouping;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.plan.Field;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The live rows of a context, grouped by some keys.
+ *
+ * <p>A sink has to know its totals when it is made, before the expressions that ask for them are
+ * translated. So a query with groups is translated twice, and the first attempt only finds them
+ * out.
+ */
+final class Groups {
+  private final Context members;
+  private final List<Atom> keys;
+  private final List<Field> fields;
+  private final List<Grouping.Aggregate> requested = new ArrayList<>();
+  private final int foreseen;
+  private final Grouping sink;
+
+  Groups(Context members, List<Atom> keys) {
+    this.members = members;
+    this.keys = keys.stream().map(Atom::here).toList();
+    this.fields = this.keys.stream().map(key -> Fields.key(members, key)).toList();
+    List<Grouping.Aggregate> totals = members.compilation().startGrouping(requested);
+    this.foreseen = totals.size();
+    this.sink = new Grouping(members.live().operator(), fields, totals);
+  }
+
+  Context members() {
+    return members;
+  }
+
+  Mask all() {
+    return Mask.of(sink.groups());
+  }
+
+  Atom key(int index) {
+    return switch (keys.get(index)) {
+      case Numeric number -> {
+        Amounts amounts = Amounts.of(sink.keyNumber(index));
+        Mask nan = has(index, Answer.Type.NUMBER).and(amounts.valid().not());
+        yield new Numeric(amounts, number.nan().isNone() ? Mask.NONE : nan, number.unit());
+      }
+      case Textual text ->
+          new Textual(
+              new Text.Column(sink.keyText(index), Mask.NONE, text.text().column().growth(), null),
+              has(index, Answer.Type.STRING),
+              text.untyped());
+      default -> {
+        Mask present = has(index, Answer.Type.BOOLEAN);
+        var isTrue = Strings.startsWith(sink.keyText(index), Strings.constant("true"));
+        yield new Truth(present.and(Mask.of(isTrue)), present);
+      }
+    };
+  }
+
+  private Mask has(int index, Answer.Type type) {
+    return Mask.of(sink.keyIs(index, type));
+  }
+
+  /** Each group's total of a column on the members' rows. */
+  Amounts total(Grouping.Kind kind, Amounts values) {
+    if (values.valid().isNone()) {
+      return values;
+    }
+    var aggregate = new Grouping.Aggregate(kind, values.operator());
+    requested.add(aggregate);
+    return Amounts.of(
+        requested.size() <= foreseen
+            ? sink.total(requested.size() - 1)
+            : new Grouping(members.live().operator(), fields, List.of(aggregate)).total(0));
+  }
+
+  /** The rows of another context on which a value of the one key's type is some group's key. */
+  Mask contain(Context context, Atom value) {
+    return value.present().and(Mask.of(sink.contains(List.of(Fields.key(context, value)))));
+  }
+}

@@ -1,0 +1,168 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.syntax.NodeTest;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A set of labels, as alternatives in a fixed order of which none includes another. */
+record Labels(List<Alternative> alternatives) implements Predicate<Label> {
+  static final Labels NONE = of();
+  static final Labels DOCUMENT = of(NodeKind.DOCUMENT);
+  static final Labels ELEMENTS = of(NodeKind.ELEMENT);
+  static final Labels ATTRIBUTES = of(NodeKind.ATTRIBUTE);
+  static final Labels CONTAINERS = DOCUMENT.or(ELEMENTS);
+  static final Labels CHILDREN =
+      of(NodeKind.ELEMENT, NodeKind.TEXT, NodeKind.COMMENT, NodeKind.PROCESSING_INSTRUCTION);
+  static final Labels NODES = CHILDREN.or(DOCUMENT).or(ATTRIBUTES);
+
+  /** Every row that a scan can see. */
+  static final Labels ROWS = NODES.or(of(NodeKind.TEXT_FRAGMENT, NodeKind.NOTE_FRAGMENT));
+
+  /** The labels of one kind with a prefix and a local name, where null stands for any. */
+  record Alternative(NodeKind kind, @Nullable String prefix, @Nullable String local) {
+    static Alternative exactly(NodeKind kind, String name) {
+      int colon = name.indexOf(':') + 1;
+      return new Alternative(kind, name.substring(0, colon), name.substring(colon));
+    }
+
+    boolean includes(Alternative other) {
+      return kind == other.kind
+          && (prefix == null || prefix.equals(other.prefix))
+          && (local == null || local.equals(other.local));
+    }
+
+    Stream<Alternative> and(Alternative other) {
+      Alternative both =
+          new Alternative(
+              kind, prefix == null ? other.prefix : prefix, local == null ? other.local : local);
+      return other.includes(both) ? Stream.of(both) : Stream.empty();
+    }
+
+    @Nullable String exactName() {
+      return prefix == null || local == null ? null : prefix + local;
+    }
+
+    @Override
+    public String toString() {
+      String name =
+          Objects.toString(prefix, local == null ? "" : "*:") + Objects.toString(local, "*");
+      return switch (kind) {
+        case ELEMENT -> name;
+        case ATTRIBUTE -> "@" + name;
+        case DOCUMENT -> "document-node()";
+        case TEXT, TEXT_FRAGMENT -> "text()";
+        case COMMENT, NOTE_FRAGMENT -> "comment()";
+        case PROCESSING_INSTRUCTION -> "processing-instruction(" + name + ")";
+        case HOLE -> "hole";
+      };
+    }
+  }
+
+  static Labels of(NodeKind... kinds) {
+    return reduced(Arrays.stream(kinds).map(kind -> new Alternative(kind, null, null)));
+  }
+
+  static Labels named(NodeKind kind, String name) {
+    return new Labels(List.of(Alternative.exactly(kind, name)));
+  }
+
+  static Labels of(NodeTest test) {
+    NodeKind kind = test.kind();
+    String name = test.name();
+    if (kind == null || name == null) {
+      return kind == null ? NODES : of(kind);
+    }
+    Alternative exact = Alternative.exactly(kind, name);
+    String prefix = name.startsWith("*:") ? null : exact.prefix();
+    String local = name.endsWith(":*") ? null : exact.local();
+    return new Labels(List.of(new Alternative(kind, prefix, local)));
+  }
+
+  private static Labels reduced(Stream<Alternative> all) {
+    List<Alternative> kept = new ArrayList<>();
+    all.forEachOrdered(next -> {
+      if (kept.stream().noneMatch(other -> other.includes(next))) {
+        kept.removeIf(next::includes);
+        kept.add(next);
+      }
+    });
+    kept.sort(Comparator.comparing(Alternative::kind).thenComparing(Alternative::toString));
+    return new Labels(List.copyOf(kept));
+  }
+
+  Labels or(Labels other) {
+    return reduced(Stream.concat(alternatives.stream(), other.alternatives.stream()));
+  }
+
+  Labels and(Labels other) {
+    if (includes(other) || other.includes(this)) {
+      return includes(other) ? other : this;
+    }
+    return reduced(
+        alternatives.stream().flatMap(mine -> other.alternatives.stream().flatMap(mine::and)));
+  }
+
+  boolean isEmpty() {
+    return alternatives.isEmpty();
+  }
+
+  boolean includes(Labels other) {
+    return other.alternatives.stream()
+        .allMatch(theirs -> alternatives.stream().anyMatch(mine -> mine.includes(theirs)));
+  }
+
+  boolean meets(Labels other) {
+    return !and(other).isEmpty();
+  }
+
+  @Override
+  public boolean test(Label label) {
+    Alternative exact = Alternative.exactly(label.kind(), label.name());
+    for (Alternative alternative : alternatives) {
+      if (alternative.includes(exact)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  LabelTest toTest() {
+    Set<NodeKind> kinds = EnumSet.noneOf(NodeKind.class);
+    alternatives.forEach(alternative -> kinds.add(alternative.kind()));
+    if (alternatives.stream().allMatch(any -> any.prefix() == null && any.local() == null)) {
+      return new LabelTest(kinds, null, null);
+    }
+    String name = exactName();
+    return new LabelTest(kinds, name, name == null ? this : null);
+  }
+
+  /** The one name that all these labels have, or null. */
+  @Nullable String exactName() {
+    return alternatives.size() == 1 ? alternatives.getFirst().exactName() : null;
+  }
+
+  /** Without the named alternatives that fail the test. */
+  Labels retainNamed(Predicate<Labels> test) {
+    return new Labels(
+        alternatives.stream()
+            .filter(any -> any.local() == null || test.test(new Labels(List.of(any))))
+            .toList());
+  }
+
+  @Override
+  public String toString() {
+    return alternatives.stream().map(Alternative::toString).collect(Collectors.joining(" | "));
+  }
+}

@@ -1,0 +1,30 @@
+package io.spinecut.query.compile;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** One part of a {@link Route}: a relation between rows. */
+sealed interface Link {
+  /** To every row within reach. It is single if the filter after it keeps at most one of them. */
+  record Move(Reach reach, boolean single) implements Link {}
+
+  /** Stays on the rows of the mask. */
+  record Keep(Mask rows) implements Link {}
+
+  /** To the first or the last row in document order that another route, without picks, reaches. */
+  record Pick(Route among, boolean last) implements Link {}
+
+  /** From anywhere to the rows of the mask, of which there may be known to be at most one. */
+  record Jump(Mask rows, boolean single) implements Link {}
+
+  /** Along every branch. If they are disjoint, no two lead from one row to the same row. */
+  record Fork(List<Route> branches, boolean disjoint) implements Link {}
+
+  /** From a barrier to the rows whose nearest ancestor (or self) that is a barrier it is. */
+  record Descend(Mask barriers, boolean orSelf) implements Link {}
+
+  /** Whether this is a move with one of these reaches. */
+  default boolean is(Reach... reaches) {
+    return this instanceof Move move && Arrays.asList(reaches).contains(move.reach());
+  }
+}

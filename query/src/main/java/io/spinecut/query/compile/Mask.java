@@ -1,0 +1,191 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.operator.Logic;
+import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.Scans;
+import io.spinecut.query.operator.Totals;
+import io.spinecut.query.plan.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of rows, kept as a conjunction so that it can be simplified: a test on labels, which is
+ * cheap and so comes first, and then any other factors in the order in which they were added.
+ */
+final class Mask {
+  static final Mask ALL = new Mask(Labels.ROWS, List.of());
+  static final Mask NONE = new Mask(Labels.NONE, List.of());
+
+  /** How far below two operators to look in deciding that they are the same. */
+  private static final int LIKENESS_DEPTH = 4;
+
+  private final Labels labels;
+  private final List<Factor> factors;
+  private @Nullable Operator<long[]> operator;
+
+  /** An operator, the labels that its rows are known to have, and the mask it negates, if any. */
+  private record Factor(Operator<long[]> operator, Labels implied, @Nullable Mask negated) {
+    boolean isIn(List<Factor> others) {
+      return others.stream().anyMatch(other -> alike(operator, other.operator, LIKENESS_DEPTH));
+    }
+  }
+
+  private Mask(Labels labels, List<Factor> factors) {
+    this.labels = labels;
+    this.factors = factors;
+  }
+
+  static Mask of(boolean value) {
+    return value ? ALL : NONE;
+  }
+
+  static Mask of(Labels labels) {
+    return new Mask(labels, List.of());
+  }
+
+  static Mask of(Operator<long[]> operator) {
+    return of(operator, Labels.ROWS);
+  }
+
+  private static Mask of(Operator<long[]> operator, Labels implied) {
+    if (operator.equals(Logic.TRUE) || operator.equals(Logic.FALSE)) {
+      return of(operator.equals(Logic.TRUE));
+    }
+    return new Mask(implied, List.of(new Factor(operator, implied, null)));
+  }
+
+  static Mask hasAttribute(String name) {
+    return of(Nodes.hasAttribute(name), Labels.ELEMENTS);
+  }
+
+  /** No row of the mask has any other label. */
+  Labels labels() {
+    return labels;
+  }
+
+  boolean isAll() {
+    return factors.isEmpty() && labels.equals(Labels.ROWS);
+  }
+
+  boolean isNone() {
+    return labels.isEmpty();
+  }
+
+  Operator.Scope scope() {
+    return operator().scope();
+  }
+
+  boolean isConstant() {
+    return scope() == Operator.Scope.CONSTANT;
+  }
+
+  /** Whether every row of this mask can be seen to be in the other. */
+  boolean implies(Mask other) {
+    return isNone()
+        || (other.labels.includes(labels)
+            && other.factors.stream().allMatch(factor -> factor.isIn(factors)));
+  }
+
+  Mask and(Mask other) {
+    if (implies(other) || other.implies(this)) {
+      return implies(other) ? this : other;
+    }
+    List<Factor> both = new ArrayList<>(factors);
+    other.factors.stream().filter(factor -> !factor.isIn(factors)).forEach(both::add);
+    Mask all = new Mask(labels.and(other.labels), List.copyOf(both));
+    boolean contradictory =
+        both.stream().anyMatch(factor -> factor.negated != null && all.implies(factor.negated));
+    return all.isNone() || contradictory ? NONE : all;
+  }
+
+  Mask or(Mask other) {
+    if (implies(other) || other.implies(this)) {
+      return implies(other) ? other : this;
+    }
+    Labels either = labels.or(other.labels);
+    if (factors.isEmpty() && other.factors.isEmpty()) {
+      return of(either);
+    }
+    return of(Logic.or(operator(), other.operator()), either);
+  }
+
+  Mask not() {
+    if (isAll() || isNone()) {
+      return of(isNone());
+    }
+    if (factors.size() == 1
+        && labels.equals(Labels.ROWS)
+        && factors.getFirst().negated instanceof Mask original) {
+      return original;
+    }
+    return new Mask(Labels.ROWS, List.of(new Factor(Logic.not(operator()), Labels.ROWS, this)));
+  }
+
+  /** The rows that see one of these on an axis. */
+  Mask scan(Axis axis) {
+    boolean aboveAll =
+        (axis == Axis.ANCESTOR && of(Labels.DOCUMENT).implies(this))
+            || (axis == Axis.PARENT && of(Labels.CONTAINERS).implies(this));
+    return aboveAll ? of(Labels.CHILDREN.or(Labels.ATTRIBUTES)) : of(Scans.any(axis, operator()));
+  }
+
+  /** The constant that says whether there is any row. */
+  Mask any() {
+    if (isConstant()) {
+      return this;
+    }
+    return of(Labels.DOCUMENT).implies(this) ? ALL : of(Totals.any(operator()));
+  }
+
+  /** The number 1 on each of these rows. */
+  Amounts indicator() {
+    return Amounts.ONE.where(this);
+  }
+
+  Operator<long[]> operator() {
+    if (operator == null) {
+      Labels implied = factors.stream().map(Factor::implied).reduce(Labels.ROWS, Labels::and);
+      Operator<long[]> all =
+          isNone()
+              ? Logic.FALSE
+              : labels.includes(implied) ? Logic.TRUE : Nodes.labelled(labels.toTest());
+      for (Factor factor : factors) {
+        all = Logic.and(all, factor.operator);
+      }
+      operator = all;
+    }
+    return operator;
+  }
+
+  private static boolean alike(Operator<?> left, Operator<?> right, int depth) {
+    if (left.equals(right)) {
+      return true;
+    }
+    if (depth == 0
+        || left.getClass() != right.getClass()
+        || !left.name().equals(right.name())
+        || !left.parameters().equals(right.parameters())
+        || left.inputs().size() != right.inputs().size()) {
+      return false;
+    }
+    for (int i = 0; i < left.inputs().size(); i++) {
+      if (!alike(left.inputs().get(i), right.inputs().get(i), depth - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Equal masks have the same rows, but masks with the same rows need not be equal. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Mask mask && implies(mask) && mask.implies(this);
+  }
+
+  @Override
+  public int hashCode() {
+    return labels.hashCode();
+  }
+}

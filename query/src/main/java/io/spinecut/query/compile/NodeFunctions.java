@@ -1,0 +1,89 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** The functions of nodes as such, rather than of their values. */
+final class NodeFunctions {
+  private NodeFunctions() {}
+
+  static void register(Library library) {
+    library.addOfItem("name", (context, value) -> text(context, value, self -> name(self, false)));
+    library.addOfItem(
+        "local-name", (context, value) -> text(context, value, self -> name(self, true)));
+    library.addOfItem(
+        "json-type", (context, value) -> text(context, value, NodeFunctions::jsonType));
+    library.addOfItem(
+        "has-children",
+        (context, value) ->
+            Truth.of(Atoms.truth(context, ofNode(context, value, NodeFunctions::hasChildren))));
+    library.addOfItem("root", NodeFunctions::root);
+    library.add("outermost", (context, value) -> without(context, value, Axis.ANCESTOR));
+    library.add("innermost", (context, value) -> without(context, value, Axis.DESCENDANT));
+  }
+
+  private static Atom ofNode(
+      Context context, Value value, BiFunction<Context, Nodes, Atom> function) {
+    return Sequences.single(
+        context,
+        Sequences.map(
+            context,
+            value,
+            (inner, item, _) -> function.apply(inner, Sequences.nodes(inner, item))));
+  }
+
+  /** A string of at most one node, which is "" if there is none. */
+  private static Atom text(Context context, Value value, Function<Nodes, Text> function) {
+    Atom found = ofNode(context, value, (_, self) -> Textual.of(function.apply(self)));
+    return Atoms.apply(context, found, (_, atom) -> Textual.of(Atoms.text(atom)));
+  }
+
+  private static Text name(Nodes self, boolean local) {
+    return self.attribute() == null
+        ? new Text.Name(local)
+        : Text.of(Text.Name.of(local, self.attribute()));
+  }
+
+  private static Text jsonType(Nodes self) {
+    return self.attribute() != null
+        ? Text.of("")
+        : Text.of(io.spinecut.query.operator.Nodes.labelText("json-type", NodeFunctions::jsonType));
+  }
+
+  private static String jsonType(Label label) {
+    return label.type() == JsonType.NONE ? "" : label.type().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Atom hasChildren(Context context, Nodes self) {
+    context.compilation().requireExpandedView();
+    return Truth.of(Mask.of(Labels.CHILDREN).scan(Axis.CHILD));
+  }
+
+  private static Value root(Context context, Value value) {
+    Nodes nodes = Sequences.nodes(context, value);
+    Sequences.requireAtMostOne(context, value);
+    return new Nodes(nodes.route().then(Route.ROOT), null);
+  }
+
+  /** The nodes that see no other of them on an axis. */
+  private static Value without(Context context, Value value, Axis axis) {
+    Nodes nodes = Sequences.nodes(context, value);
+    if (nodes.attribute() != null
+        || nodes.route().isDownByLevels()
+        || nodes.route().isFunctional()) {
+      return nodes;
+    }
+    if (!(nodes.route().absolute() instanceof Link.Jump jump)) {
+      throw Refusal.unsupported(
+          "outermost and innermost take a path from the root: try a predicate, as in .//a[not(.//a)]");
+    }
+    return nodes.along(nodes.route().keep(jump.rows().scan(axis).not()));
+  }
+}

@@ -1,0 +1,167 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Unit;
+import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Parser;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Arithmetic, the numeric functions and the casts. */
+final class NumberFunctions {
+  /** The most items in {@code a to b}. */
+  static final int MAX_RANGE = 200;
+
+  private static final BigDecimal LARGEST_WHOLE_LITERAL = BigDecimal.valueOf(1_000_000_000);
+
+  private NumberFunctions() {}
+
+  static void register(Library library) {
+    library.addOfAtoms("number", 0, 1, (context, atoms) -> number(context, atoms.getFirst()));
+    library.addOfAtoms(
+        "abs", 1, 1, (context, atoms) -> absolute(Atoms.operand(context, atoms.getFirst())));
+    library.addOfAtoms(
+        "floor", 1, 1, (context, atoms) -> round(context, atoms, RoundingMode.FLOOR));
+    library.addOfAtoms(
+        "ceiling", 1, 1, (context, atoms) -> round(context, atoms, RoundingMode.CEILING));
+    library.addOfAtoms(
+        "round", 1, 2, (context, atoms) -> round(context, atoms, RoundingMode.HALF_UP));
+    library.addOfAtoms(
+        "round-half-to-even",
+        1,
+        2,
+        (context, atoms) -> round(context, atoms, RoundingMode.HALF_EVEN));
+    for (String type : List.of("xs:decimal", "xs:double", "xs:float")) {
+      library.addOfAtoms(type, 1, 1, (context, atoms) -> cast(context, atoms.getFirst()));
+    }
+    for (String type : List.of("xs:integer", "xs:long", "xs:int")) {
+      library.addOfAtoms(
+          type,
+          1,
+          1,
+          (context, atoms) ->
+              round(context, List.of(cast(context, atoms.getFirst())), RoundingMode.DOWN));
+    }
+    library.addOfAtoms(
+        "xs:boolean", 1, 1, (context, atoms) -> Atoms.castToTruth(context, atoms.getFirst()));
+    library.addOfAtoms(
+        "xs:date", 1, 1, (context, atoms) -> Dates.cast(context, atoms.getFirst(), Unit.DATE));
+    library.addOfAtoms(
+        "xs:dateTime",
+        1,
+        1,
+        (context, atoms) -> Dates.cast(context, atoms.getFirst(), Unit.DATE_TIME));
+  }
+
+  static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {
+    return Atoms.apply(
+        context,
+        Sequences.operands(context, left, right),
+        (there, both) ->
+            arithmetic(
+                there,
+                operator,
+                Atoms.operand(there, both.getFirst()),
+                Atoms.operand(there, both.getLast())));
+  }
+
+  private static Numeric arithmetic(
+      Context context, Expr.Operator operator, Numeric left, Numeric right) {
+    Amounts a = left.amounts();
+    Amounts b = right.amounts();
+    Amounts result =
+        switch (operator) {
+          case ADD -> a.plus(b);
+          case SUBTRACT -> a.minus(b);
+          case MULTIPLY -> a.both(Arithmetic::multiply, b);
+          case DIVIDE -> a.both(Arithmetic::divide, divisor(context, a, b));
+          case INTEGER_DIVIDE -> a.both(Arithmetic::quotient, divisor(context, a, b));
+          case MODULO -> a.both(Arithmetic::remainder, divisor(context, a, b));
+        };
+    return new Numeric(
+        result, left.nan().and(right.present()).or(right.nan().and(left.present())), Unit.NUMBER);
+  }
+
+  private static Amounts divisor(Context context, Amounts dividend, Amounts divisor) {
+    context.check(
+        dividend.valid().and(divisor.equalTo(Amounts.ZERO)),
+        "DIVISION_BY_ZERO",
+        "division by zero");
+    return divisor;
+  }
+
+  private static Numeric number(Context context, Atom atom) {
+    Numeric number = Atoms.number(context, atom);
+    return new Numeric(number.amounts(), number.amounts().valid().not(), Unit.NUMBER);
+  }
+
+  private static Numeric cast(Context context, Atom atom) {
+    if (atom instanceof Textual text) {
+      return Numeric.of(Atoms.checkedNumber(context, text, false));
+    }
+    Numeric number = Atoms.number(context, atom);
+    context.check(number.nan(), "NOT_A_NUMBER", "NaN can't be cast to a number");
+    return Numeric.of(number.amounts());
+  }
+
+  private static Numeric absolute(Numeric number) {
+    Amounts amounts = number.amounts();
+    return new Numeric(
+        Gather.MAXIMUM.join(amounts, Amounts.ZERO.minus(amounts)), number.nan(), Unit.NUMBER);
+  }
+
+  /** With HALF_UP a half goes toward positive infinity, as in XPath. */
+  private static Numeric round(Context context, List<Atom> atoms, RoundingMode mode) {
+    Numeric number = Atoms.operand(context, atoms.getFirst());
+    int places = atoms.size() > 1 ? wholeLiteral(atoms.getLast(), "rounding") : 0;
+    if (Math.abs(places) > Parser.MAX_DIGITS) {
+      throw new Refusal(
+          "TOO_MANY_DIGITS", "rounding takes at most " + Parser.MAX_DIGITS + " places");
+    }
+    Amounts amounts = number.amounts();
+    var rounded =
+        RowFunctions.number(
+            "round " + mode + " " + places,
+            (amounts.isConstant() ? Mask.ALL : context.candidates()).operator(),
+            List.of(amounts.operator()),
+            row ->
+                row.number(0) instanceof BigDecimal value
+                    ? value.setScale(
+                        places,
+                        mode == RoundingMode.HALF_UP && value.signum() < 0
+                            ? RoundingMode.HALF_DOWN
+                            : mode)
+                    : null);
+    return new Numeric(new Amounts(rounded, amounts.valid(), null), number.nan(), Unit.NUMBER);
+  }
+
+  static Value range(Value from, Value to) {
+    int first = wholeLiteral(from, "'to'");
+    int last = wholeLiteral(to, "'to'");
+    if (last - first >= MAX_RANGE) {
+      throw Refusal.unsupported(
+          "a range has at most " + MAX_RANGE + " numbers: compare with >= and <= instead");
+    }
+    return new Value.Items(
+        IntStream.rangeClosed(first, last)
+            .<Value>mapToObj(at -> Numeric.of(Amounts.of(at)))
+            .toList(),
+        false);
+  }
+
+  static int wholeLiteral(Value value, String user) {
+    if (value instanceof Numeric(Amounts(_, Mask valid, BigDecimal literal), _, _)
+        && literal != null
+        && valid.isAll()
+        && literal.stripTrailingZeros().scale() <= 0
+        && literal.abs().compareTo(LARGEST_WHOLE_LITERAL) <= 0) {
+      return literal.intValue();
+    }
+    throw Refusal.unsupported(user + " takes whole numbers that are written in the query");
+  }
+}

@@ -1,0 +1,116 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.syntax.Expr;
+
+/** Translates steps and the slashes between them. */
+final class Paths {
+  private final Translator translator;
+
+  Paths(Translator translator) {
+    this.translator = translator;
+  }
+
+  /** A step from the context item. */
+  Value step(Context context, Expr.Step step) {
+    return step(context, Sequences.nodes(context, context.contextItem()), step);
+  }
+
+  private Nodes step(Context context, Nodes from, Expr.Step step) {
+    Context each = from.route().links().isEmpty() ? context : context.enter(from);
+    Nodes nodes =
+        Steps.step(
+            context.compilation(),
+            from.self(),
+            each.labelsOf(from.self()),
+            step.axis(),
+            Labels.of(step.test()));
+    // From one fixed node a step gives a document-wide set, in which any position can be had.
+    boolean fixed =
+        from.isConstant()
+            && from.route().isFunctional()
+            && step.axis() != Axis.CHILD
+            && step.axis() != Axis.ATTRIBUTE;
+    return fixed
+        ? filter(context, nodes.via(from.route()), step)
+        : filter(each, nodes, step).via(from.route());
+  }
+
+  private Nodes filter(Context context, Nodes nodes, Expr.Step step) {
+    Nodes kept = nodes;
+    for (Expr predicate : step.predicates()) {
+      Nodes before = kept;
+      kept =
+          (Nodes)
+              context
+                  .compilation()
+                  .at(
+                      predicate.position(),
+                      () ->
+                          Predicates.filter(
+                              translator, context, before, predicate, step.axis().isReverse()));
+    }
+    return kept;
+  }
+
+  Value path(Context context, Expr.Path path) {
+    if (path.left() instanceof Expr.Path(_, Expr start, Expr middle)
+        && Steps.isDoubleSlash(middle)
+        && Steps.goesDown(path.right())) {
+      // Only elements and the document matter here, so text nodes need no rows.
+      Nodes below = new Nodes(Route.move(Reach.DESCENDANT_OR_SELF), null);
+      return slash(
+          context,
+          translator.translate(context, start),
+          (inner, self) -> {
+            if (self.attribute() != null) {
+              context.compilation().requireExpandedView();
+            }
+            return slash(inner, below, path.right());
+          });
+    }
+    return slash(context, translator.translate(context, path.left()), path.right());
+  }
+
+  private Value slash(Context context, Value left, Expr right) {
+    if (right instanceof Expr.Step step && !(left instanceof Members)) {
+      Nodes from = Sequences.nodes(context, left);
+      return context.compilation().at(step.position(), () -> step(context, from, step));
+    }
+    return slash(context, left, (inner, _) -> translator.translate(inner, right));
+  }
+
+  /** What stands right of a slash, given the context of one node on the left and that node. */
+  private interface Right {
+    Value at(Context context, Nodes self);
+  }
+
+  private Value slash(Context context, Value left, Right right) {
+    if (left instanceof Members(Groups groups, Value body, Mask kept)) {
+      Value each = slash(context.enter(groups.members()), requireOwn(body), right);
+      return new Members(groups, Sequences.isNodes(each) ? requireOwn(each) : each, kept);
+    }
+    Nodes from = Sequences.nodes(context, left);
+    Context inner =
+        context.enter(from).withItem(from.self(), Predicates.place(from.route(), false));
+    Value each = right.at(inner, from.self());
+    if (Sequences.isNodes(each)) {
+      return Sequences.nodes(inner, each).via(from.route());
+    }
+    return new Each(from, each);
+  }
+
+  /** A path drops duplicates, which a group's total can do only if no two members share a node. */
+  private static Value requireOwn(Value nodes) {
+    if (!(nodes instanceof Nodes(Route route, _)) || !route.isDownByLevels()) {
+      throw new Refusal(
+          "AMBIGUOUS_PATH",
+          "two members of a group could share the nodes of this path. Take child and attribute steps"
+              + " from a group, or aggregate for each member, as in sum($p/count(.//a))");
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,154 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Link.Jump;
+import io.spinecut.query.compile.Link.Move;
+import io.spinecut.query.compile.Link.Pick;
+import io.spinecut.query.kernel.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Positions among a route's targets. Among children, and in a document-wide set, a row's position
+ * is a column. On other axes it depends on the start too, so only constant positions can be had, by
+ * hopping from one target to the next.
+ */
+final class Positions {
+  /** The most hops, each of which is a scan that waits for the one before. */
+  static final int MAX_HOPS = 16;
+
+  private Positions() {}
+
+  /** Each target's position from one end, or null if that depends on more than the target. */
+  static @Nullable Amounts position(Route route, boolean fromLast) {
+    Amounts others = others(route, fromLast, Gather.SUM, Mask::indicator);
+    return others == null ? null : others.orZero().plus(Amounts.ONE);
+  }
+
+  /** For each target, the total over the targets before it or after it. */
+  private static <T> @Nullable T others(
+      Route route, boolean after, Gather<T> gather, Function<Mask, T> unit) {
+    Route open = route.from(route.functionalPrefix());
+    if (open.links().isEmpty()) {
+      return unit.apply(Mask.NONE);
+    }
+    if (open.absolute() instanceof Jump jump) {
+      return (after ? Reach.AFTER : Reach.BEFORE).gather(gather, unit.apply(jump.rows()));
+    }
+    if (!open.isDownByLevels()) {
+      return null;
+    }
+    List<T> below = new ArrayList<>(List.of(unit.apply(open.from(1).forward(Mask.ALL))));
+    while (below.size() < open.moves().size()) {
+      below.add(Reach.CHILD.gather(gather, below.getLast()));
+    }
+    Reach siblings = after ? Reach.FOLLOWING_SIBLING : Reach.PRECEDING_SIBLING;
+    T total = siblings.gather(gather, below.removeLast());
+    for (T level : below.reversed()) {
+      total = gather.join(Reach.PARENT.gather(gather, total), siblings.gather(gather, level));
+    }
+    return total;
+  }
+
+  /**
+   * The targets in a range of positions, or null if they can't be had.
+   *
+   * @param fromLast whether the range counts against document order
+   */
+  static @Nullable Route select(Route route, PositionRange range, boolean fromLast) {
+    if (range.isEmpty() || route.isFunctional()) {
+      return range.isEmpty() || range.low() > 1 ? Route.NOWHERE : route;
+    }
+    if (range.low() == 1 && range.high() == PositionRange.UNBOUNDED) {
+      return route;
+    }
+    Route start = route.upTo(route.functionalPrefix());
+    Route open = route.from(route.functionalPrefix());
+    Amounts position = position(open, fromLast);
+    if (position != null) {
+      Mask passed = others(open, fromLast, Gather.ANY, mask -> mask);
+      return start.then(narrow(open, range, position, Objects.requireNonNull(passed)));
+    }
+    Route selected =
+        open.moves().size() == 1 && open.links().getFirst() instanceof Move move
+            ? onAxis(move.reach(), open.from(1).forward(Mask.ALL), range, fromLast)
+            : range.high() == 1 && !open.anyLink(Pick.class::isInstance)
+                ? Route.SELF.then(new Pick(open, fromLast))
+                : null;
+    return selected == null ? null : start.then(selected);
+  }
+
+  /** Keeps a range, given each target's position and whether any comes before it. */
+  private static Route narrow(Route route, PositionRange range, Amounts position, Mask passed) {
+    Mask kept;
+    if (range.high() == 1) {
+      kept = passed.not();
+    } else if (range.isSingle()) {
+      kept = position.equalTo(Amounts.of(range.low()));
+    } else {
+      kept = range.low() == 2 ? passed : atLeast(position, range.low());
+      if (range.high() != PositionRange.UNBOUNDED) {
+        kept = kept.and(position.compare(Relation.LESS_OR_EQUAL, Amounts.of(range.high())));
+      }
+    }
+    Route narrowed = route.keep(kept);
+    if (!range.isSingle() || narrowed.moves().size() != 1) {
+      return narrowed;
+    }
+    return switch (narrowed.links().getFirst()) {
+      case Jump jump -> Route.jump(jump.rows(), true);
+      case Move move -> Route.SELF.then(new Move(move.reach(), true)).then(narrowed.from(1));
+      default -> narrowed;
+    };
+  }
+
+  private static Mask atLeast(Amounts amounts, int least) {
+    return least <= 1 ? Mask.ALL : amounts.compare(Relation.GREATER_OR_EQUAL, Amounts.of(least));
+  }
+
+  private static @Nullable Route onAxis(
+      Reach reach, Mask kept, PositionRange range, boolean fromLast) {
+    Route all = Route.move(reach).keep(kept);
+    Reach onward =
+        switch (reach) {
+          case ANCESTOR, ANCESTOR_OR_SELF -> Reach.ANCESTOR;
+          case PRECEDING_SIBLING, FOLLOWING_SIBLING, BEFORE, AFTER -> reach;
+          case FOLLOWING -> Reach.AFTER;
+          default -> null;
+        };
+    if (onward != null && fromLast != reach.isReverse()) {
+      // Counted from the far end, a position doesn't depend on the start.
+      Amounts position = onward.gather(Gather.SUM, kept.indicator()).orZero().plus(Amounts.ONE);
+      return narrow(all, range, position, onward.gather(Gather.ANY, kept));
+    }
+    Route first = Route.SELF.then(new Pick(all, fromLast));
+    if (range.high() == 1) {
+      return first;
+    }
+    boolean unbounded = range.high() == PositionRange.UNBOUNDED;
+    if (reach == Reach.PRECEDING
+        || (unbounded ? onward == null || range.low() > MAX_HOPS + 1 : range.high() > MAX_HOPS)) {
+      return null;
+    }
+    Route rest =
+        Route.move(onward != null ? onward : fromLast ? Reach.BEFORE : Reach.AFTER).keep(kept);
+    Link hop = new Pick(rest, fromLast);
+    List<Route> hops = new ArrayList<>(List.of(first));
+    while (hops.size() < (unbounded ? range.low() - 1 : range.high())) {
+      hops.add(hops.getLast().then(hop));
+    }
+    if (unbounded) {
+      return hops.getLast().then(rest);
+    }
+    // Hops among descendants would run out of the subtree if it had too few.
+    Amounts size = all.backward(Gather.SUM, Amounts.ONE);
+    List<Route> branches = new ArrayList<>();
+    for (int at = range.low(); at <= range.high(); at++) {
+      branches.add(
+          Route.SELF.keep(onward == null ? atLeast(size, at) : Mask.ALL).then(hops.get(at - 1)));
+    }
+    return SetOperations.fork(branches, true);
+  }
+}

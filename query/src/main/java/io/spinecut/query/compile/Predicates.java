@@ -1,0 +1,148 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Table;
+import io.spinecut.query.syntax.Expr;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Filters sequences, by position or by truth. */
+final class Predicates {
+  private Predicates() {}
+
+  /**
+   * The items that pass a predicate.
+   *
+   * @param reverse whether positions count against document order
+   */
+  static Value filter(
+      Translator translator, Context context, Value items, Expr predicate, boolean reverse) {
+    if (PositionRange.of(predicate) instanceof PositionRange range) {
+      return select(context, items, range, reverse);
+    }
+    if (items instanceof Nodes nodes) {
+      Context inner = context.enter(nodes).withItem(nodes.self(), place(nodes.route(), reverse));
+      return nodes.along(
+          nodes.route().keep(verdict(inner, translator.translate(inner, predicate))));
+    }
+    return Sequences.map(
+        context,
+        items,
+        (each, item, place) -> {
+          Context inner = each.withItem(item, place);
+          return item.where(verdict(inner, translator.translate(inner, predicate)));
+        });
+  }
+
+  /** The position of each of a route's targets, from the first or the last. */
+  static Function<Boolean, Amounts> place(Route route, boolean reverse) {
+    return fromLast -> {
+      Amounts position = Positions.position(route, fromLast ^ reverse);
+      if (position == null) {
+        throw refusePosition();
+      }
+      return position;
+    };
+  }
+
+  private static Refusal refusePosition() {
+    return Refusal.join(
+        "a position here depends on where the path starts, so it can't be had for all nodes at"
+            + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
+            + " any position. Other steps take [last()] and constants up to "
+            + Positions.MAX_HOPS
+            + ", as in ancestor::a[2] or [position() < 4], and 'preceding' takes [1] and [last()]");
+  }
+
+  /** The items in a range of positions. */
+  static Value select(Context context, Value value, PositionRange range, boolean reverse) {
+    if (Sequences.isAtMostOne(value) && !(value instanceof Nodes)) {
+      return value.where(Mask.of(range.low() == 1 && !range.isEmpty()));
+    }
+    return switch (value) {
+      case Nodes nodes -> {
+        Route route = Positions.select(nodes.route(), range, range.fromEnd() ^ reverse);
+        if (route == null) {
+          throw refusePosition();
+        }
+        yield nodes.along(route);
+      }
+      case Each(Nodes over, Value body) when Sequences.isAtMostOne(body) -> {
+        Nodes giving = over.along(over.route().keep(Sequences.exists(context.enter(over), body)));
+        yield new Each((Nodes) select(context, giving, range, false), body);
+      }
+      case Items(List<Value> items, boolean exclusive) when exclusive ->
+          new Items(items.stream().map(item -> select(context, item, range, false)).toList(), true);
+      case Items(List<Value> items, _) when range.high() == 1 -> {
+        List<Value> firsts = new ArrayList<>();
+        Mask found = Mask.NONE;
+        for (Value item : range.fromEnd() ? items.reversed() : items) {
+          firsts.add(select(context, item, range, false).where(found.not()));
+          found = found.or(Sequences.exists(context, item));
+        }
+        yield new Items(List.copyOf(firsts), true);
+      }
+      case Table table -> Tables.window(context, table, range);
+      default ->
+          Sequences.map(
+              context,
+              value,
+              (_, item, place) -> item.where(range.holds(place.apply(range.fromEnd()))));
+    };
+  }
+
+  /** The effective Boolean value. */
+  static Mask truth(Context context, Value value) {
+    return decide(context, value, Atoms::truth);
+  }
+
+  /** A number in a predicate asks for that position. */
+  private static Mask verdict(Context context, Value value) {
+    return decide(
+        context,
+        value,
+        (inner, atom) ->
+            atom.here() instanceof Atom.Numeric number && Atoms.isNumber(number)
+                ? Atoms.number(inner, Sequences.single(inner, inner.position(false)))
+                    .amounts()
+                    .equalTo(number.amounts())
+                : Atoms.truth(inner, atom));
+  }
+
+  private static Mask decide(Context context, Value value, BiFunction<Context, Atom, Mask> ofAtom) {
+    if (Sequences.isNodes(value)) {
+      return Sequences.exists(context, value);
+    }
+    if (value instanceof Value.Row) {
+      throw Refusal.type("an array is neither true nor false");
+    }
+    if (!(value instanceof Items(List<Value> items, boolean exclusive))) {
+      if (!Sequences.isAtoms(value)) {
+        throw Refusal.unsupported(
+            "this is neither all nodes nor all values: test it with exists()");
+      }
+      return ofAtom.apply(context, Sequences.single(context, value));
+    }
+    Mask truth = Mask.NONE;
+    Mask started = Mask.NONE;
+    Mask startedWithAtom = Mask.NONE;
+    for (Value item : items) {
+      Mask present = Sequences.exists(context, item);
+      context.check(
+          startedWithAtom.and(present),
+          "MORE_THAN_ONE",
+          "several values are neither true nor false");
+      truth = truth.or(started.not().and(decide(context.where(started.not()), item, ofAtom)));
+      if (!exclusive) {
+        startedWithAtom =
+            startedWithAtom.or(Sequences.isNodes(item) ? Mask.NONE : started.not().and(present));
+        started = started.or(present);
+      }
+    }
+    return truth;
+  }
+}

@@ -1,0 +1,56 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Tables.Flat;
+import io.spinecut.query.compile.Value.Row;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns a query's value into the scalar or the table that the engine shows. */
+final class Results {
+  /** The form that an answer has to take. */
+  enum Form {
+    SCALAR,
+    TABLE,
+    /** A scalar if the query can give at most one atomic value. */
+    EITHER
+  }
+
+  private Results() {}
+
+  static Output.Result of(Context context, Value value, Form form) {
+    if (form == Form.SCALAR
+        || (form == Form.EITHER && Sequences.isAtMostOne(value) && Sequences.isAtoms(value))) {
+      return new Output.Scalar(Fields.shown(context, value));
+    }
+    List<Flat> flats = Tables.flatten(context, value);
+    List<String> columns = flats.isEmpty() ? List.of("value") : headings(flats.getFirst().item());
+    List<Output.Part> parts = new ArrayList<>();
+    for (Flat flat : flats) {
+      if (headings(flat.item()).size() != columns.size() || columns.isEmpty()) {
+        throw Refusal.unsupported("a table's rows need the same number of cells, and at least one");
+      }
+      if (flat.item() instanceof Value.Nodes self && self.attribute() != null) {
+        context.compilation().requireExpandedView();
+      }
+      List<Value> cells = flat.item() instanceof Row row ? row.members() : List.of(flat.item());
+      List<Field> fields = cells.stream().map(cell -> Fields.shown(flat.rows(), cell)).toList();
+      parts.add(flat.part(fields));
+    }
+    return new Output.Table(columns, List.copyOf(parts));
+  }
+
+  private static List<String> headings(Value item) {
+    return item instanceof Row row
+        ? row.headings()
+        : List.of(Sequences.isNodes(item) ? "node" : "value");
+  }
+
+  /** A table has the same columns for every document. */
+  static Output.Result withColumnsOf(Output.Result model, Output.Result result) {
+    return model instanceof Output.Table first && result instanceof Output.Table table
+        ? new Output.Table(first.columns(), table.parts())
+        : result;
+  }
+}

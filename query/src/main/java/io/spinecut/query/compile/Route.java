@@ -1,0 +1,269 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Link.Descend;
+import io.spinecut.query.compile.Link.Fork;
+import io.spinecut.query.compile.Link.Jump;
+import io.spinecut.query.compile.Link.Keep;
+import io.spinecut.query.compile.Link.Move;
+import io.spinecut.query.compile.Link.Pick;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A path as a relation from the row where it starts to its targets: links, applied in turn. A route
+ * that doesn't depend on where it starts is a single {@link Jump}.
+ */
+record Route(List<Link> links) {
+  /** The most links, counting those inside others. */
+  private static final int MAX_LINKS = 400;
+
+  static final Route SELF = new Route(List.of());
+  static final Route NOWHERE = jump(Mask.NONE, true);
+  static final Route ROOT = jump(Mask.of(Labels.DOCUMENT), true);
+
+  static Route jump(Mask rows, boolean single) {
+    return new Route(List.of(new Jump(rows, single)));
+  }
+
+  static Route of(List<Link> links) {
+    Route route = SELF;
+    for (Link link : links) {
+      route = route.then(link);
+    }
+    return route;
+  }
+
+  static Route move(Reach reach) {
+    return SELF.then(new Move(reach, false));
+  }
+
+  /** The targets if they don't depend on the start, and otherwise null. */
+  @Nullable Jump absolute() {
+    return links.size() == 1 && links.getFirst() instanceof Jump jump ? jump : null;
+  }
+
+  Route keep(Mask rows) {
+    return then(new Keep(rows));
+  }
+
+  Route then(Route next) {
+    Route route = this;
+    for (Link link : next.links) {
+      route = route.then(link);
+    }
+    return route;
+  }
+
+  Route then(Link next) {
+    Link last = links.isEmpty() ? null : links.getLast();
+    if (last instanceof Jump(Mask rows, boolean single)) {
+      boolean stillSingle = isFunctional(next) && (single || next instanceof Jump);
+      return start().append(new Jump(forward(next, rows), stillSingle));
+    }
+    return switch (next) {
+      case Keep(Mask rows) when rows.isAll() -> this;
+      case Keep(Mask rows) when rows.isNone() -> NOWHERE;
+      case Keep(Mask rows) when last instanceof Keep(Mask kept) -> start().keep(kept.and(rows));
+      case Jump jump when !links.isEmpty() -> {
+        Mask alive = backward(Gather.ANY, Mask.ALL);
+        yield alive.isConstant() || jump.rows().isNone()
+            ? jump(jump.rows().and(alive), jump.single())
+            : new Route(List.of(new Keep(alive), jump));
+      }
+      case Move move
+          when move.is(Reach.CHILD) && last != null && last.is(Reach.DESCENDANT_OR_SELF) ->
+          start().append(new Move(Reach.DESCENDANT, false));
+      case Fork fork when fork.branches().stream().allMatch(branch -> branch.absolute() != null) ->
+          then(new Jump(forward(fork, Mask.of(Labels.DOCUMENT)), false));
+      default -> append(next);
+    };
+  }
+
+  private Route start() {
+    return upTo(links.size() - 1);
+  }
+
+  Route upTo(int end) {
+    return new Route(links.subList(0, end));
+  }
+
+  Route from(int start) {
+    return new Route(links.subList(start, links.size()));
+  }
+
+  /** How many links at the start lead to at most one row. A move's filter goes with it. */
+  int functionalPrefix() {
+    int length = 0;
+    while (length < links.size() && isFunctional(links.get(length))) {
+      length++;
+    }
+    return length;
+  }
+
+  private Route append(Link link) {
+    List<Link> longer = new ArrayList<>(links);
+    longer.add(link);
+    Route route = new Route(List.copyOf(longer));
+    if (route.size() > MAX_LINKS) {
+      throw Refusal.tooComplex("a path has more than " + MAX_LINKS + " steps and filters");
+    }
+    return route;
+  }
+
+  private int size() {
+    int size = links.size();
+    for (Link link : links) {
+      if (link instanceof Pick pick) {
+        size += pick.among().size();
+      } else if (link instanceof Fork fork) {
+        size += fork.branches().stream().mapToInt(Route::size).sum();
+      }
+    }
+    return size;
+  }
+
+  /** The links other than {@link Keep}. */
+  List<Link> moves() {
+    return links.stream().filter(link -> !(link instanceof Keep)).toList();
+  }
+
+  /** Whether no row has two targets. */
+  boolean isFunctional() {
+    return links.stream().allMatch(Route::isFunctional);
+  }
+
+  static boolean isFunctional(Link link) {
+    return switch (link) {
+      case Keep _, Pick _ -> true;
+      case Move move -> move.single() || move.reach() == Reach.PARENT;
+      case Jump jump -> jump.single();
+      case Fork _, Descend _ -> false;
+    };
+  }
+
+  /** Whether it only goes to children, so that each target has one start, a fixed way above it. */
+  boolean isDownByLevels() {
+    return moves().stream().allMatch(link -> link.is(Reach.CHILD));
+  }
+
+  /** Whether any link, here or inside another, passes the test. */
+  boolean anyLink(Predicate<Link> test) {
+    return links.stream()
+        .anyMatch(link ->
+            link instanceof Fork fork
+                ? fork.branches().stream().anyMatch(branch -> branch.anyLink(test))
+                : test.test(link));
+  }
+
+  /** The labels that the targets of rows with these labels may have. */
+  Labels labelsFrom(Labels start) {
+    Labels labels = start;
+    for (Link link : links) {
+      Labels before = labels;
+      labels =
+          switch (link) {
+            case Keep keep -> before.and(keep.rows().labels());
+            case Jump jump -> jump.rows().labels();
+            case Pick pick -> pick.among().labelsFrom(before);
+            case Fork fork ->
+                fork.branches().stream()
+                    .map(branch -> branch.labelsFrom(before))
+                    .reduce(Labels.NONE, Labels::or);
+            case Move _, Descend _ -> Labels.ROWS;
+          };
+    }
+    return labels;
+  }
+
+  /** The targets of the rows of a mask. */
+  Mask forward(Mask starts) {
+    Mask rows = starts;
+    for (Link link : links) {
+      rows = forward(link, rows);
+    }
+    return rows;
+  }
+
+  private static Mask forward(Link link, Mask starts) {
+    return switch (link) {
+      case Pick pick -> forward(pick, starts);
+      case Fork fork ->
+          fork.branches().stream()
+              .map(branch -> branch.forward(starts))
+              .reduce(Mask.NONE, Mask::or);
+      default -> spread(link, Gather.ANY, starts);
+    };
+  }
+
+  /**
+   * Every start that reaches a row picks that row or an earlier one. So a row is picked just when
+   * the latest pick among the starts that reach it is the row itself.
+   */
+  private static Mask forward(Pick pick, Mask starts) {
+    Gather<Amounts> earliest = pick.last() ? Gather.MAXIMUM : Gather.MINIMUM;
+    Gather<Amounts> latest = pick.last() ? Gather.MINIMUM : Gather.MAXIMUM;
+    Amounts picked = pick.among().backward(earliest, Amounts.RANK).where(starts);
+    Amounts claimed = pick.among().spread(latest, picked);
+    return Mask.of(pick.among().labelsFrom(starts.labels())).and(claimed.equalTo(Amounts.RANK));
+  }
+
+  /** Gives each target the total over the starts that reach it. It has no picks. */
+  private <T> T spread(Gather<T> gather, T values) {
+    T spread = values;
+    for (Link link : links) {
+      spread = spread(link, gather, spread);
+    }
+    return spread;
+  }
+
+  private static <T> T spread(Link link, Gather<T> gather, T values) {
+    return switch (link) {
+      case Keep keep -> gather.keep(keep.rows(), values);
+      case Move move -> move.reach().inverse().gather(gather, values);
+      case Jump jump -> gather.keep(jump.rows(), gather.whole(values));
+      case Fork fork ->
+          fork.branches().stream()
+              .map(branch -> branch.spread(gather, values))
+              .reduce(gather::join)
+              .orElseThrow();
+      case Pick _, Descend _ -> throw new IllegalStateException("can't spread over " + link);
+    };
+  }
+
+  /**
+   * Gives each row the total over its targets, taking a target once for each way of reaching it.
+   * {@link Counting} makes that once in all, where it matters.
+   */
+  <T> T backward(Gather<T> gather, T values) {
+    T total = values;
+    for (Link link : links.reversed()) {
+      total = backward(link, gather, total);
+    }
+    return total;
+  }
+
+  private static <T> T backward(Link link, Gather<T> gather, T values) {
+    return switch (link) {
+      case Keep keep -> gather.keep(keep.rows(), values);
+      case Move move -> move.reach().gather(gather, values);
+      case Jump jump -> gather.whole(gather.keep(jump.rows(), values));
+      case Pick pick -> gather.picked(pick, values);
+      case Descend(Mask barriers, boolean orSelf) ->
+          orSelf
+              ? gather.join(values, gather.descend(barriers, gather.keep(barriers.not(), values)))
+              : gather.descend(barriers, values);
+      case Fork fork ->
+          fork.branches().stream()
+              .map(branch -> branch.backward(gather, values))
+              .reduce(gather::join)
+              .orElseThrow();
+    };
+  }
+
+  /** The rows that have a target. */
+  Mask exists() {
+    return backward(Gather.ANY, Mask.ALL);
+  }
+}

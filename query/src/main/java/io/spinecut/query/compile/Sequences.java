@@ -1,0 +1,363 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Remote;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Row;
+import io.spinecut.query.compile.Value.Table;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.syntax.Expr.SetOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** What can be done with any sequence: map it, total it, or take its only item. */
+final class Sequences {
+  /**
+   * What a map makes of one item. Given whether to count from the last, the place is its position.
+   */
+  interface Mapper {
+    Value map(Context context, Value item, Function<Boolean, Amounts> place);
+  }
+
+  static final Function<Boolean, Amounts> UNKNOWN_PLACE =
+      _ -> {
+        throw Refusal.unsupported(
+            "positions aren't known in a sequence like this one: take them on a path, as in"
+                + " (//a)[2]/@w");
+      };
+
+  private Sequences() {}
+
+  /** The results for each item, one after another. An item is an atom, a row or the row's node. */
+  static Value map(Context context, Value value, Mapper mapper) {
+    return map(context, value, mapper, true);
+  }
+
+  private static Value map(Context context, Value value, Mapper mapper, boolean alone) {
+    context.compilation().spend();
+    Function<Boolean, Amounts> first = alone ? _ -> Amounts.ONE : UNKNOWN_PLACE;
+    return switch (value) {
+      case Nodes nodes -> {
+        var place = alone ? Predicates.place(nodes.route(), false) : UNKNOWN_PLACE;
+        yield new Each(nodes, mapper.map(context.enter(nodes), nodes.self(), place));
+      }
+      case Each(Nodes over, Atom body) when alone -> {
+        var place = Predicates.place(over.route().keep(body.present()), false);
+        yield new Each(over, mapOne(context.enter(over), body, body.present(), mapper, place));
+      }
+      case Each(Nodes over, Value body) ->
+          new Each(over, map(context.enter(over), body, mapper, false));
+      case Atom atom -> mapOne(context, atom, atom.present(), mapper, first);
+      case Row row -> mapOne(context, row, row.present(), mapper, first);
+      case Items items -> mapItems(context, items, mapper, alone);
+      case Table(Context rows, List<SortKey> order, Value body) ->
+          new Table(rows, order, map(context.enter(rows), body, mapper, false));
+      case Members(Groups groups, Value body, Mask kept) ->
+          new Members(groups, map(context.enter(groups.members()), body, mapper, false), kept);
+    };
+  }
+
+  private static Value mapOne(
+      Context context, Value item, Mask present, Mapper mapper, Function<Boolean, Amounts> place) {
+    return mapper.map(context.where(present), item, place).where(present);
+  }
+
+  private static Value mapItems(Context context, Items all, Mapper mapper, boolean alone) {
+    List<Value> items = all.items();
+    List<Value> results = new ArrayList<>();
+    for (int i = 0; i < items.size(); i++) {
+      Items before = new Items(items.subList(0, i), false);
+      Items after = new Items(items.subList(i + 1, items.size()), false);
+      results.add(
+          alone && !all.exclusive() && items.get(i) instanceof Atom atom
+              ? mapOne(
+                  context,
+                  atom,
+                  atom.present(),
+                  mapper,
+                  fromLast -> count(context, fromLast ? after : before).plus(Amounts.ONE))
+              : map(context, items.get(i), mapper, alone && all.exclusive()));
+    }
+    return new Items(List.copyOf(results), all.exclusive());
+  }
+
+  /** One value on the rows of the mask, and another elsewhere. */
+  static Value choose(Mask condition, Value chosen, Value others) {
+    if (chosen instanceof Atom first
+        && others instanceof Atom second
+        && first.type().equals(second.type())) {
+      Atom either =
+          Atoms.orElse(first.here().where(condition), second.here().where(condition.not()));
+      return first.present().isAll() && second.present().isAll()
+          ? Atoms.alwaysPresent(either)
+          : either;
+    }
+    return new Items(List.of(chosen.where(condition), others.where(condition.not())), true);
+  }
+
+  /** Nodes become their values, and arrays their members. */
+  static Value atomize(Context context, Value value) {
+    return value instanceof Atom
+        ? value
+        : map(
+            context,
+            value,
+            (inner, item, _) ->
+                switch (item) {
+                  case Nodes self -> Atoms.valueOf(inner, self);
+                  case Row row -> atomize(inner, new Items(row.members(), false));
+                  default -> item;
+                });
+  }
+
+  /** The total of what each item gives. An item is an atom, a row or the row's node. */
+  static <T> T total(
+      Context context, Value value, Gather<T> gather, BiFunction<Context, Value, T> share) {
+    context.compilation().spend();
+    return switch (value) {
+      case Nodes nodes -> along(nodes, gather, share.apply(context.enter(nodes), nodes.self()));
+      case Each(Nodes over, Value body) ->
+          along(over, gather, total(context.enter(over), body, gather, share));
+      case Atom atom -> share.apply(context, atom);
+      case Row row -> share.apply(context, row);
+      case Items items ->
+          items.items().stream()
+              .map(item -> total(context, item, gather, share))
+              .reduce(gather::join)
+              .orElse(gather.nothing());
+      case Table(Context rows, _, Value body) ->
+          gather.whole(gather.keep(rows.live(), total(context.enter(rows), body, gather, share)));
+      case Members(Groups groups, Value body, Mask kept) ->
+          gather.keep(
+              kept,
+              gather.grouped(groups, total(context.enter(groups.members()), body, gather, share)));
+    };
+  }
+
+  private static <T> T along(Nodes nodes, Gather<T> gather, T values) {
+    Route route = gather.counts() ? Counting.once(nodes.route()) : nodes.route();
+    if (route == null) {
+      throw new Refusal(
+          "AMBIGUOUS_PATH",
+          "this path can reach one node in several ways, so adding along it could count the node"
+              + " twice. End it with one step and put the rest in a predicate, as in"
+              + " descendant::*[b] for descendant::b/.., or go on from one node, as in"
+              + " ancestor::a[1]/b//c. min, max and exists take any path");
+    }
+    return route.backward(gather, values);
+  }
+
+  /** The rows on which an item is there. */
+  static Mask presence(Value item) {
+    return switch (item) {
+      case Atom atom -> atom.present();
+      case Row row -> row.present();
+      default -> Mask.ALL;
+    };
+  }
+
+  static Amounts count(Context context, Value value) {
+    return total(context, value, Gather.SUM, (_, item) -> presence(item).indicator()).orZero();
+  }
+
+  static Mask exists(Context context, Value value) {
+    return total(context, value, Gather.ANY, (_, item) -> presence(item));
+  }
+
+  /** Whether every item is sure to be a node. */
+  static boolean isNodes(Value value) {
+    return switch (value) {
+      case Nodes _ -> true;
+      case Each each -> isNodes(each.body());
+      case Table table -> isNodes(table.body());
+      case Members members -> isNodes(members.body());
+      case Items items -> items.items().stream().allMatch(Sequences::isNodes);
+      case Atom _, Row _ -> false;
+    };
+  }
+
+  /** Whether every item is sure to be an atom. */
+  static boolean isAtoms(Value value) {
+    return switch (value) {
+      case Atom _ -> true;
+      case Each each -> isAtoms(each.body());
+      case Table table -> isAtoms(table.body());
+      case Members members -> isAtoms(members.body());
+      case Items items -> items.items().stream().allMatch(Sequences::isAtoms);
+      case Nodes _, Row _ -> false;
+    };
+  }
+
+  /** A typical item of an atomized sequence, which tells the type. */
+  static Atom sample(Value atoms) {
+    return switch (atoms) {
+      case Atom atom -> atom.here();
+      case Each each -> sample(each.body());
+      case Table table -> sample(table.body());
+      case Members members -> sample(members.body());
+      case Items items ->
+          items.items().stream()
+              .map(Sequences::sample)
+              .filter(atom -> !(atom instanceof Textual text && text.untyped()))
+              .findFirst()
+              .orElse(Atom.ABSENT);
+      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
+    };
+  }
+
+  /** The operands of an operator that gives nothing, and can't fail, if either is empty. */
+  static List<Atom> operands(Context context, Value left, Value right) {
+    Value first = atomize(context, left);
+    Value second = atomize(context, right);
+    if (!isAtMostOne(first) || !isAtMostOne(second)) {
+      requireAtMostOne(context.where(exists(context, second)), first);
+      requireAtMostOne(context.where(exists(context, first)), second);
+    }
+    return List.of(anyOne(context, first), anyOne(context, second));
+  }
+
+  /** The set of a sequence's nodes, without order or duplicates. */
+  static Nodes nodes(Context context, Value value) {
+    return switch (value) {
+      case Nodes nodes -> nodes;
+      case Each(Nodes over, Value body) -> nodes(context.enter(over), body).via(over.route());
+      case Table(Context rows, _, Value body) when rows.grouping() == null ->
+          nodes(context.enter(rows), body).via(Route.jump(rows.live(), false));
+      case Items items -> {
+        Nodes all = new Nodes(Route.NOWHERE, null);
+        for (Value item : items.items()) {
+          all =
+              items.exclusive()
+                  ? either(context, all, nodes(context, item))
+                  : combine(context, SetOperator.UNION, all, nodes(context, item));
+        }
+        yield all;
+      }
+      case Table _, Members _ ->
+          throw Refusal.unsupported(
+              "a group's nodes can be counted, or followed along child and attribute steps");
+      case Atom atom -> throw Refusal.type("expected nodes but found " + atom.type());
+      case Row _ -> throw Refusal.type("expected nodes but found an array");
+    };
+  }
+
+  /** The union of two sets of which at most one has any nodes. */
+  private static Nodes either(Context context, Nodes left, Nodes right) {
+    return inOneView(context, left, right)
+        .along(SetOperations.fork(List.of(left.route(), right.route()), true));
+  }
+
+  static Nodes combine(Context context, SetOperator operator, Nodes left, Nodes right) {
+    Nodes view = inOneView(context, left, right);
+    Route route = SetOperations.combine(operator, left.route(), right.route());
+    if (route == null) {
+      throw Refusal.join(
+          "this set operation matches the nodes of two paths from each node, which is a join. It is"
+              + " accepted between single steps, or with a path from the root on the right. Try a"
+              + " predicate, as in .//a[not(ancestor::b)]");
+    }
+    return view.along(route);
+  }
+
+  /** Returns the one that tells which attribute, if any, both stand for. */
+  private static Nodes inOneView(Context context, Nodes left, Nodes right) {
+    if (left.route().equals(Route.NOWHERE) || right.route().equals(Route.NOWHERE)) {
+      return left.route().equals(Route.NOWHERE) ? right : left;
+    }
+    if (!Objects.equals(left.attribute(), right.attribute())) {
+      context.compilation().requireExpandedView();
+    }
+    return left;
+  }
+
+  /** The rows on which a sequence has two items or more. */
+  static Mask several(Context context, Value value) {
+    if (isAtMostOne(value)) {
+      return Mask.NONE;
+    }
+    Value counted =
+        value instanceof Each(Nodes over, Atom body)
+            ? over.along(over.route().keep(body.present()))
+            : value;
+    if (counted instanceof Nodes(Route route, _) && Counting.once(route) == null) {
+      return route
+          .backward(Gather.MINIMUM, Amounts.RANK)
+          .compare(Relation.LESS, route.backward(Gather.MAXIMUM, Amounts.RANK));
+    }
+    return count(context, counted).compare(Relation.GREATER, Amounts.ONE);
+  }
+
+  /** Whether the query alone shows that there can't be two items. */
+  static boolean isAtMostOne(Value value) {
+    return switch (value) {
+      case Atom _, Row _ -> true;
+      case Nodes nodes -> nodes.route().isFunctional();
+      case Each each -> isAtMostOne(each.over()) && isAtMostOne(each.body());
+      case Items(List<Value> items, boolean exclusive) ->
+          (exclusive || items.size() <= 1) && items.stream().allMatch(Sequences::isAtMostOne);
+      case Table _, Members _ -> false;
+    };
+  }
+
+  static void requireAtMostOne(Context context, Value value) {
+    context.check(
+        several(context, value),
+        "MORE_THAN_ONE",
+        "expected at most one item but found more: take one with [1], or aggregate them");
+  }
+
+  /** The atomized value of the only item, failing the query where there are more. */
+  static Atom single(Context context, Value value) {
+    Value atoms = atomize(context, value);
+    requireAtMostOne(context, atoms);
+    return anyOne(context, atoms);
+  }
+
+  /** The item of an atomized sequence, on the rows where it has at most one. */
+  static Atom anyOne(Context context, Value atoms) {
+    return switch (atoms) {
+      case Atom atom -> atom;
+      case Each(Nodes over, Value body) -> {
+        Atom there = anyOne(context.enter(over), body);
+        yield over.route().links().isEmpty()
+            ? there
+            : new Remote(
+                over.along(over.route().keep(there.present())),
+                Atoms.alwaysPresent(there),
+                Atom.ABSENT);
+      }
+      case Items items ->
+          items.items().stream()
+              .map(item -> anyOne(context, item).here())
+              .reduce(Atoms::orElse)
+              .orElse(Atom.ABSENT);
+      case Table(Context rows, _, Value body) ->
+          Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
+      case Members(Groups groups, Value body, Mask kept) ->
+          switch (anyOne(context.enter(groups.members()), body).here()) {
+            case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
+                new Numeric(
+                        Gather.MAXIMUM.grouped(groups, amounts),
+                        Gather.ANY.grouped(groups, nan),
+                        unit)
+                    .where(kept);
+            case Truth(Mask truth, Mask present) ->
+                new Truth(Gather.ANY.grouped(groups, truth), Gather.ANY.grouped(groups, present))
+                    .where(kept);
+            case Textual _, Remote _ ->
+                throw Refusal.unsupported(
+                    "after 'group by' this stands for all of a group's items: aggregate it, or make"
+                        + " it a key");
+          };
+      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
+    };
+  }
+}

@@ -1,0 +1,299 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.operator.Abridgement;
+import io.spinecut.query.operator.Abridging;
+import io.spinecut.query.operator.Listing;
+import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The string functions. Any atom is taken as a string, and an absent one as "". */
+final class StringFunctions {
+  private static final Pattern WHITESPACE = Pattern.compile("[ \t\r\n]+");
+  private static final BigDecimal HALF = new BigDecimal("0.5");
+  private static final int LONGEST_CHARACTER = 4;
+
+  private StringFunctions() {}
+
+  static void register(Library library) {
+    add(library, "string", 0, 1, (_, texts) -> texts.getFirst());
+    library.addOfAtoms("xs:string", 1, 1, (_, atoms) -> Atoms.string(atoms.getFirst()));
+    library.addOfAtoms(
+        "string-length",
+        0,
+        1,
+        (context, atoms) -> Numeric.of(Atoms.text(atoms.getFirst()).length(context)));
+    add(
+        library,
+        "normalize-space",
+        0,
+        1,
+        (context, texts) -> normalized(context, texts.getFirst()));
+    addMapping(library, "upper-case", text -> text.toUpperCase(Locale.ROOT));
+    addMapping(library, "lower-case", text -> text.toLowerCase(Locale.ROOT));
+    addSearch(library, "contains", String::contains, Strings::contains, Abridgement.Around::new);
+    addSearch(
+        library,
+        "starts-with",
+        String::startsWith,
+        Strings::startsWith,
+        part -> new Abridgement.Head(bytes(part)));
+    addSearch(
+        library,
+        "ends-with",
+        String::endsWith,
+        Strings::endsWith,
+        part -> new Abridgement.Tail(bytes(part)));
+    addPart(library, "substring-before", 2, StringFunctions::before);
+    addPart(library, "substring-after", 2, StringFunctions::after);
+    addPart(library, "translate", 3, StringFunctions::translate);
+    library.addOfAtoms("substring", 2, 3, StringFunctions::substring);
+    add(library, "concat", 2, Integer.MAX_VALUE, StringFunctions::concatenate);
+    library.add("string-join", 1, 2, StringFunctions::join);
+    library.addOfAtoms(
+        "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
+    add(library, "replace", 3, 4, Regexes::replace);
+  }
+
+  private static List<Text> texts(List<Atom> atoms) {
+    return atoms.stream().map(Atoms::text).toList();
+  }
+
+  private static void add(
+      Library library,
+      String name,
+      int fewest,
+      int most,
+      BiFunction<Context, List<Text>, Text> body) {
+    library.addOfAtoms(
+        name, fewest, most, (context, atoms) -> Textual.of(body.apply(context, texts(atoms))));
+  }
+
+  private static void addMapping(Library library, String name, UnaryOperator<String> body) {
+    add(library, name, 1, 1, (context, texts) -> map(context, name, texts.getFirst(), 1, body));
+  }
+
+  /** A function of one string, which makes it at most {@code growth} times as long. */
+  static Text map(
+      Context context, String name, Text text, long growth, UnaryOperator<String> body) {
+    if (growth == 1 && text.literal() instanceof String literal) {
+      return Text.of(body.apply(literal));
+    }
+    return new Text.Column(
+        Strings.map(name, text.whole(context), body),
+        Mask.NONE,
+        growth * text.column().growth(),
+        null);
+  }
+
+  /** A search for a literal needs only an abridgement of the text, and so has no limit on it. */
+  private static void addSearch(
+      Library library,
+      String name,
+      BiPredicate<String, String> onLiterals,
+      BiFunction<Operator<Texts>, Operator<Texts>, Operator<long[]>> onColumns,
+      Function<String, Abridgement> abridgement) {
+    library.addOfAtoms(
+        name,
+        2,
+        2,
+        (context, atoms) -> {
+          Text text = Atoms.text(atoms.getFirst());
+          Text part = Atoms.text(atoms.getLast());
+          if (!(part.literal() instanceof String wanted)) {
+            return Truth.of(Mask.of(onColumns.apply(text.whole(context), part.whole(context))));
+          }
+          if (wanted.isEmpty() || text.literal() != null) {
+            return Truth.of(
+                Mask.of(
+                    wanted.isEmpty() || onLiterals.test(String.valueOf(text.literal()), wanted)));
+          }
+          return Truth.of(
+              Mask.of(
+                  onColumns.apply(
+                      text.abridged(context, abridgement.apply(wanted)), part.whole(context))));
+        });
+  }
+
+  /** A function whose result has no more characters than its first argument. */
+  private static void addPart(
+      Library library, String name, int arity, Function<IntFunction<String>, String> body) {
+    add(
+        library,
+        name,
+        arity,
+        arity,
+        (context, texts) -> {
+          if ("".equals(texts.getFirst().literal())) {
+            return texts.getFirst();
+          }
+          var columns = texts.stream().map(text -> text.whole(context)).toList();
+          var part = RowFunctions.text(name, columns, row -> body.apply(row::text));
+          return new Text.Column(part, Mask.NONE, texts.getFirst().column().growth(), null);
+        });
+  }
+
+  private static int bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  static Text normalized(Context context, Text text) {
+    return text instanceof Text.StringValue value
+        ? new Text.Normalized(value)
+        : map(context, "normalize-space", text, 1, StringFunctions::normalizeSpace);
+  }
+
+  static String normalizeSpace(String text) {
+    return WHITESPACE
+        .splitAsStream(text)
+        .filter(word -> !word.isEmpty())
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String before(IntFunction<String> arguments) {
+    String text = arguments.apply(0);
+    return text.substring(0, Math.max(0, text.indexOf(arguments.apply(1))));
+  }
+
+  private static String after(IntFunction<String> arguments) {
+    String text = arguments.apply(0);
+    String part = arguments.apply(1);
+    int at = text.indexOf(part);
+    return at < 0 ? "" : text.substring(at + part.length());
+  }
+
+  private static String translate(IntFunction<String> arguments) {
+    String from = arguments.apply(1);
+    int[] to = arguments.apply(2).codePoints().toArray();
+    StringBuilder result = new StringBuilder();
+    for (int character : arguments.apply(0).codePoints().toArray()) {
+      int at = from.indexOf(character);
+      int index = at < 0 ? -1 : from.codePointCount(0, at);
+      if (index < to.length) {
+        result.appendCodePoint(index < 0 ? character : to[index]);
+      }
+    }
+    return result.toString();
+  }
+
+  private static Atom substring(Context context, List<Atom> atoms) {
+    Text text = Atoms.text(atoms.getFirst());
+    List<Amounts> bounds = new ArrayList<>();
+    for (Atom bound : atoms.subList(1, atoms.size())) {
+      context.check(bound.present().not(), "TYPE_ERROR", "substring needs a number but found none");
+      bounds.add(Atoms.operand(context, bound).amounts());
+    }
+    BigDecimal end = bounds.size() == 2 ? bounds.getFirst().plus(bounds.getLast()).literal() : null;
+    Operator<Texts> source;
+    if (end != null
+        && end.abs().compareTo(BigDecimal.valueOf(Text.MAX_BYTES / LONGEST_CHARACTER)) < 0) {
+      var head = new Abridgement.Head(LONGEST_CHARACTER * (Math.abs(end.intValue()) + 1));
+      source = Abridging.apply(head, text.abridged(context, head));
+    } else {
+      source = text.whole(context);
+    }
+    List<Operator<?>> arguments = new ArrayList<>(List.of(source));
+    bounds.forEach(bound -> arguments.add(bound.operator()));
+    boolean toEnd = bounds.size() == 1;
+    var part =
+        RowFunctions.text(
+            "substring",
+            arguments,
+            row -> substring(row.text(0), row.number(1), toEnd, toEnd ? null : row.number(2)));
+    return Textual.of(new Text.Column(part, Mask.NONE, text.column().growth(), null));
+  }
+
+  private static String substring(
+      String text, @Nullable BigDecimal start, boolean toEnd, @Nullable BigDecimal length) {
+    if (start == null || (length == null && !toEnd)) {
+      return "";
+    }
+    int size = text.codePointCount(0, text.length());
+    int from = offset(rounded(start), size);
+    int to =
+        length == null ? size : Math.max(from, offset(rounded(start).add(rounded(length)), size));
+    return text.substring(text.offsetByCodePoints(0, from), text.offsetByCodePoints(0, to));
+  }
+
+  private static BigDecimal rounded(BigDecimal number) {
+    return number.add(HALF).setScale(0, RoundingMode.FLOOR);
+  }
+
+  /** How many of the characters come before a position. */
+  private static int offset(BigDecimal position, int size) {
+    return position.max(BigDecimal.ONE).min(BigDecimal.valueOf(size + 1L)).intValue() - 1;
+  }
+
+  private static Text concatenate(Context context, List<Text> texts) {
+    return join(context, texts.stream().<Atom>map(Textual::of).toList(), Text.of(""));
+  }
+
+  private static Value join(Context context, List<Value> arguments) {
+    Text separator =
+        arguments.size() == 1
+            ? Text.of("")
+            : Atoms.text(Sequences.single(context, arguments.getLast()));
+    Value atoms = Sequences.atomize(context, arguments.getFirst());
+    List<Value> items = atoms instanceof Value.Items all ? all.items() : List.of(atoms);
+    if (items.stream().allMatch(Sequences::isAtMostOne)) {
+      return Textual.of(
+          join(
+              context,
+              items.stream().map(item -> Sequences.anyOne(context, item)).toList(),
+              separator));
+    }
+    Tables.Flat part = Tables.onePart(context, atoms, "string-join");
+    if (!separator.isConstant()) {
+      throw Refusal.join("string-join of a path takes one separator for the whole document");
+    }
+    Atom item = Atoms.string(Sequences.anyOne(part.rows(), part.item()));
+    var joined =
+        Listing.joined(part.part(List.of(Fields.key(part.rows(), item))), separator.whole(context));
+    return Textual.of(Text.of(joined));
+  }
+
+  private static Text join(Context context, List<Atom> atoms, Text separator) {
+    List<Operator<?>> arguments = new ArrayList<>(List.of(separator.whole(context)));
+    long growth =
+        "".equals(separator.literal()) ? 0 : (atoms.size() - 1) * separator.column().growth();
+    for (Atom atom : atoms) {
+      Textual string = Atoms.string(atom);
+      arguments.add(string.present().operator());
+      arguments.add(string.text().whole(context.where(string.present())));
+      growth += string.text().column().growth();
+    }
+    var joined =
+        RowFunctions.text(
+            "concat",
+            arguments,
+            row -> {
+              StringJoiner text = new StringJoiner(row.text(0));
+              for (int at = 1; at < arguments.size(); at += 2) {
+                if (row.holds(at)) {
+                  text.add(row.text(at + 1));
+                }
+              }
+              return text.toString();
+            });
+    return new Text.Column(joined, Mask.NONE, Math.max(growth, 1), null);
+  }
+}

@@ -1,0 +1,261 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.operator.Abridgement;
+import io.spinecut.query.operator.Abridging;
+import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.StringValues;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.TileLimits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A string on every row. An element's string value may be as long as the document, so a use says
+ * how much of it it needs, and a use that needs all of it fails where it is past the limit.
+ */
+sealed interface Text {
+  /** The most bytes of a string value that can be used whole. */
+  int MAX_BYTES = TileLimits.DEFAULT.fragmentBytes();
+
+  /** How many times longer than its longest part a string may be made. */
+  int MAX_GROWTH = 256;
+
+  static Text of(String literal) {
+    return new Column(Strings.constant(literal), Mask.NONE, 1, literal);
+  }
+
+  static Text of(Operator<Texts> operator) {
+    return new Column(operator, Mask.NONE, 1, null);
+  }
+
+  /** The whole string, where it isn't too long. */
+  Column column();
+
+  default boolean isConstant() {
+    return false;
+  }
+
+  /** The string, if it stands in the query. */
+  default @Nullable String literal() {
+    return null;
+  }
+
+  /** The whole string, failing the query where that is too long on a live row. */
+  default Operator<Texts> whole(Context context) {
+    Column column = column();
+    context.check(
+        column.tooLong,
+        "STRING_TOO_LONG",
+        "a string value of more than "
+            + MAX_BYTES
+            + " bytes can only be measured, or compared with or searched for a literal; use a node"
+            + " further down");
+    return column.operator;
+  }
+
+  /** A string that can't be told from this one by a test that the abridgement suits. */
+  default Operator<Texts> abridged(Context context, Abridgement abridgement) {
+    return whole(context);
+  }
+
+  default Amounts length(Context context) {
+    if (literal() instanceof String literal) {
+      return Amounts.of(literal.codePointCount(0, literal.length()));
+    }
+    Mask rows = isConstant() ? Mask.ALL : context.candidates();
+    return Amounts.everywhere(Strings.length(rows.operator(), whole(context)));
+  }
+
+  /** The number that the string spells, if it does. */
+  default Amounts number(Context context) {
+    if (literal() instanceof String literal) {
+      var number = Numeral.parse(literal);
+      return number == null ? Amounts.NONE : Amounts.of(number);
+    }
+    Mask rows = isConstant() ? Mask.ALL : context.candidates();
+    return Amounts.of(
+        Strings.toNumber(
+            rows.operator(), abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));
+  }
+
+  /** The rows whose string is neither a number nor blank, given the numbers. */
+  default Mask nonNumeric(Context context, Amounts numbers) {
+    Operator<Texts> start = abridged(context, new Abridgement.Squeezed(2));
+    return numbers.valid().not().and(Mask.of(Strings.test("not blank", start, Text::hasInk)));
+  }
+
+  private static boolean hasInk(Slice text) {
+    for (int at = text.start(); at < text.end(); at++) {
+      if (" \t\r\n".indexOf(text.bytes()[at]) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The string on the target of a route that has at most one. */
+  default Text via(Route route) {
+    if (route.moves().isEmpty() || isConstant()) {
+      return this;
+    }
+    Column column = column();
+    return new Column(
+        Nearest.text(route, column.operator),
+        route.backward(Gather.ANY, column.tooLong),
+        column.growth,
+        null);
+  }
+
+  static Text choose(Mask condition, Text chosen, Text others) {
+    if (condition.isAll() || condition.isNone()) {
+      return condition.isAll() ? chosen : others;
+    }
+    Column first = chosen.column();
+    Column second = others.column();
+    return new Column(
+        Strings.choose(condition.operator(), first.operator, second.operator),
+        condition.and(first.tooLong).or(condition.not().and(second.tooLong)),
+        Math.max(first.growth, second.growth),
+        null);
+  }
+
+  /**
+   * Strings that are all there.
+   *
+   * @param tooLong the rows on which the string was cut short
+   * @param growth a bound on how many times longer it is than the strings it was made from
+   */
+  record Column(Operator<Texts> operator, Mask tooLong, long growth, @Nullable String literal)
+      implements Text {
+    public Column {
+      if (growth > MAX_GROWTH) {
+        throw Refusal.tooComplex("a string is made of more than " + MAX_GROWTH + " parts");
+      }
+    }
+
+    @Override
+    public Column column() {
+      return this;
+    }
+
+    @Override
+    public boolean isConstant() {
+      return operator.scope() == Operator.Scope.CONSTANT && tooLong.isConstant();
+    }
+  }
+
+  /** The value of an attribute, on its element's row. */
+  record Attribute(String name, boolean mayBeNonNumeric) implements Text {
+    @Override
+    public Column column() {
+      return new Column(Nodes.attribute(name), Mask.NONE, 1, null);
+    }
+
+    @Override
+    public Amounts number(Context context) {
+      return Amounts.within(
+          Mask.hasAttribute(name), Strings.toNumber(Mask.ALL.operator(), Nodes.attribute(name)));
+    }
+
+    @Override
+    public Mask nonNumeric(Context context, Amounts numbers) {
+      return mayBeNonNumeric ? Text.super.nonNumeric(context, numbers) : Mask.NONE;
+    }
+  }
+
+  /** The name of the row's node, or only the part after any prefix. */
+  record Name(boolean local) implements Text {
+    static String of(boolean local, String name) {
+      return local ? name.substring(name.indexOf(':') + 1) : name;
+    }
+
+    @Override
+    public Column column() {
+      return Text.of(
+              Nodes.labelText(
+                  local ? "local-name" : "name", (Label label) -> of(local, label.name())))
+          .column();
+    }
+  }
+
+  /** The string value of the wanted rows. */
+  record StringValue(Mask wanted, Profile profile) implements Text {
+    private boolean isStored() {
+      return !profile.mayHaveChildRows(wanted.labels().toTest());
+    }
+
+    private Operator<Texts> abridged(Abridgement abridgement) {
+      return StringValues.of(wanted.labels().toTest(), wanted.operator(), abridgement, profile);
+    }
+
+    @Override
+    public Operator<Texts> abridged(Context context, Abridgement abridgement) {
+      return abridged(abridgement);
+    }
+
+    @Override
+    public Column column() {
+      Abridgement head = new Abridgement.Head(MAX_BYTES + 1);
+      return isStored()
+          ? Text.of(abridged(head)).column()
+          : limited(Abridging.apply(head, abridged(head)));
+    }
+
+    @Override
+    public Amounts length(Context context) {
+      return Amounts.everywhere(
+          StringValues.length(
+              wanted.labels().toTest(), (isStored() ? Mask.ALL : wanted).operator(), profile));
+    }
+
+    @Override
+    public Amounts number(Context context) {
+      Operator<Texts> start = abridged(new Abridgement.Head(Numeral.MAX_BYTES + 1));
+      return Amounts.of(Strings.toNumber((isStored() ? Mask.ALL : wanted).operator(), start));
+    }
+
+    @Override
+    public Mask nonNumeric(Context context, Amounts numbers) {
+      return profile.mayBeNonNumeric(wanted.labels().toTest())
+          ? Text.super.nonNumeric(context, numbers)
+          : Mask.NONE;
+    }
+  }
+
+  /** A string value with its whitespace normalized, which may be short when the value is not. */
+  record Normalized(StringValue source) implements Text {
+    /** Room for a space at each end and for a character that is cut in two. */
+    private static final int SLACK = 6;
+
+    static Operator<Texts> normalize(Operator<Texts> text) {
+      return Strings.map("normalize-space", text, StringFunctions::normalizeSpace);
+    }
+
+    private Operator<Texts> start(int bytes) {
+      Abridgement squeezed = new Abridgement.Squeezed(bytes + SLACK);
+      return normalize(Abridging.apply(squeezed, source.abridged(squeezed)));
+    }
+
+    @Override
+    public Operator<Texts> abridged(Context context, Abridgement abridgement) {
+      return abridgement instanceof Abridgement.Head(int bytes) ? start(bytes) : whole(context);
+    }
+
+    @Override
+    public Column column() {
+      return source.isStored()
+          ? Text.of(normalize(source.column().operator)).column()
+          : limited(start(MAX_BYTES + 1));
+    }
+  }
+
+  private static Column limited(Operator<Texts> start) {
+    Mask tooLong = Mask.of(Strings.test("too long", start, text -> text.length() > MAX_BYTES));
+    return new Column(start, tooLong, 1, null);
+  }
+}

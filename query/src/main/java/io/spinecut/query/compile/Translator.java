@@ -1,0 +1,161 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.FunctionDeclaration;
+import io.spinecut.query.syntax.Program;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gives each kind of expression its {@link Value}. */
+final class Translator {
+  private final Program program;
+  private final CallGraph calls;
+  private final Paths paths = new Paths(this);
+
+  Translator(Program program) {
+    this.program = program;
+    this.calls = new CallGraph(program);
+  }
+
+  Value translate(Context context, Expr expr) {
+    return context.compilation().at(expr.position(), () -> dispatch(context, expr));
+  }
+
+  /** The rows on which an expression is true. */
+  Mask test(Context context, Expr expr) {
+    return context
+        .compilation()
+        .at(expr.position(), () -> Predicates.truth(context, dispatch(context, expr)));
+  }
+
+  private Value dispatch(Context context, Expr expr) {
+    return switch (expr) {
+      case Expr.NumberLiteral number -> Numeric.of(Amounts.of(number.value()));
+      case Expr.StringLiteral string -> Textual.of(Text.of(string.value()));
+      case Expr.Variable variable -> context.variable(variable.name());
+      case Expr.ContextItem _ -> context.contextItem();
+      case Expr.Root _ -> context.root();
+      case Expr.Step step -> paths.step(context, step);
+      case Expr.Path path -> paths.path(context, path);
+      case Expr.SimpleMap(_, Expr left, Expr right) ->
+          Sequences.map(
+              context,
+              translate(context, left),
+              (inner, item, place) -> translate(inner.withItem(item, place), right));
+      case Expr.Filter(_, Expr base, Expr predicate) ->
+          Predicates.filter(this, context, translate(context, base), predicate, false);
+      case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
+      case Expr.ArrayConstructor(_, List<Expr> members) ->
+          new Value.Row(translateAll(context, members), Headings.of(members), Mask.ALL);
+      case Expr.Range(_, Expr from, Expr to) ->
+          NumberFunctions.range(translate(context, from), translate(context, to));
+      case Expr.Call call -> call(context, call);
+      case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
+          NumberFunctions.arithmetic(
+              context, operator, translate(context, left), translate(context, right));
+      case Expr.Negation(_, Expr operand) ->
+          NumberFunctions.arithmetic(
+              context,
+              Expr.Operator.SUBTRACT,
+              Numeric.of(Amounts.ZERO),
+              translate(context, operand));
+      case Expr.Comparison comparison -> compare(context, comparison);
+      case Expr.NodeComparison(_, Expr.Relation relation, Expr left, Expr right) ->
+          Comparisons.order(
+              context, relation(relation), translate(context, left), translate(context, right));
+      case Expr.And(_, Expr left, Expr right) -> {
+        Mask first = test(context, left);
+        yield Truth.of(first.and(test(context.where(first), right)));
+      }
+      case Expr.Or(_, Expr left, Expr right) -> {
+        Mask first = test(context, left);
+        yield Truth.of(first.or(test(context.where(first.not()), right)));
+      }
+      case Expr.SetOperation(_, Expr.SetOperator operator, Expr left, Expr right) ->
+          Sequences.combine(context, operator, nodes(context, left), nodes(context, right));
+      case Expr.If choice -> choose(context, choice);
+      case Expr.Quantified quantified -> quantify(context, quantified);
+      case Expr.Flwor flwor -> new Flwors(this).translate(context, flwor);
+    };
+  }
+
+  private List<Value> translateAll(Context context, List<Expr> exprs) {
+    List<Value> values = new ArrayList<>();
+    for (Expr expr : exprs) {
+      values.add(translate(context, expr));
+    }
+    return List.copyOf(values);
+  }
+
+  private Value.Nodes nodes(Context context, Expr expr) {
+    return Sequences.nodes(context, translate(context, expr));
+  }
+
+  private static Relation relation(Expr.Relation relation) {
+    return Relation.valueOf(relation.name());
+  }
+
+  private Value compare(Context context, Expr.Comparison comparison) {
+    Relation relation = relation(comparison.relation());
+    Value left = translate(context, comparison.left());
+    Value right = translate(context, comparison.right());
+    return comparison.general()
+        ? Truth.of(Comparisons.general(context, relation, left, right))
+        : Comparisons.value(context, relation, left, right);
+  }
+
+  private Value choose(Context context, Expr.If choice) {
+    Mask condition = test(context, choice.condition());
+    Value then = translate(context.where(condition), choice.then());
+    Value otherwise = translate(context.where(condition.not()), choice.otherwise());
+    return Sequences.choose(condition, then, otherwise);
+  }
+
+  private Value quantify(Context context, Expr.Quantified quantified) {
+    Mask witnessed =
+        Sequences.total(
+            context,
+            translate(context, quantified.source()),
+            Gather.ANY,
+            (inner, item) -> {
+              Mask present = Sequences.presence(item);
+              Mask holds =
+                  test(
+                      inner.where(present).with(quantified.variable(), item),
+                      quantified.condition());
+              return present.and(quantified.every() ? holds.not() : holds);
+            });
+    return Truth.of(quantified.every() ? witnessed.not() : witnessed);
+  }
+
+  private Value call(Context context, Expr.Call call) {
+    FunctionDeclaration function =
+        program.function(call.name(), call.arguments().size()).orElse(null);
+    if (function == null) {
+      Library.Body body = Library.find(program, call.name(), call.arguments().size());
+      return body.call(context, translateAll(context, call.arguments()));
+    }
+    List<Value> arguments = translateAll(context, call.arguments());
+    if (calls.isRecursive(function)) {
+      return recursiveCall(function);
+    }
+    Context inner = context.forFunction();
+    for (int i = 0; i < arguments.size(); i++) {
+      inner = inner.with(function.parameters().get(i), arguments.get(i));
+    }
+    return translate(inner, function.body());
+  }
+
+  /** A call of a function that can reach itself, and so can't be inlined. */
+  private Value recursiveCall(FunctionDeclaration function) {
+    throw Refusal.unsupported(
+        "recursion isn't supported: "
+            + calls.cycleOf(function).getFirst().name()
+            + " calls itself");
+  }
+}

@@ -1,0 +1,151 @@
+package io.spinecut.query.compile;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A sequence for every row of a {@link Focus}, described rather than computed. */
+sealed interface Value
+    permits Atom, Value.Nodes, Value.Each, Value.Items, Value.Row, Value.Table, Value.Members {
+  Value EMPTY = new Items(List.of(), false);
+
+  /** The same on the rows of the mask, and empty elsewhere. */
+  Value where(Mask rows);
+
+  /** Whether it is the same for every row. */
+  boolean isConstant();
+
+  /** The value that the target of a functional route has, for the row where the route starts. */
+  Value via(Route route);
+
+  /**
+   * The targets of a route, or if an attribute is named, that attribute of theirs: attributes have
+   * no rows unless the query needs the expanded view.
+   */
+  record Nodes(Route route, @Nullable String attribute) implements Value {
+    Nodes along(Route other) {
+      return new Nodes(other, attribute);
+    }
+
+    /** One of these nodes, seen from its own row. */
+    Nodes self() {
+      return along(Route.SELF);
+    }
+
+    @Override
+    public Nodes where(Mask rows) {
+      return via(Route.SELF.keep(rows));
+    }
+
+    @Override
+    public boolean isConstant() {
+      return route.absolute() != null;
+    }
+
+    @Override
+    public Nodes via(Route first) {
+      return along(first.then(route));
+    }
+  }
+
+  /** What the body is on the row of each node, one after another. */
+  record Each(Nodes over, Value body) implements Value {
+    @Override
+    public Value where(Mask rows) {
+      return new Each(over.where(rows), body);
+    }
+
+    @Override
+    public boolean isConstant() {
+      return over.isConstant();
+    }
+
+    @Override
+    public Value via(Route route) {
+      return new Each(over.via(route), body);
+    }
+  }
+
+  /** One sequence after another. If they are exclusive, all but one are empty on any row. */
+  record Items(List<Value> items, boolean exclusive) implements Value {
+    @Override
+    public Value where(Mask rows) {
+      return new Items(items.stream().map(item -> item.where(rows)).toList(), exclusive);
+    }
+
+    @Override
+    public boolean isConstant() {
+      return items.stream().allMatch(Value::isConstant);
+    }
+
+    @Override
+    public Value via(Route route) {
+      return new Items(items.stream().map(item -> item.via(route)).toList(), exclusive);
+    }
+  }
+
+  /** An array, where it is present. */
+  record Row(List<Value> members, List<String> headings, Mask present) implements Value {
+    @Override
+    public Value where(Mask rows) {
+      return new Row(members, headings, present.and(rows));
+    }
+
+    @Override
+    public boolean isConstant() {
+      return present.isConstant() && members.stream().allMatch(Value::isConstant);
+    }
+
+    @Override
+    public Value via(Route route) {
+      return new Row(
+          members.stream().map(member -> member.via(route)).toList(),
+          headings,
+          route.backward(Gather.ANY, present));
+    }
+  }
+
+  /**
+   * A document-wide sequence in an order of its own: what the body is on each live row of a
+   * context, whose rows may be groups.
+   *
+   * @param order the keys, the weightiest first; rows that tie keep their natural order
+   */
+  record Table(Context rows, List<SortKey> order, Value body) implements Value {
+    @Override
+    public Value where(Mask mask) {
+      if (!mask.isConstant()) {
+        throw Refusal.join(
+            "a sorted, grouped or distinct sequence can't depend on the node in hand");
+      }
+      return new Table(rows.where(mask), order, body);
+    }
+
+    @Override
+    public boolean isConstant() {
+      return true;
+    }
+
+    @Override
+    public Value via(Route route) {
+      return where(route.exists());
+    }
+  }
+
+  /** For each group, what the body is on the rows of its members. */
+  record Members(Groups grouping, Value body, Mask groups) implements Value {
+    @Override
+    public Value where(Mask rows) {
+      return new Members(grouping, body, groups.and(rows));
+    }
+
+    @Override
+    public boolean isConstant() {
+      return false;
+    }
+
+    @Override
+    public Value via(Route route) {
+      throw Refusal.join("a group's variable can't be used in a predicate on the document");
+    }
+  }
+}
