@@ -4,9 +4,6 @@ import io.spinecut.query.compile.Value.Nodes;
 
 /** At most one atomic value for every row, of a type that is known before the query runs. */
 sealed interface Atom extends Value {
-  /** No value. It is untyped, so it fits wherever it is used. */
-  Atom ABSENT = new Textual(Text.of(""), Mask.NONE, true);
-
   Mask present();
 
   @Override
@@ -41,7 +38,7 @@ sealed interface Atom extends Value {
 
     @Override
     public Truth via(Route route) {
-      return new Truth(route.backward(Gather.ANY, value), route.backward(Gather.ANY, present));
+      return new Truth(route.backward(Gathers.ANY, value), route.backward(Gathers.ANY, present));
     }
 
     @Override
@@ -74,7 +71,7 @@ sealed interface Atom extends Value {
     @Override
     public Numeric via(Route route) {
       return new Numeric(
-          route.backward(Gather.MAXIMUM, amounts), route.backward(Gather.ANY, nan), unit);
+          route.backward(Gathers.MAXIMUM, amounts), route.backward(Gathers.ANY, nan), unit);
     }
 
     @Override
@@ -109,7 +106,7 @@ sealed interface Atom extends Value {
     @Override
     public Textual via(Route route) {
       return new Textual(
-          text.via(route.keep(present)), route.backward(Gather.ANY, present), untyped);
+          text.via(route.keep(present)), route.backward(Gathers.ANY, present), untyped);
     }
 
     @Override

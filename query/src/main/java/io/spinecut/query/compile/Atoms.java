@@ -16,6 +16,9 @@ import java.util.function.BiFunction;
 
 /** Conversions between atomic types, and the application of functions to atoms. */
 final class Atoms {
+  /** No value. It is untyped, so it fits wherever it is used. */
+  static final Atom ABSENT = new Textual(Text.of(""), Mask.NONE, true);
+
   private Atoms() {}
 
   /** The untyped value of the node on the row in hand. */

@@ -9,13 +9,12 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Which of the user's functions call which. */
 final class CallGraph {
   private final Program program;
-  private final Map<FunctionDeclaration, Set<FunctionDeclaration>> reached =
+  private final IdentityHashMap<FunctionDeclaration, Set<FunctionDeclaration>> reached =
       new IdentityHashMap<>();
 
   CallGraph(Program program) {

@@ -58,7 +58,7 @@ final class Comparisons {
 
   private static Mask any(Context context, Value atoms, BiFunction<Context, Atom, Mask> test) {
     return Sequences.total(
-        context, atoms, Gather.ANY, (inner, item) -> test.apply(inner, (Atom) item));
+        context, atoms, Gathers.ANY, (inner, item) -> test.apply(inner, (Atom) item));
   }
 
   private static Mask sequences(Context context, Relation relation, Value left, Value right) {
@@ -187,7 +187,7 @@ final class Comparisons {
     return Sequences.total(
         context,
         atoms,
-        greatest ? Gather.MAXIMUM : Gather.MINIMUM,
+        greatest ? Gathers.MAXIMUM : Gathers.MINIMUM,
         (inner, item) -> asNumeric(inner, (Atom) item, left, right).amounts());
   }
 
@@ -291,12 +291,14 @@ final class Comparisons {
   }
 
   static Mask texts(Context context, Relation relation, Text left, Text right) {
-    if (!(right.literal() instanceof String literal)) {
+    String literal = right.literal();
+    if (literal == null) {
       return left.literal() != null
           ? texts(context, relation.swapped(), right, left)
           : Mask.of(Strings.compare(left.whole(context), relation, right.whole(context)));
     }
-    if (left.literal() instanceof String first) {
+    String first = left.literal();
+    if (first != null) {
       return Mask.of(relation.holds(Utf8.compare(Slice.of(first), Slice.of(literal))));
     }
     if (left instanceof Text.Name(boolean local)

@@ -124,7 +124,8 @@ final class Counting {
     for (; before.links().get(at) instanceof Keep keep; at--) {
       kept = keep.rows().and(kept);
     }
-    if (next.is(DESCENDANT, DESCENDANT_OR_SELF) && barriers(before) instanceof Mask barriers) {
+    Mask barriers = next.is(DESCENDANT, DESCENDANT_OR_SELF) ? barriers(before) : null;
+    if (barriers != null) {
       return before.then(new Descend(barriers, next.is(DESCENDANT_OR_SELF)));
     }
     if (!(before.links().get(at) instanceof Move move)) {

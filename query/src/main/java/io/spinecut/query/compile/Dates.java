@@ -74,10 +74,13 @@ final class Dates {
         RowFunctions.text(
             "print " + date.unit(),
             List.of(date.amounts().operator()),
-            row -> row.number(0) instanceof BigDecimal seconds ? print(seconds, date.unit()) : ""));
+            row -> print(row.number(0), date.unit())));
   }
 
-  private static String print(BigDecimal seconds, Unit unit) {
+  private static String print(@Nullable BigDecimal seconds, Unit unit) {
+    if (seconds == null) {
+      return "";
+    }
     BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
     long nanos = seconds.subtract(whole).movePointRight(NANO_DIGITS).longValue();
     String text = Instant.ofEpochSecond(whole.longValue(), nanos).toString();

@@ -3,6 +3,7 @@ package io.spinecut.query.compile;
 import io.spinecut.query.syntax.Expr;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Names a table's columns after the expressions that fill them. */
@@ -24,7 +25,7 @@ final class Headings {
     return switch (expr) {
       case Expr.Variable variable -> variable.name();
       case Expr.ContextItem _ -> "node";
-      case Expr.Step step when step.test().name() instanceof String name -> name;
+      case Expr.Step step -> Objects.toString(step.test().name(), "value");
       case Expr.Path path -> name(path.right());
       case Expr.Filter filter -> name(filter.base());
       case Expr.Call(_, String name, List<Expr> arguments) ->

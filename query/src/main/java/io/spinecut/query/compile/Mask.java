@@ -115,9 +115,8 @@ final class Mask {
     if (isAll() || isNone()) {
       return of(isNone());
     }
-    if (factors.size() == 1
-        && labels.equals(Labels.ROWS)
-        && factors.getFirst().negated instanceof Mask original) {
+    Mask original = factors.size() == 1 ? factors.getFirst().negated : null;
+    if (original != null && labels.equals(Labels.ROWS)) {
       return original;
     }
     return new Mask(Labels.ROWS, List.of(new Factor(Logic.not(operator()), Labels.ROWS, this)));

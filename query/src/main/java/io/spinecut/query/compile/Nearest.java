@@ -59,7 +59,7 @@ record Nearest(boolean last) implements Gather<Operator<Picks>> {
     Operator<Picks> candidates =
         Picking.candidates(Logic.TRUE, Picking.text(values), Arithmetic.NONE);
     return keep(
-        ANY.picked(pick, Mask.of(Picking.valid(values))),
+        Gathers.ANY.picked(pick, Mask.of(Picking.valid(values))),
         pick.among().backward(new Nearest(pick.last()), candidates));
   }
 }

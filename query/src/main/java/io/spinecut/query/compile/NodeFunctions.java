@@ -80,7 +80,8 @@ final class NodeFunctions {
         || nodes.route().isFunctional()) {
       return nodes;
     }
-    if (!(nodes.route().absolute() instanceof Link.Jump jump)) {
+    Link.Jump jump = nodes.route().absolute();
+    if (jump == null) {
       throw Refusal.unsupported(
           "outermost and innermost take a path from the root: try a predicate, as in .//a[not(.//a)]");
     }

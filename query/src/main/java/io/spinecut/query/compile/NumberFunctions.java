@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Arithmetic, the numeric functions and the casts. */
 final class NumberFunctions {
@@ -112,7 +113,7 @@ final class NumberFunctions {
   private static Numeric absolute(Numeric number) {
     Amounts amounts = number.amounts();
     return new Numeric(
-        Gather.MAXIMUM.join(amounts, Amounts.ZERO.minus(amounts)), number.nan(), Unit.NUMBER);
+        Gathers.MAXIMUM.join(amounts, Amounts.ZERO.minus(amounts)), number.nan(), Unit.NUMBER);
   }
 
   /** With HALF_UP a half goes toward positive infinity, as in XPath. */
@@ -129,15 +130,17 @@ final class NumberFunctions {
             "round " + mode + " " + places,
             (amounts.isConstant() ? Mask.ALL : context.candidates()).operator(),
             List.of(amounts.operator()),
-            row ->
-                row.number(0) instanceof BigDecimal value
-                    ? value.setScale(
-                        places,
-                        mode == RoundingMode.HALF_UP && value.signum() < 0
-                            ? RoundingMode.HALF_DOWN
-                            : mode)
-                    : null);
+            row -> round(row.number(0), places, mode));
     return new Numeric(new Amounts(rounded, amounts.valid(), null), number.nan(), Unit.NUMBER);
+  }
+
+  private static @Nullable BigDecimal round(
+      @Nullable BigDecimal value, int places, RoundingMode mode) {
+    if (value == null) {
+      return null;
+    }
+    return value.setScale(
+        places, mode == RoundingMode.HALF_UP && value.signum() < 0 ? RoundingMode.HALF_DOWN : mode);
   }
 
   static Value range(Value from, Value to) {

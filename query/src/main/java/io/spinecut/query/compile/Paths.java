@@ -24,8 +24,8 @@ final class Paths {
     Nodes nodes =
         Steps.step(
             context.compilation(),
-            from.self(),
-            each.labelsOf(from.self()),
+            from.each(),
+            each.labelsOf(from.each()),
             step.axis(),
             Labels.of(step.test()));
     // From one fixed node a step gives a document-wide set, in which any position can be had.
@@ -95,8 +95,8 @@ final class Paths {
     }
     Nodes from = Sequences.nodes(context, left);
     Context inner =
-        context.enter(from).withItem(from.self(), Predicates.place(from.route(), false));
-    Value each = right.at(inner, from.self());
+        context.enter(from).withItem(from.each(), Predicates.place(from.route(), false));
+    Value each = right.at(inner, from.each());
     if (Sequences.isNodes(each)) {
       return Sequences.nodes(inner, each).via(from.route());
     }

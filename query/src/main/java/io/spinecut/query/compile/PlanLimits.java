@@ -5,14 +5,13 @@ import io.spinecut.query.plan.Output;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Bounds the graph of operators, so that the engine may recurse on it. */
 final class PlanLimits {
   static final int MAX_OPERATORS = 20_000;
   static final int MAX_DEPTH = 400;
 
-  private final Map<Operator<?>, Integer> heights = new IdentityHashMap<>();
+  private final IdentityHashMap<Operator<?>, Integer> heights = new IdentityHashMap<>();
 
   private PlanLimits() {}
 

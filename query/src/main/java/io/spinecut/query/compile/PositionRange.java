@@ -41,14 +41,13 @@ record PositionRange(boolean fromEnd, int low, int high) {
           ? compared(comparison.relation(), true, comparison.left())
           : null;
     }
-    if (predicate instanceof Expr.And(_, Expr left, Expr right)
-        && isTest(left)
-        && isTest(right)
-        && of(left) instanceof PositionRange first
-        && of(right) instanceof PositionRange second
-        && first.fromEnd == second.fromEnd) {
-      return new PositionRange(
-          first.fromEnd, Math.max(first.low, second.low), Math.min(first.high, second.high));
+    if (predicate instanceof Expr.And(_, Expr left, Expr right) && isTest(left) && isTest(right)) {
+      PositionRange first = of(left);
+      PositionRange second = of(right);
+      return first == null || second == null || first.fromEnd != second.fromEnd
+          ? null
+          : new PositionRange(
+              first.fromEnd, Math.max(first.low, second.low), Math.min(first.high, second.high));
     }
     return bound(predicate);
   }

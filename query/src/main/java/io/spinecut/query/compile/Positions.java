@@ -23,7 +23,7 @@ final class Positions {
 
   /** Each target's position from one end, or null if that depends on more than the target. */
   static @Nullable Amounts position(Route route, boolean fromLast) {
-    Amounts others = others(route, fromLast, Gather.SUM, Mask::indicator);
+    Amounts others = others(route, fromLast, Gathers.SUM, Mask::indicator);
     return others == null ? null : others.orZero().plus(Amounts.ONE);
   }
 
@@ -34,7 +34,8 @@ final class Positions {
     if (open.links().isEmpty()) {
       return unit.apply(Mask.NONE);
     }
-    if (open.absolute() instanceof Jump jump) {
+    Jump jump = open.absolute();
+    if (jump != null) {
       return (after ? Reach.AFTER : Reach.BEFORE).gather(gather, unit.apply(jump.rows()));
     }
     if (!open.isDownByLevels()) {
@@ -68,7 +69,7 @@ final class Positions {
     Route open = route.from(route.functionalPrefix());
     Amounts position = position(open, fromLast);
     if (position != null) {
-      Mask passed = others(open, fromLast, Gather.ANY, mask -> mask);
+      Mask passed = others(open, fromLast, Gathers.ANY, mask -> mask);
       return start.then(narrow(open, range, position, Objects.requireNonNull(passed)));
     }
     Route selected =
@@ -120,8 +121,8 @@ final class Positions {
         };
     if (onward != null && fromLast != reach.isReverse()) {
       // Counted from the far end, a position doesn't depend on the start.
-      Amounts position = onward.gather(Gather.SUM, kept.indicator()).orZero().plus(Amounts.ONE);
-      return narrow(all, range, position, onward.gather(Gather.ANY, kept));
+      Amounts position = onward.gather(Gathers.SUM, kept.indicator()).orZero().plus(Amounts.ONE);
+      return narrow(all, range, position, onward.gather(Gathers.ANY, kept));
     }
     Route first = Route.SELF.then(new Pick(all, fromLast));
     if (range.high() == 1) {
@@ -143,7 +144,7 @@ final class Positions {
       return hops.getLast().then(rest);
     }
     // Hops among descendants would run out of the subtree if it had too few.
-    Amounts size = all.backward(Gather.SUM, Amounts.ONE);
+    Amounts size = all.backward(Gathers.SUM, Amounts.ONE);
     List<Route> branches = new ArrayList<>();
     for (int at = range.low(); at <= range.high(); at++) {
       branches.add(

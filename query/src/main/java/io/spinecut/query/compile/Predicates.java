@@ -21,11 +21,12 @@ final class Predicates {
    */
   static Value filter(
       Translator translator, Context context, Value items, Expr predicate, boolean reverse) {
-    if (PositionRange.of(predicate) instanceof PositionRange range) {
+    PositionRange range = PositionRange.of(predicate);
+    if (range != null) {
       return select(context, items, range, reverse);
     }
     if (items instanceof Nodes nodes) {
-      Context inner = context.enter(nodes).withItem(nodes.self(), place(nodes.route(), reverse));
+      Context inner = context.enter(nodes).withItem(nodes.each(), place(nodes.route(), reverse));
       return nodes.along(
           nodes.route().keep(verdict(inner, translator.translate(inner, predicate))));
     }

@@ -34,7 +34,8 @@ final class Regexes {
     Pattern pattern =
         compile(arguments.get(1), arguments.size() > 2 ? literal(arguments.get(2)) : "");
     Text text = arguments.getFirst();
-    if (text.literal() instanceof String literal) {
+    String literal = text.literal();
+    if (literal != null) {
       return Mask.of(pattern.matcher(literal).find());
     }
     return Mask.of(
@@ -71,7 +72,8 @@ final class Regexes {
   }
 
   private static String literal(Text text) {
-    if (!(text.literal() instanceof String literal)) {
+    String literal = text.literal();
+    if (literal == null) {
       throw Refusal.unsupported(
           "a pattern, its flags and a replacement have to be written in the query");
     }

@@ -67,7 +67,7 @@ record Route(List<Link> links) {
       case Keep(Mask rows) when rows.isNone() -> NOWHERE;
       case Keep(Mask rows) when last instanceof Keep(Mask kept) -> start().keep(kept.and(rows));
       case Jump jump when !links.isEmpty() -> {
-        Mask alive = backward(Gather.ANY, Mask.ALL);
+        Mask alive = backward(Gathers.ANY, Mask.ALL);
         yield alive.isConstant() || jump.rows().isNone()
             ? jump(jump.rows().and(alive), jump.single())
             : new Route(List.of(new Keep(alive), jump));
@@ -193,7 +193,7 @@ record Route(List<Link> links) {
           fork.branches().stream()
               .map(branch -> branch.forward(starts))
               .reduce(Mask.NONE, Mask::or);
-      default -> spread(link, Gather.ANY, starts);
+      default -> spread(link, Gathers.ANY, starts);
     };
   }
 
@@ -202,8 +202,8 @@ record Route(List<Link> links) {
    * the latest pick among the starts that reach it is the row itself.
    */
   private static Mask forward(Pick pick, Mask starts) {
-    Gather<Amounts> earliest = pick.last() ? Gather.MAXIMUM : Gather.MINIMUM;
-    Gather<Amounts> latest = pick.last() ? Gather.MINIMUM : Gather.MAXIMUM;
+    Gather<Amounts> earliest = pick.last() ? Gathers.MAXIMUM : Gathers.MINIMUM;
+    Gather<Amounts> latest = pick.last() ? Gathers.MINIMUM : Gathers.MAXIMUM;
     Amounts picked = pick.among().backward(earliest, Amounts.RANK).where(starts);
     Amounts claimed = pick.among().spread(latest, picked);
     return Mask.of(pick.among().labelsFrom(starts.labels())).and(claimed.equalTo(Amounts.RANK));
@@ -264,6 +264,6 @@ record Route(List<Link> links) {
 
   /** The rows that have a target. */
   Mask exists() {
-    return backward(Gather.ANY, Mask.ALL);
+    return backward(Gathers.ANY, Mask.ALL);
   }
 }

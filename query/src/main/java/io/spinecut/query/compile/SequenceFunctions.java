@@ -52,7 +52,7 @@ final class SequenceFunctions {
   private static Numeric total(Context context, Value numbers, Gather<Amounts> gather) {
     Amounts total =
         Sequences.total(context, numbers, gather, (_, item) -> ((Numeric) item).amounts());
-    Mask nan = Sequences.total(context, numbers, Gather.ANY, (_, item) -> ((Numeric) item).nan());
+    Mask nan = Sequences.total(context, numbers, Gathers.ANY, (_, item) -> ((Numeric) item).nan());
     Atom.Unit unit =
         Sequences.sample(numbers) instanceof Numeric sample ? sample.unit() : Atom.Unit.NUMBER;
     return new Numeric((gather.counts() ? total.orZero() : total).where(nan.not()), nan, unit);
@@ -60,7 +60,7 @@ final class SequenceFunctions {
 
   private static Value sum(Context context, List<Value> arguments) {
     Value numbers = numbers(context, Sequences.atomize(context, arguments.getFirst()), false);
-    Numeric sum = total(context, numbers, Gather.SUM);
+    Numeric sum = total(context, numbers, Gathers.SUM);
     return arguments.size() == 1
         ? sum
         : Sequences.choose(
@@ -71,7 +71,7 @@ final class SequenceFunctions {
 
   private static Value average(Context context, Value value) {
     Value numbers = numbers(context, Sequences.atomize(context, value), false);
-    Numeric sum = total(context, numbers, Gather.SUM);
+    Numeric sum = total(context, numbers, Gathers.SUM);
     Amounts count = Sequences.count(context, numbers);
     return new Numeric(
         Amounts.of(Arithmetic.divide(sum.amounts().operator(), count.operator())),
@@ -88,7 +88,7 @@ final class SequenceFunctions {
           : Tables.extreme(context, atoms, (greatest ? "max" : "min") + " of strings", greatest);
     }
     return total(
-        context, numbers(context, atoms, true), greatest ? Gather.MAXIMUM : Gather.MINIMUM);
+        context, numbers(context, atoms, true), greatest ? Gathers.MAXIMUM : Gathers.MINIMUM);
   }
 
   private static Value last(Context context) {

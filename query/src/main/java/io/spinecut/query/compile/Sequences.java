@@ -47,7 +47,7 @@ final class Sequences {
     return switch (value) {
       case Nodes nodes -> {
         var place = alone ? Predicates.place(nodes.route(), false) : UNKNOWN_PLACE;
-        yield new Each(nodes, mapper.map(context.enter(nodes), nodes.self(), place));
+        yield new Each(nodes, mapper.map(context.enter(nodes), nodes.each(), place));
       }
       case Each(Nodes over, Atom body) when alone -> {
         var place = Predicates.place(over.route().keep(body.present()), false);
@@ -123,7 +123,7 @@ final class Sequences {
       Context context, Value value, Gather<T> gather, BiFunction<Context, Value, T> share) {
     context.compilation().spend();
     return switch (value) {
-      case Nodes nodes -> along(nodes, gather, share.apply(context.enter(nodes), nodes.self()));
+      case Nodes nodes -> along(nodes, gather, share.apply(context.enter(nodes), nodes.each()));
       case Each(Nodes over, Value body) ->
           along(over, gather, total(context.enter(over), body, gather, share));
       case Atom atom -> share.apply(context, atom);
@@ -165,11 +165,11 @@ final class Sequences {
   }
 
   static Amounts count(Context context, Value value) {
-    return total(context, value, Gather.SUM, (_, item) -> presence(item).indicator()).orZero();
+    return total(context, value, Gathers.SUM, (_, item) -> presence(item).indicator()).orZero();
   }
 
   static Mask exists(Context context, Value value) {
-    return total(context, value, Gather.ANY, (_, item) -> presence(item));
+    return total(context, value, Gathers.ANY, (_, item) -> presence(item));
   }
 
   /** Whether every item is sure to be a node. */
@@ -208,7 +208,7 @@ final class Sequences {
               .map(Sequences::sample)
               .filter(atom -> !(atom instanceof Textual text && text.untyped()))
               .findFirst()
-              .orElse(Atom.ABSENT);
+              .orElse(Atoms.ABSENT);
       case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
     };
   }
@@ -289,8 +289,8 @@ final class Sequences {
             : value;
     if (counted instanceof Nodes(Route route, _) && Counting.once(route) == null) {
       return route
-          .backward(Gather.MINIMUM, Amounts.RANK)
-          .compare(Relation.LESS, route.backward(Gather.MAXIMUM, Amounts.RANK));
+          .backward(Gathers.MINIMUM, Amounts.RANK)
+          .compare(Relation.LESS, route.backward(Gathers.MAXIMUM, Amounts.RANK));
     }
     return count(context, counted).compare(Relation.GREATER, Amounts.ONE);
   }
@@ -332,25 +332,25 @@ final class Sequences {
             : new Remote(
                 over.along(over.route().keep(there.present())),
                 Atoms.alwaysPresent(there),
-                Atom.ABSENT);
+                Atoms.ABSENT);
       }
       case Items items ->
           items.items().stream()
               .map(item -> anyOne(context, item).here())
               .reduce(Atoms::orElse)
-              .orElse(Atom.ABSENT);
+              .orElse(Atoms.ABSENT);
       case Table(Context rows, _, Value body) ->
           Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
       case Members(Groups groups, Value body, Mask kept) ->
           switch (anyOne(context.enter(groups.members()), body).here()) {
             case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
                 new Numeric(
-                        Gather.MAXIMUM.grouped(groups, amounts),
-                        Gather.ANY.grouped(groups, nan),
+                        Gathers.MAXIMUM.grouped(groups, amounts),
+                        Gathers.ANY.grouped(groups, nan),
                         unit)
                     .where(kept);
             case Truth(Mask truth, Mask present) ->
-                new Truth(Gather.ANY.grouped(groups, truth), Gather.ANY.grouped(groups, present))
+                new Truth(Gathers.ANY.grouped(groups, truth), Gathers.ANY.grouped(groups, present))
                     .where(kept);
             case Textual _, Remote _ ->
                 throw Refusal.unsupported(

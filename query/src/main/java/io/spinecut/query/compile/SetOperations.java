@@ -65,16 +65,18 @@ final class SetOperations {
     if (left.equals(Route.NOWHERE)) {
       return operator == SetOperator.UNION ? right : left;
     }
-    if (left.absolute() instanceof Jump first && right.absolute() instanceof Jump second) {
+    Jump first = left.absolute();
+    Jump jump = right.absolute();
+    if (first != null && jump != null) {
       return Route.jump(
-          apply(operator, first.rows(), second.rows()),
+          apply(operator, first.rows(), jump.rows()),
           first.single() && operator != SetOperator.UNION);
     }
-    if (right.absolute() instanceof Jump jump) {
+    if (jump != null) {
       Route rest = left.keep(operator == SetOperator.INTERSECT ? jump.rows() : jump.rows().not());
       return operator == SetOperator.UNION ? fork(List.of(rest, right), true) : rest;
     }
-    if (left.absolute() != null) {
+    if (first != null) {
       return operator == SetOperator.EXCEPT ? null : combine(operator, right, left);
     }
     int shared = sharedPrefix(left, right);

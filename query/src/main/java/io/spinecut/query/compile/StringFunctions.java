@@ -95,7 +95,8 @@ final class StringFunctions {
   /** A function of one string, which makes it at most {@code growth} times as long. */
   static Text map(
       Context context, String name, Text text, long growth, UnaryOperator<String> body) {
-    if (growth == 1 && text.literal() instanceof String literal) {
+    String literal = text.literal();
+    if (growth == 1 && literal != null) {
       return Text.of(body.apply(literal));
     }
     return new Text.Column(
@@ -119,7 +120,8 @@ final class StringFunctions {
         (context, atoms) -> {
           Text text = Atoms.text(atoms.getFirst());
           Text part = Atoms.text(atoms.getLast());
-          if (!(part.literal() instanceof String wanted)) {
+          String wanted = part.literal();
+          if (wanted == null) {
             return Truth.of(Mask.of(onColumns.apply(text.whole(context), part.whole(context))));
           }
           if (wanted.isEmpty() || text.literal() != null) {

@@ -56,7 +56,7 @@ final class Tables {
       throw Refusal.unsupported(function + " takes one path here: join several with '|'");
     }
     return parts.isEmpty()
-        ? new Flat(context.detach().where(Mask.NONE), List.of(), Atom.ABSENT)
+        ? new Flat(context.detach().where(Mask.NONE), List.of(), Atoms.ABSENT)
         : parts.getFirst();
   }
 
@@ -66,8 +66,8 @@ final class Tables {
       case Atom _, Row _ ->
           parts.add(new Flat(context.where(Sequences.presence(value)), order, value));
       case Nodes nodes when !single && nodes.route().moves().isEmpty() ->
-          parts.add(new Flat(context.where(nodes.route().exists()), order, nodes.self()));
-      case Nodes nodes -> flatten(context, order, new Each(nodes, nodes.self()), parts);
+          parts.add(new Flat(context.where(nodes.route().exists()), order, nodes.each()));
+      case Nodes nodes -> flatten(context, order, new Each(nodes, nodes.each()), parts);
       case Each(Nodes over, Value body) when single || over.route().isDownByLevels() -> {
         Context inner = context.enter(over);
         List<SortKey> keys = new ArrayList<>(order);
@@ -142,7 +142,7 @@ final class Tables {
     return switch (atom) {
       case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) -> {
         Mask anyNan = rows.live().and(nan).any();
-        Gather<Amounts> gather = greatest ? Gather.MAXIMUM : Gather.MINIMUM;
+        Gather<Amounts> gather = greatest ? Gathers.MAXIMUM : Gathers.MINIMUM;
         yield new Numeric(
             gather.whole(amounts.where(rows.live())).where(anyNan.not()), anyNan, unit);
       }

@@ -64,7 +64,8 @@ sealed interface Text {
   }
 
   default Amounts length(Context context) {
-    if (literal() instanceof String literal) {
+    String literal = literal();
+    if (literal != null) {
       return Amounts.of(literal.codePointCount(0, literal.length()));
     }
     Mask rows = isConstant() ? Mask.ALL : context.candidates();
@@ -73,7 +74,8 @@ sealed interface Text {
 
   /** The number that the string spells, if it does. */
   default Amounts number(Context context) {
-    if (literal() instanceof String literal) {
+    String literal = literal();
+    if (literal != null) {
       var number = Numeral.parse(literal);
       return number == null ? Amounts.NONE : Amounts.of(number);
     }
@@ -106,7 +108,7 @@ sealed interface Text {
     Column column = column();
     return new Column(
         Nearest.text(route, column.operator),
-        route.backward(Gather.ANY, column.tooLong),
+        route.backward(Gathers.ANY, column.tooLong),
         column.growth,
         null);
   }

@@ -121,7 +121,7 @@ final class Translator {
         Sequences.total(
             context,
             translate(context, quantified.source()),
-            Gather.ANY,
+            Gathers.ANY,
             (inner, item) -> {
               Mask present = Sequences.presence(item);
               Mask holds =

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 /** A sequence for every row of a {@link Focus}, described rather than computed. */
 sealed interface Value
     permits Atom, Value.Nodes, Value.Each, Value.Items, Value.Row, Value.Table, Value.Members {
-  Value EMPTY = new Items(List.of(), false);
 
   /** The same on the rows of the mask, and empty elsewhere. */
   Value where(Mask rows);
@@ -27,7 +26,7 @@ sealed interface Value
     }
 
     /** One of these nodes, seen from its own row. */
-    Nodes self() {
+    Nodes each() {
       return along(Route.SELF);
     }
 
@@ -100,7 +99,7 @@ sealed interface Value
       return new Row(
           members.stream().map(member -> member.via(route)).toList(),
           headings,
-          route.backward(Gather.ANY, present));
+          route.backward(Gathers.ANY, present));
     }
   }
 

@@ -1,0 +1,156 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Link.Pick;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.BarrierSum;
+import io.spinecut.query.operator.Grouping;
+import io.spinecut.query.operator.Scans;
+import io.spinecut.query.operator.Totals;
+import java.math.BigDecimal;
+
+/** The ways to total masks and numbers. */
+final class Gathers {
+  static final Gather<Mask> ANY = new Any();
+  static final Gather<Amounts> SUM = new Sum();
+  static final Gather<Amounts> MINIMUM = new Extreme(false);
+  static final Gather<Amounts> MAXIMUM = new Extreme(true);
+
+  private Gathers() {}
+
+  /** The rank of the node that each row picks. */
+  private static Amounts rankOf(Pick pick, Mask among) {
+    return pick.among().backward(pick.last() ? MAXIMUM : MINIMUM, Amounts.RANK.where(among));
+  }
+
+  /** Whether there is a row. */
+  private static final class Any implements Gather<Mask> {
+    @Override
+    public Mask nothing() {
+      return Mask.NONE;
+    }
+
+    @Override
+    public Mask keep(Mask rows, Mask values) {
+      return rows.and(values);
+    }
+
+    @Override
+    public Mask join(Mask left, Mask right) {
+      return left.or(right);
+    }
+
+    @Override
+    public Mask scan(Axis axis, Mask values) {
+      return values.scan(axis);
+    }
+
+    @Override
+    public Mask whole(Mask values) {
+      return values.any();
+    }
+
+    @Override
+    public Mask picked(Pick pick, Mask values) {
+      return Mask.of(pick.among().labelsFrom(Labels.ROWS)).implies(values)
+          ? pick.among().exists()
+          : rankOf(pick, values).equalTo(rankOf(pick, Mask.ALL));
+    }
+
+    @Override
+    public Mask grouped(Groups groups, Mask values) {
+      return groups.total(Grouping.Kind.MAX, values.indicator()).valid();
+    }
+  }
+
+  /** What the totals of numbers share. A row without a number adds nothing. */
+  private abstract static class OfAmounts implements Gather<Amounts> {
+    @Override
+    public Amounts nothing() {
+      return Amounts.NONE;
+    }
+
+    @Override
+    public Amounts keep(Mask rows, Amounts values) {
+      return values.where(rows);
+    }
+
+    @Override
+    public Amounts picked(Pick pick, Amounts values) {
+      BigDecimal literal = values.literal();
+      return literal != null
+          ? Amounts.of(literal).where(ANY.picked(pick, values.valid()))
+          : Nearest.number(pick, values);
+    }
+  }
+
+  /** The sum, which may be missing where it is 0. */
+  private static final class Sum extends OfAmounts {
+    @Override
+    public Amounts join(Amounts left, Amounts right) {
+      return left.valid().isNone() ? right : left.orZero().plus(right.orZero());
+    }
+
+    @Override
+    public Amounts scan(Axis axis, Amounts values) {
+      return values.valid().isNone()
+          ? values
+          : Amounts.everywhere(Scans.sum(axis, values.operator()));
+    }
+
+    @Override
+    public Amounts whole(Amounts values) {
+      return values.isConstant() ? values : Amounts.everywhere(Totals.sum(values.operator()));
+    }
+
+    @Override
+    public Amounts grouped(Groups groups, Amounts values) {
+      return groups.total(Grouping.Kind.SUM, values);
+    }
+
+    @Override
+    public Amounts descend(Mask barriers, Amounts values) {
+      return Amounts.of(new BarrierSum(barriers.operator(), values.operator()));
+    }
+
+    @Override
+    public boolean counts() {
+      return true;
+    }
+  }
+
+  /** The least or the greatest number. */
+  private static final class Extreme extends OfAmounts {
+    private final boolean greatest;
+
+    Extreme(boolean greatest) {
+      this.greatest = greatest;
+    }
+
+    @Override
+    public Amounts join(Amounts left, Amounts right) {
+      if (left.valid().isNone() || right.valid().isNone()) {
+        return left.orElse(right);
+      }
+      return left.either(greatest ? Arithmetic::larger : Arithmetic::smaller, right);
+    }
+
+    @Override
+    public Amounts scan(Axis axis, Amounts values) {
+      return Amounts.of(
+          greatest ? Scans.max(axis, values.operator()) : Scans.min(axis, values.operator()));
+    }
+
+    @Override
+    public Amounts whole(Amounts values) {
+      return values.isConstant()
+          ? values
+          : Amounts.of(greatest ? Totals.max(values.operator()) : Totals.min(values.operator()));
+    }
+
+    @Override
+    public Amounts grouped(Groups groups, Amounts values) {
+      return groups.total(greatest ? Grouping.Kind.MAX : Grouping.Kind.MIN, values);
+    }
+  }
+}
