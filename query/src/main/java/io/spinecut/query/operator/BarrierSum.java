@@ -48,7 +48,7 @@ public final class BarrierSum extends Homomorphism<BarrierSum.Summary, Numbers> 
   private Shares share(Frame frame) {
     Scratch scratch = frame.scratch();
     long[] marks = frame.get(barriers);
-    int[] depths = frame.shape().depths();
+    char[] depths = frame.shape().depths();
     int[] nearest = scratch.ints();
     int[] ownNumbers = scratch.ints();
     int[] stack = scratch.ints();
