@@ -37,9 +37,9 @@ final class StatusCommand extends ClientCommand {
                 catalog.count("voters"),
                 status.leader().orElse("none")));
     terminal.println(
-        "%d documents in %d chunks: %d short of copies, %d out of reach%s\n"
+        "%d versions in %d chunks: %d short of copies, %d out of reach%s\n"
             .formatted(
-                status.json().count("documents"),
+                status.json().count("versions"),
                 chunks.count("total"),
                 chunks.count("underReplicated"),
                 chunks.count("unavailable"),

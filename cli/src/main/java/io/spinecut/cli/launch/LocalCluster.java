@@ -149,7 +149,7 @@ public final class LocalCluster {
     }
     List<Voter> voters = new ArrayList<>();
     for (int i = 1; i <= VOTERS; i++) {
-      voters.add(Voter.parse("c" + i + "@" + HOST + ":" + ports.next() + ":" + ports.next()));
+      voters.add(Voter.parse("c" + i + "@" + HOST + ":" + ports.next()));
     }
     for (Voter voter : voters) {
       int port = voter.equals(voters.getFirst()) ? firstPort : ports.next();

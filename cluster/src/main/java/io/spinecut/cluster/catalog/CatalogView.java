@@ -91,6 +91,11 @@ public final class CatalogView {
     return copy.revision;
   }
 
+  /** False until a new or restored catalog has been given its first token. */
+  public boolean hasTokens() {
+    return !copy.tokens.isEmpty();
+  }
+
   /** Every member, by ID. */
   public List<Member> members() {
     return copy.memberList;

@@ -1,11 +1,45 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.catalog.consensus.VoterConfig;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running node of any role. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final Parts parts = new Parts();
+
+  /** Completes with the reason if the node can no longer work. */
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
+
+  private @Nullable URI apiUrl;
+
   private Node() {}
 
   /**
@@ -13,23 +47,108 @@ public final class Node implements AutoCloseable {
    * because an empty folder may also be a lost disk. Does nothing for other roles.
    */
   public static void bootstrap(NodeConfig config) {
-    throw new UnsupportedOperationException();
+    if (config.role() == NodeConfig.Role.CATALOG) {
+      Voter.bootstrap(voterConfig(config));
+    }
+  }
+
+  /** The settings of a catalog node's voter. */
+  public static VoterConfig voterConfig(NodeConfig config) {
+    return new VoterConfig(
+        config.dir().resolve("catalog"),
+        config.id(),
+        config.catalog().stream()
+            .collect(Collectors.toMap(NodeConfig.Voter::id, NodeConfig.Voter::address)));
   }
 
   /** Returns once the node listens. It finds the catalog in the background. */
   public static Node start(NodeConfig config) {
-    throw new UnsupportedOperationException();
+    Node node = new Node();
+    try {
+      node.assemble(config);
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
   }
 
-  /** Runs a node until the process is told to stop. */
+  /** Runs a node until the process is told to stop. It throws if the node can't go on. */
   public static void run(NodeConfig config) {
-    throw new UnsupportedOperationException();
+    Node node = start(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    throw SpinecutException.unavailable("NODE_STOPPED", node.failure.join());
   }
 
+  /** Where it serves the HTTP API, if it does. */
   public Optional<URI> apiUrl() {
-    return Optional.empty();
+    return Optional.ofNullable(apiUrl);
+  }
+
+  private void assemble(NodeConfig config) {
+    NodeIdentity identity = NodeIdentity.load(config.secrets());
+    lock(config.dir());
+    Channels channels = parts.add(new Channels(identity));
+    Catalog catalog = parts.add(RemoteCatalog.connect(channels, config.catalogAddresses()));
+    if (config.role() == NodeConfig.Role.CATALOG) {
+      Voter voter = parts.add(Voter.start(voterConfig(config), channels, failure::complete));
+      parts.add(RpcServer.start(config.host(), config.port(), identity, List.of(voter.service())));
+      addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
+    }
+    if (config.role() == NodeConfig.Role.WORKER) {
+      Worker.start(config, identity, catalog, UnaryOperator.identity(), parts);
+    }
+    if (config.servesApi()) {
+      apiUrl = Coordinator.start(config, identity, catalog, parts);
+    }
+    LOG.atInfo()
+        .addKeyValue("node", config.id())
+        .addKeyValue("role", config.role())
+        .addKeyValue("api", apiUrl == null ? "none" : apiUrl)
+        .log("started");
+  }
+
+  private void lock(Path dir) {
+    try {
+      Files.createDirectories(dir);
+      FileChannel file =
+          parts.add(
+              FileChannel.open(
+                  dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+      if (file.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
+      throw NodeConfig.bad("another node is running in " + dir);
+    } catch (IOException e) {
+      throw NodeConfig.bad("cannot use the folder " + dir + ": " + e);
+    }
+  }
+
+  /** Repeating it at every start is harmless: a token that was revoked stays revoked. */
+  private void addFirstToken(Path hashFile, Catalog catalog) {
+    if (!Files.exists(hashFile)) {
+      return;
+    }
+    String hash;
+    try {
+      hash = Files.readString(hashFile).strip();
+    } catch (IOException e) {
+      throw NodeConfig.bad("cannot read " + hashFile + ": " + e);
+    }
+    AtomicBoolean added = new AtomicBoolean();
+    Runnable add =
+        () -> {
+          if (!added.get()) {
+            catalog.addToken("admin", Token.Role.ADMIN, hash);
+            added.set(true);
+          }
+        };
+    parts.add(new Chore("first-token", Duration.ZERO, Duration.ofSeconds(1), add));
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    parts.close();
+  }
 }

@@ -177,6 +177,10 @@ public final class NodeConfig {
     return voters;
   }
 
+  public List<String> catalogAddresses() {
+    return catalog().stream().map(Voter::address).toList();
+  }
+
   /** This node's entry in {@link #catalog}, if it is a catalog node. */
   public Optional<Voter> self() {
     return catalog().stream()

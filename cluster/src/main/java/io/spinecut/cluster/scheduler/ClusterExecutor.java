@@ -27,6 +27,7 @@ public final class ClusterExecutor implements SuperstepExecutor {
 
   @Override
   public List<byte[]> run(Superstep superstep) {
+    job.locations().refresh();
     SuperstepRun run =
         dispatcher.call(scheduler -> {
           if (stopReason != null) {

@@ -7,6 +7,9 @@ public interface Locations {
   /** A worker, and how many tasks it runs at once. */
   record Holder(String worker, int threads) {}
 
+  /** Called before each superstep, since copies move. It may block; the other methods must not. */
+  default void refresh() {}
+
   /** Names the version's files on the workers. */
   String upload();
 

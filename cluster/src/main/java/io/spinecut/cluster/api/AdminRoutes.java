@@ -1,0 +1,166 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.security.Tokens;
+import io.spinecut.cluster.storage.Health;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/** Tokens, members and the catalog's voters. */
+public final class AdminRoutes {
+  private static final Pattern ADDRESS = Pattern.compile("(\\[[\\w:.]+]|[\\w.-]+):\\d{1,5}");
+
+  private final Catalog catalog;
+  private final CatalogView view;
+  private final CatalogAdmin voters;
+  private final Path scratch;
+
+  /** A backup passes through {@code scratch}, so that a broken one is never sent. */
+  public AdminRoutes(Catalog catalog, CatalogView view, CatalogAdmin voters, Path scratch) {
+    this.catalog = catalog;
+    this.view = view;
+    this.voters = voters;
+    this.scratch = scratch;
+  }
+
+  private interface Action {
+    void handle(Context context) throws IOException;
+  }
+
+  public void addTo(Routes routes) {
+    add(routes, HandlerType.POST, "tokens", this::createToken);
+    add(routes, HandlerType.GET, "tokens", this::listTokens);
+    add(routes, HandlerType.DELETE, "tokens/{id}", this::revokeToken);
+    add(routes, HandlerType.PUT, "workers/{id}/drain", context -> drain(context, true));
+    add(routes, HandlerType.DELETE, "workers/{id}/drain", context -> drain(context, false));
+    add(routes, HandlerType.DELETE, "nodes/{id}", this::forget);
+    add(routes, HandlerType.POST, "voters/replace", this::replaceVoter);
+    add(routes, HandlerType.GET, "backup", this::backup);
+  }
+
+  private static void add(Routes routes, HandlerType method, String path, Action action) {
+    routes.add(method, "/v1/admin/" + path, Role.ADMIN, (context, _) -> action.handle(context));
+  }
+
+  private void createToken(Context context) throws IOException {
+    JsonNode body = Requests.body(context, "user", "role");
+    String user = Requests.name("a user's name", Requests.text(body, "user"));
+    Role role = Role.parse(Requests.text(body, "role"));
+    String secret = Tokens.generate();
+    Token token = catalog.addToken(user, Token.Role.valueOf(role.name()), Tokens.hash(secret));
+    ApiServer.audit(context, "token", describe(token));
+    Json.reply(context, 201, describe(token).put("token", secret));
+  }
+
+  private void listTokens(Context context) {
+    ObjectNode body = Json.object();
+    ArrayNode list = body.putArray("tokens");
+    catalog.tokens().stream()
+        .filter(token -> !token.getRevoked())
+        .forEach(token -> list.add(describe(token)));
+    Json.reply(context, 200, body);
+  }
+
+  private void revokeToken(Context context) {
+    String id = id(context);
+    List<Token> admins =
+        catalog.tokens().stream()
+            .filter(token -> !token.getRevoked() && token.getRole() == Token.Role.ADMIN)
+            .toList();
+    if (admins.size() == 1 && admins.getFirst().getId().equals(id)) {
+      throw new SpinecutException(
+          Kind.CONFLICT, "LAST_ADMIN_TOKEN", "this is the last admin token; create another first");
+    }
+    catalog.revokeToken(id);
+    view.refresh();
+    Json.reply(context, 200, Json.object().put("id", id).put("revoked", true));
+  }
+
+  private void drain(Context context, boolean draining) {
+    Member worker = member(context);
+    if (worker.getRole() != Member.Role.WORKER) {
+      throw SpinecutException.invalid("NOT_A_WORKER", "only a worker can be drained");
+    }
+    Member.State state = draining ? Member.State.DRAINING : Member.State.ACTIVE;
+    catalog.setMemberState(worker.getId(), worker.getDiskId(), state);
+    view.refresh();
+    Json.reply(
+        context,
+        200,
+        Json.object().put("id", worker.getId()).put("state", draining ? "draining" : "up"));
+  }
+
+  private void forget(Context context) {
+    Member member = member(context);
+    boolean retired =
+        member.getState() == Member.State.DRAINING || member.getState() == Member.State.DEAD;
+    if (member.getRole() == Member.Role.WORKER
+        && (!retired || Health.of(view, _ -> true).disksInUse().contains(member.getDiskId()))) {
+      throw new SpinecutException(
+          Kind.CONFLICT, "WORKER_IN_USE", "drain the worker first, and wait until it is drained");
+    }
+    catalog.removeMember(member.getId());
+    view.refresh();
+    Json.reply(context, 200, Json.object().put("id", member.getId()).put("removed", true));
+  }
+
+  private void replaceVoter(Context context) throws IOException {
+    JsonNode body = Requests.body(context, "name", "address");
+    String name = Requests.name("a voter's name", Requests.text(body, "name"));
+    String address = Requests.text(body, "address");
+    if (!ADDRESS.matcher(address).matches()) {
+      throw SpinecutException.invalid("BAD_REQUEST", "'address' is written host:port");
+    }
+    ApiServer.audit(context, "voter", name + "@" + address);
+    voters.replace(name, address);
+    Json.reply(context, 200, Json.object().put("name", name).put("address", address));
+  }
+
+  private void backup(Context context) throws IOException {
+    Path file = scratch.resolve("backup-" + UUID.randomUUID());
+    try {
+      voters.backup(file);
+      context.contentType("application/octet-stream");
+      Files.copy(file, context.outputStream());
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private Member member(Context context) {
+    String id = id(context);
+    view.refresh();
+    return view.member(id)
+        .orElseThrow(
+            () -> new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_MEMBER", "no node '" + id + "'"));
+  }
+
+  private static String id(Context context) {
+    return Requests.name("an ID", context.pathParam("id"));
+  }
+
+  private static ObjectNode describe(Token token) {
+    return Json.object()
+        .put("id", token.getId())
+        .put("user", token.getUser())
+        .put("role", Role.valueOf(token.getRole().name()).toString())
+        .put("created", Instant.ofEpochMilli(token.getCreatedAt()).toString());
+  }
+}

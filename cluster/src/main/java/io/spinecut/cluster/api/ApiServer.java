@@ -1,0 +1,248 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.staticfiles.Location;
+import io.javalin.util.JavalinException;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.security.AuditLog;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.io.IOException;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@link Routes} over HTTP: checks the token, runs the handler, maps errors and audits. */
+public final class ApiServer implements AutoCloseable {
+  /** Where to listen; with TLS if there is a key. */
+  public record Listener(String host, int port, @Nullable KeyManager key) {}
+
+  /** {@code callers} gives the holder of a live token. */
+  public record Guard(Function<String, Optional<Caller>> callers, AuditLog audit) {}
+
+  /** The console's files, on the class path. They hold no data, so they need no token. */
+  private static final String CONSOLE = "/console";
+
+  private static final String AUDIT_FIELDS = "spinecut.audit";
+  private static final String BEARER = "Bearer ";
+  private static final long IDLE_MILLIS = 120_000;
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+
+  private final Listener listener;
+  private final Guard guard;
+  private final Javalin javalin;
+
+  public ApiServer(Listener listener, Guard guard, Routes routes, BooleanSupplier ready) {
+    this.listener = listener;
+    this.guard = guard;
+    this.javalin = Javalin.create(config -> configure(config, routes, ready));
+    try {
+      javalin.start();
+    } catch (JavalinException e) {
+      throw new SpinecutException(
+          Kind.INVALID,
+          "CANNOT_LISTEN",
+          "cannot serve the API on "
+              + listener.host()
+              + ":"
+              + listener.port()
+              + ": "
+              + e.getCause(),
+          e);
+    }
+  }
+
+  public URI url() {
+    String scheme = listener.key() == null ? "http://" : "https://";
+    return URI.create(scheme + Channels.address(listener.host(), javalin.port()));
+  }
+
+  /** Adds a field to the request's line in the audit log. */
+  public static void audit(Context context, String field, Object value) {
+    Map<String, Object> fields = context.attribute(AUDIT_FIELDS);
+    if (fields != null) {
+      fields.put(field, value);
+    }
+  }
+
+  private void configure(JavalinConfig config, Routes routes, BooleanSupplier ready) {
+    config.startup.showJavalinBanner = false;
+    config.startup.showOldJavalinVersionWarning = false;
+    config.startup.startupWatcherEnabled = false;
+    config.concurrency.useVirtualThreads = true;
+    config.http.compressionStrategy = CompressionStrategy.NONE;
+    config.jetty.addConnector(this::connector);
+    config.routes.before(context ->
+        context
+            .header("X-Content-Type-Options", "nosniff")
+            .header("Cache-Control", "no-store")
+            .header("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"));
+    config.routes.get("/health", ApiServer::replyHealthy);
+    config.routes.get(
+        "/ready",
+        context -> {
+          if (!ready.getAsBoolean()) {
+            throw SpinecutException.unavailable("NOT_READY", "not in touch with the catalog");
+          }
+          replyHealthy(context);
+        });
+    for (Routes.Route route : routes.all()) {
+      config.routes.addHttpHandler(route.method(), route.path(), context -> serve(route, context));
+    }
+    if (ApiServer.class.getResource(CONSOLE + "/index.html") != null) {
+      config.staticFiles.add(CONSOLE, Location.CLASSPATH);
+    }
+    config.routes.exception(Exception.class, (e, context) -> replyError(context, errorOf(e)));
+    config.routes.exception(
+        HttpResponseException.class, (e, context) -> replyError(context, errorOf(e)));
+  }
+
+  private ServerConnector connector(Server server, HttpConfiguration http) {
+    http.setSendServerVersion(false);
+    SslContextFactory.Server tls = null;
+    if (listener.key() != null) {
+      tls = new SslContextFactory.Server();
+      try {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(new KeyManager[] {listener.key()}, null, null);
+        tls.setSslContext(context);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("cannot set up TLS", e);
+      }
+      // There is one certificate, and it is for the client to match it with the host's name.
+      http.addCustomizer(new SecureRequestCustomizer(false));
+    }
+    ServerConnector connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    connector.setHost(listener.host());
+    connector.setPort(listener.port());
+    connector.setIdleTimeout(IDLE_MILLIS);
+    connector.setAcceptQueueSize(1_024);
+    return connector;
+  }
+
+  private void serve(Routes.Route route, Context context) {
+    Caller caller = authenticate(context);
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("user", caller.user());
+    fields.put("from", context.req().getRemoteAddr());
+    fields.put("request", route.method().name() + " " + context.path());
+    int plainFields = fields.size();
+    context.attribute(AUDIT_FIELDS, fields);
+    try {
+      if (!caller.role().includes(route.role())) {
+        String message = "this needs the role " + route.role() + ", and yours is " + caller.role();
+        fields.put("role", caller.role().toString());
+        throw new SpinecutException(Kind.FORBIDDEN, "ROLE_TOO_WEAK", message);
+      }
+      route.handler().handle(context, caller);
+    } catch (IOException | RuntimeException e) {
+      SpinecutException error = errorOf(e);
+      replyError(context, error);
+      context.attribute("spinecut.error", error.code());
+    }
+    boolean changes = !route.method().equals(HandlerType.GET);
+    boolean takesData = route.path().endsWith("/content") || route.path().endsWith("/backup");
+    if (changes || takesData || fields.size() > plainFields) {
+      fields.put("status", context.statusCode());
+      String error = context.attribute("spinecut.error");
+      if (error != null) {
+        fields.put("error", error);
+      }
+      guard.audit().record(fields);
+    }
+  }
+
+  private Caller authenticate(Context context) {
+    String header = context.header("Authorization");
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new SpinecutException(
+          Kind.UNAUTHENTICATED, "TOKEN_MISSING", "send 'Authorization: Bearer TOKEN'");
+    }
+    return guard
+        .callers()
+        .apply(header.substring(BEARER.length()).strip())
+        .orElseThrow(() ->
+            new SpinecutException(
+                Kind.UNAUTHENTICATED, "TOKEN_INVALID", "the token is unknown or revoked"));
+  }
+
+  private static SpinecutException errorOf(Exception failure) {
+    return switch (failure) {
+      case HttpResponseException e when e.getStatus() == 404 ->
+          new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_ROUTE", "there is no such request");
+      case HttpResponseException e ->
+          SpinecutException.invalid("BAD_REQUEST", String.valueOf(e.getMessage()));
+      case IOException e ->
+          SpinecutException.unavailable("CONNECTION_BROKEN", "the request broke off: " + e);
+      default -> RpcErrors.fromStatus(failure);
+    };
+  }
+
+  private static void replyError(Context context, SpinecutException error) {
+    if (error.kind() == Kind.INTERNAL) {
+      LOG.error("a request failed", error);
+    }
+    if (context.res().isCommitted()) {
+      // Part of a streamed reply has gone. Ending it in order would pass that part off as whole.
+      ServletContextRequest.getServletContextRequest(context.req())
+          .getServletChannel()
+          .abort(error);
+      return;
+    }
+    context.res().resetBuffer();
+    int status =
+        switch (error.kind()) {
+          case INVALID -> 400;
+          case UNAUTHENTICATED -> 401;
+          case FORBIDDEN -> 403;
+          case NOT_FOUND -> 404;
+          case CONFLICT, CANCELLED -> 409;
+          case EXPIRED -> 410;
+          case OVERLOADED -> 429;
+          case INTERNAL -> 500;
+          case UNAVAILABLE, CORRUPT -> 503;
+        };
+    if (status == 401) {
+      context.header("WWW-Authenticate", "Bearer");
+    }
+    ObjectNode body = Json.object();
+    body.putObject("error")
+        .put("code", error.code())
+        .put("message", error.getMessage())
+        .put("retryable", error.retryable());
+    Json.reply(context, status, body);
+  }
+
+  private static void replyHealthy(Context context) {
+    Json.reply(context, 200, Json.object().put("status", "ok"));
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+}

@@ -1,0 +1,83 @@
+package io.spinecut.cluster.api;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.storage.Health;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The cluster as one coordinator sees it at one moment. */
+record ClusterStatus(
+    List<VoterStatus> voters, List<Seen> members, Health storage, int running, int queued) {
+
+  /** A worker or a coordinator, with its heartbeat if it is up. */
+  record Seen(Member member, Optional<Heartbeat> heartbeat) {}
+
+  static boolean counts(VoterStatus voter) {
+    return voter.getState() == VoterStatus.State.LEADER
+        || voter.getState() == VoterStatus.State.FOLLOWER;
+  }
+
+  /** A deposed leader may not know it yet, so the latest term decides. */
+  String leader() {
+    return voters.stream()
+        .filter(voter -> voter.getState() == VoterStatus.State.LEADER)
+        .max(java.util.Comparator.comparingLong(VoterStatus::getTerm))
+        .map(VoterStatus::getName)
+        .orElse("");
+  }
+
+  long votersUp() {
+    return voters.stream().filter(ClusterStatus::counts).count();
+  }
+
+  long workers(boolean up) {
+    return members.stream()
+        .filter(seen -> seen.member().getRole() == Member.Role.WORKER)
+        .filter(seen -> seen.heartbeat().isPresent() == up)
+        .count();
+  }
+
+  String state(Seen seen) {
+    if (seen.member().getState() == Member.State.DRAINING
+        && !storage.disksInUse().contains(seen.member().getDiskId())) {
+      return "drained";
+    }
+    if (seen.heartbeat().isEmpty()) {
+      return "down";
+    }
+    return switch (seen.member().getState()) {
+      case DRAINING -> "draining";
+      case FULL -> "full";
+      default -> "up";
+    };
+  }
+
+  /** Why two more losses might not be survived. */
+  List<String> risks() {
+    List<String> risks = new ArrayList<>();
+    String ofAll = " of " + storage.chunks() + " chunks";
+    if (storage.unavailable() > 0) {
+      risks.add("no copy is in reach for " + storage.unavailable() + ofAll);
+    }
+    if (storage.underReplicated() > storage.unavailable()) {
+      long few = storage.underReplicated() - storage.unavailable();
+      risks.add("fewer than three copies are in reach for " + few + ofAll);
+    }
+    if (leader().isEmpty()) {
+      risks.add("the catalog has no leader");
+    }
+    if (votersUp() < 5) {
+      risks.add("the catalog has " + votersUp() + " of the 5 voters that two losses need");
+    }
+    return risks;
+  }
+
+  String summary() {
+    return risks().isEmpty()
+        ? "no data is at risk: every chunk has three copies"
+        : "data is at risk: " + String.join("; ", risks());
+  }
+}

@@ -1,0 +1,146 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.tree.Description;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Listing, describing and removing documents. */
+public final class DocumentRoutes {
+  private static final Duration HOLD_WHILE_READING = Duration.ofSeconds(30);
+
+  private final Catalog catalog;
+  private final Manifests manifests;
+
+  public DocumentRoutes(Catalog catalog, Manifests manifests) {
+    this.catalog = catalog;
+    this.manifests = manifests;
+  }
+
+  public void addTo(Routes routes) {
+    String document = "/v1/documents/{name}";
+    routes.add(HandlerType.GET, "/v1/documents", Role.READ, (context, _) -> list(context));
+    routes.add(HandlerType.GET, document, Role.READ, (context, _) -> describe(context));
+    routes.add(HandlerType.DELETE, document, Role.WRITE, (context, _) -> remove(context));
+    routes.add(
+        HandlerType.PUT, document + "/retention", Role.WRITE, (context, _) -> retain(context));
+  }
+
+  private void list(Context context) {
+    ObjectNode body = Json.object();
+    ArrayNode list = body.putArray("documents");
+    catalog
+        .documents()
+        .forEach(each ->
+            list.add(summary(each.getLatest()).put("keepVersions", each.getKeepVersions())));
+    Json.reply(context, 200, body);
+  }
+
+  private void describe(Context context) {
+    long number = version(context).orElse(Catalog.LATEST);
+    Version version = catalog.resolve(name(context), number, HOLD_WHILE_READING);
+    ObjectNode body = summary(version);
+    ArrayNode versions = body.putArray("versions");
+    catalog.versions(name(context)).forEach(each -> versions.add(each.getNumber()));
+    Description description = manifests.load(version).description();
+    ArrayNode names = body.putArray("names");
+    for (Description.Name name : description.names()) {
+      ObjectNode row =
+          names
+              .addObject()
+              .put("name", name.name())
+              .put("kind", word(name.kind()))
+              .put("count", name.count())
+              .put("complete", name.complete())
+              .put("values", name.values())
+              .put("numbers", name.numbers())
+              .put("minimum", plain(name.minimum()))
+              .put("maximum", plain(name.maximum()));
+      ArrayNode types = row.putArray("types");
+      name.types().stream().sorted().forEach(type -> types.add(word(type)));
+    }
+    body.put("unlistedNodes", description.unlisted());
+    ArrayNode depths = body.putArray("depths");
+    for (Description.DepthBand band : description.depths()) {
+      depths
+          .addObject()
+          .put("from", band.from())
+          .put("to", band.to())
+          .put("elements", band.elements());
+    }
+    Json.reply(context, 200, body);
+  }
+
+  private void remove(Context context) {
+    OptionalLong version = version(context);
+    ObjectNode body = Json.object().put("document", name(context)).put("removed", true);
+    ArrayNode versions = body.putArray("versions");
+    if (version.isPresent()) {
+      catalog.removeVersion(name(context), version.getAsLong());
+      versions.add(version.getAsLong());
+    } else {
+      catalog.removeDocument(name(context)).forEach(each -> versions.add(each.getNumber()));
+    }
+    ApiServer.audit(context, "versions", versions);
+    Json.reply(context, 200, body);
+  }
+
+  private void retain(Context context) throws IOException {
+    long keep =
+        Requests.number(Requests.body(context, "keepVersions"), "keepVersions", 0, 1_000_000)
+            .orElseThrow(
+                () -> SpinecutException.invalid("BAD_REQUEST", "'keepVersions' is missing"));
+    catalog.setRetention(name(context), (int) keep);
+    ApiServer.audit(context, "keepVersions", keep);
+    Json.reply(
+        context, 200, Json.object().put("document", name(context)).put("keepVersions", keep));
+  }
+
+  private static ObjectNode summary(Version version) {
+    VersionInfo info = VersionInfo.of(version);
+    return Json.object()
+        .put("document", version.getDocument())
+        .put("version", version.getNumber())
+        .put("format", info.format())
+        .put("nodes", info.nodes())
+        .put("depth", info.depth())
+        .put("chunks", info.chunks())
+        .put("sourceBytes", info.sourceBytes())
+        .put("storedBytes", info.storedBytes())
+        .put("created", Instant.ofEpochMilli(version.getCommittedAt()).toString());
+  }
+
+  private static OptionalLong version(Context context) {
+    OptionalLong version = Requests.number(context, "version", Long.MAX_VALUE);
+    if (version.orElse(1) == 0) {
+      throw SpinecutException.invalid("BAD_REQUEST", "versions start at 1");
+    }
+    return version;
+  }
+
+  private static String name(Context context) {
+    return Requests.name("a document's name", context.pathParam("name"));
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static @Nullable String plain(@Nullable BigDecimal number) {
+    return number == null ? null : number.stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,96 @@
+package io.spinecut.cluster.api;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.cluster.security.AuditLog;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's Prometheus metrics. docs/monitoring.md lists them. */
+public final class Metrics implements QueryService.Observer, AutoCloseable {
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Timer waits =
+      Timer.builder("spinecut.query")
+          .description("From submission to the recorded answer")
+          .serviceLevelObjectives(
+              LongStream.of(5, 10, 25, 50, 100, 250, 500, 1_000, 2_500, 10_000, 60_000)
+                  .mapToObj(Duration::ofMillis)
+                  .toArray(Duration[]::new))
+          .register(registry);
+  private volatile @Nullable ClusterStatus status;
+
+  public Metrics(AuditLog audit) {
+    new JvmMemoryMetrics().bindTo(registry);
+    FunctionCounter.builder("spinecut.audit.failures", audit, AuditLog::failures)
+        .register(registry);
+    count(SuperstepStats.getDefaultInstance());
+    registry.counter("spinecut.queries", "outcome", "OK");
+    gauge("data.at.risk", seen -> seen.risks().isEmpty() ? 0 : 1);
+    gauge("accepts.ingest", seen -> seen.storage().acceptsIngest() ? 1 : 0);
+    gauge("chunks", seen -> seen.storage().chunks());
+    gauge("chunks.under.replicated", seen -> seen.storage().underReplicated());
+    gauge("chunks.unavailable", seen -> seen.storage().unavailable());
+    gauge("catalog.has.leader", seen -> seen.leader().isEmpty() ? 0 : 1);
+    gauge("catalog.voters.up", ClusterStatus::votersUp);
+    gauge("workers.up", seen -> seen.workers(true));
+    gauge("workers.down", seen -> seen.workers(false));
+    gauge("free.bytes", seen -> total(seen, Heartbeat::getFreeBytes));
+    gauge("corrupt.copies", seen -> total(seen, Heartbeat::getCorruptCopies));
+    gauge("queries.running", ClusterStatus::running);
+    gauge("queries.queued", ClusterStatus::queued);
+  }
+
+  @Override
+  public void ended(String code, long nanos, @Nullable QueryOutcome outcome) {
+    registry.counter("spinecut.queries", "outcome", code).increment();
+    if (outcome != null) {
+      waits.record(nanos, TimeUnit.NANOSECONDS);
+      outcome.getTimelineList().forEach(this::count);
+    }
+  }
+
+  String scrape(ClusterStatus now) {
+    status = now;
+    return registry.scrape();
+  }
+
+  private void count(SuperstepStats superstep) {
+    registry.counter("spinecut.tasks").increment(superstep.getTasks());
+    registry.counter("spinecut.tasks.retried").increment(superstep.getRetriedTasks());
+    registry.counter("spinecut.tasks.hedged").increment(superstep.getHedgedTasks());
+  }
+
+  private void gauge(String name, ToLongFunction<ClusterStatus> value) {
+    ToDoubleFunction<Metrics> read =
+        metrics -> {
+          ClusterStatus seen = metrics.status;
+          return seen == null ? Double.NaN : (double) value.applyAsLong(seen);
+        };
+    Gauge.builder("spinecut." + name, this, read).register(registry);
+  }
+
+  private static long total(ClusterStatus status, ToLongFunction<Heartbeat> field) {
+    return status.members().stream()
+        .flatMap(seen -> seen.heartbeat().stream())
+        .mapToLong(field)
+        .sum();
+  }
+
+  @Override
+  public void close() {
+    registry.close();
+  }
+}

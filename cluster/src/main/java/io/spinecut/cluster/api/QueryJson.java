@@ -1,0 +1,103 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.queries.QueryState;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/** The bodies of the replies about queries. */
+final class QueryJson {
+  private QueryJson() {}
+
+  static ObjectNode of(QueryState state) {
+    ObjectNode body = heading(state.entry());
+    switch (state) {
+      case QueryState.Running running -> addProgress(body.put("state", "running"), running);
+      case QueryState.Done done -> addOutcome(body.put("state", "done"), done.outcome());
+    }
+    return body;
+  }
+
+  static ObjectNode heading(QueryEntry entry) {
+    return Json.object()
+        .put("id", entry.getId())
+        .put("state", entry.getState().name().toLowerCase(Locale.ROOT))
+        .put("document", entry.getDocument())
+        .put("version", entry.getVersion().getNumber())
+        .put("query", entry.getText());
+  }
+
+  private static void addProgress(ObjectNode body, QueryState.Running running) {
+    List<SuperstepStats> timeline = running.timeline();
+    SuperstepStats last =
+        timeline.isEmpty() ? SuperstepStats.getDefaultInstance() : timeline.getLast();
+    addTimeline(
+        body.putObject("progress")
+            .put("superstep", last.getNumber())
+            .put("tasks", last.getTasks())
+            .put("doneTasks", last.getDoneTasks())
+            .put("millis", running.nanos() / 1_000_000)
+            .put("queued", running.queued()),
+        timeline);
+  }
+
+  private static void addOutcome(ObjectNode body, QueryOutcome outcome) {
+    body.putRawValue("answer", new RawValue(outcome.getAnswer().toStringUtf8()));
+    body.put("type", outcome.getType());
+    ArrayNode hints = body.putArray("hints");
+    outcome.getHintsList().forEach(hints::add);
+    List<SuperstepStats> timeline = outcome.getTimelineList();
+    addTimeline(
+        body.putObject("stats")
+            .put("supersteps", outcome.getSupersteps())
+            .put("tasks", sum(timeline, SuperstepStats::getTasks))
+            .put("retriedTasks", sum(timeline, SuperstepStats::getRetriedTasks))
+            .put("hedgedTasks", sum(timeline, SuperstepStats::getHedgedTasks))
+            .put("summaryBytes", sum(timeline, SuperstepStats::getSummaryBytes))
+            .put("millis", outcome.getNanos() / 1_000_000)
+            .put("queuedMillis", outcome.getQueuedNanos() / 1_000_000),
+        timeline);
+  }
+
+  private static void addTimeline(ObjectNode parent, List<SuperstepStats> timeline) {
+    ArrayNode supersteps = parent.putArray("timeline");
+    for (SuperstepStats superstep : timeline) {
+      ArrayNode workers =
+          supersteps
+              .addObject()
+              .put("superstep", superstep.getNumber())
+              .put("startMillis", millis(superstep.getStartNanos()))
+              .put("millis", millis(superstep.getNanos()))
+              .put("tasks", superstep.getTasks())
+              .put("retriedTasks", superstep.getRetriedTasks())
+              .put("hedgedTasks", superstep.getHedgedTasks())
+              .put("workerCount", superstep.getWorkerCount())
+              .putArray("workers");
+      for (SuperstepStats.Worker worker : superstep.getWorkersList()) {
+        workers
+            .addObject()
+            .put("worker", worker.getId())
+            .put("tasks", worker.getTasks())
+            .put("retries", worker.getRetries())
+            .put("hedges", worker.getHedges())
+            .put("results", worker.getResults())
+            .put("failures", worker.getFailures())
+            .put("millis", millis(worker.getNanos()));
+      }
+    }
+  }
+
+  private static long sum(List<SuperstepStats> timeline, ToLongFunction<SuperstepStats> field) {
+    return timeline.stream().mapToLong(field).sum();
+  }
+
+  private static double millis(long nanos) {
+    return Math.round(nanos / 1e4) / 100.0;
+  }
+}

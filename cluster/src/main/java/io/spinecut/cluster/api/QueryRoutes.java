@@ -1,0 +1,120 @@
+package io.spinecut.cluster.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.queries.QueryState;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.OptionalLong;
+
+/** Running, reading, cancelling and listing a user's own queries. */
+public final class QueryRoutes {
+  private static final long DEFAULT_WAIT_MILLIS = 10_000;
+  private static final long MAX_WAIT_MILLIS = 60_000;
+  private static final long MAX_TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final QueryService queries;
+  private final Catalog catalog;
+
+  public QueryRoutes(QueryService queries, Catalog catalog) {
+    this.queries = queries;
+    this.catalog = catalog;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.PUT, "/v1/queries/{id}", Role.READ, this::submit);
+    routes.add(HandlerType.GET, "/v1/queries/{id}", Role.READ, this::get);
+    routes.add(HandlerType.DELETE, "/v1/queries/{id}", Role.READ, this::cancel);
+    routes.add(HandlerType.GET, "/v1/queries", Role.READ, this::history);
+    routes.add(HandlerType.POST, "/v1/explain", Role.READ, (context, _) -> explain(context));
+  }
+
+  private void submit(Context context, Caller caller) throws IOException {
+    JsonNode body =
+        Requests.body(context, "document", "query", "version", "limit", "timeoutMillis");
+    QueryService.Request request =
+        new QueryService.Request(
+            Requests.name("a document's name", Requests.text(body, "document")),
+            Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Catalog.LATEST),
+            text(body),
+            (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
+            Duration.ofMillis(
+                Requests.number(body, "timeoutMillis", 1, MAX_TIMEOUT_MILLIS)
+                    .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())));
+    ApiServer.audit(context, "document", request.document());
+    ApiServer.audit(context, "query", request.text());
+    reply(context, queries.submit(caller.user(), id(context), request, waitOf(context)));
+  }
+
+  private void get(Context context, Caller caller) {
+    OptionalLong offset = Requests.number(context, "offset", Long.MAX_VALUE);
+    OptionalLong limit = Requests.number(context, "limit", Page.MAX_LIMIT);
+    Page page = new Page(offset.orElse(0), (int) limit.orElse(Page.FIRST.limit()));
+    reply(
+        context,
+        offset.isEmpty() && limit.isEmpty()
+            ? queries.get(caller.user(), id(context), waitOf(context))
+            : queries.page(caller.user(), id(context), page, waitOf(context)));
+  }
+
+  private void cancel(Context context, Caller caller) {
+    Json.reply(context, 200, QueryJson.heading(queries.cancel(caller.user(), id(context))));
+  }
+
+  private void history(Context context, Caller caller) {
+    long limit = Requests.number(context, "limit", Long.MAX_VALUE).orElse(Long.MAX_VALUE);
+    ObjectNode body = Json.object();
+    ArrayNode list = body.putArray("queries");
+    for (QueryEntry entry : catalog.recentQueries(caller.user()).stream().limit(limit).toList()) {
+      String submitted = Instant.ofEpochMilli(entry.getPinnedAt()).toString();
+      list.add(QueryJson.heading(entry).put("submitted", submitted));
+    }
+    Json.reply(context, 200, body);
+  }
+
+  private static void explain(Context context) throws IOException {
+    String text = text(Requests.body(context, "query"));
+    Json.reply(context, 200, Json.object().put("plan", Query.parse(text).explain()));
+  }
+
+  private static void reply(Context context, QueryState state) {
+    boolean done = state instanceof QueryState.Done;
+    if (done) {
+      ApiServer.audit(context, "document", state.entry().getDocument());
+      ApiServer.audit(context, "version", state.entry().getVersion().getNumber());
+    }
+    Json.reply(context, done ? 200 : 202, QueryJson.of(state));
+  }
+
+  /** The ledger keeps UTF-8, and an adopting coordinator must run the very same text. */
+  private static String text(JsonNode body) {
+    String text = Requests.text(body, "query");
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw SpinecutException.invalid("BAD_REQUEST", "the query has half of a surrogate pair");
+    }
+    return text;
+  }
+
+  private static String id(Context context) {
+    return Requests.name("a query's ID", context.pathParam("id"));
+  }
+
+  private static Duration waitOf(Context context) {
+    return Duration.ofMillis(
+        Requests.number(context, "wait", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS));
+  }
+}

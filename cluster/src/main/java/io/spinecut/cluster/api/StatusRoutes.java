@@ -1,0 +1,127 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.Health;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** What a coordinator says about the cluster and itself. None of it needs a catalog leader. */
+public final class StatusRoutes {
+  private final CatalogView view;
+  private final CatalogAdmin voters;
+  private final Function<Member, Optional<Heartbeat>> heartbeats;
+  private final QueryService queries;
+  private final Metrics metrics;
+
+  public StatusRoutes(
+      CatalogView view,
+      CatalogAdmin voters,
+      Function<Member, Optional<Heartbeat>> heartbeats,
+      QueryService queries,
+      Metrics metrics) {
+    this.view = view;
+    this.voters = voters;
+    this.heartbeats = heartbeats;
+    this.queries = queries;
+    this.metrics = metrics;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.GET, "/v1/status", Role.READ, (context, _) -> status(context));
+    routes.add(HandlerType.GET, "/v1/whoami", Role.READ, StatusRoutes::whoami);
+    routes.add(HandlerType.GET, "/v1/openapi.json", Role.READ, (context, _) -> describe(context));
+    routes.add(
+        HandlerType.GET,
+        "/metrics",
+        Role.READ,
+        (context, _) ->
+            context
+                .contentType("text/plain; version=0.0.4; charset=utf-8")
+                .result(metrics.scrape(look())));
+  }
+
+  private ClusterStatus look() {
+    return new ClusterStatus(
+        voters.status(),
+        view.members().stream()
+            .map(member -> new ClusterStatus.Seen(member, heartbeats.apply(member)))
+            .toList(),
+        Health.of(view, member -> heartbeats.apply(member).isPresent()),
+        queries.running(),
+        queries.queued());
+  }
+
+  private void status(Context context) {
+    ClusterStatus status = look();
+    ObjectNode body =
+        Json.object()
+            .put("summary", status.summary())
+            .put("dataAtRisk", !status.risks().isEmpty())
+            .put("acceptsIngest", status.storage().acceptsIngest() && !status.leader().isEmpty())
+            .put("versions", view.placements().size());
+    body.putObject("catalog")
+        .put("leader", status.leader())
+        .put("voters", status.voters().size())
+        .put("votersUp", status.votersUp());
+    body.putObject("chunks")
+        .put("total", status.storage().chunks())
+        .put("underReplicated", status.storage().underReplicated())
+        .put("unavailable", status.storage().unavailable());
+    body.putObject("queries").put("running", status.running()).put("queued", status.queued());
+    ArrayNode nodes = body.putArray("nodes");
+    for (VoterStatus voter : status.voters()) {
+      nodes
+          .addObject()
+          .put("id", voter.getName())
+          .put("role", "catalog")
+          .put("machine", "")
+          .put("rack", "")
+          .put("address", voter.getPeer().getAddress())
+          .put("state", ClusterStatus.counts(voter) ? "up" : "down")
+          .put("voter", word(voter.getState()))
+          .put("freeBytes", 0);
+    }
+    for (ClusterStatus.Seen seen : status.members()) {
+      nodes
+          .addObject()
+          .put("id", seen.member().getId())
+          .put("role", word(seen.member().getRole()))
+          .put("machine", seen.member().getMachine())
+          .put("rack", seen.member().getRack())
+          .put("address", seen.member().getAddress())
+          .put("state", status.state(seen))
+          .put("freeBytes", seen.heartbeat().map(Heartbeat::getFreeBytes).orElse(0L));
+    }
+    Json.reply(context, 200, body);
+  }
+
+  private static void whoami(Context context, Caller caller) {
+    Json.reply(
+        context,
+        200,
+        Json.object().put("user", caller.user()).put("role", caller.role().toString()));
+  }
+
+  private static void describe(Context context) {
+    context
+        .contentType("application/json")
+        .result(Objects.requireNonNull(StatusRoutes.class.getResourceAsStream("openapi.json")));
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

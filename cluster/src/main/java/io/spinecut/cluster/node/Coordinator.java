@@ -1,0 +1,138 @@
+package io.spinecut.cluster.node;
+
+import io.spinecut.cluster.api.AdminRoutes;
+import io.spinecut.cluster.api.ApiServer;
+import io.spinecut.cluster.api.DocumentRoutes;
+import io.spinecut.cluster.api.Metrics;
+import io.spinecut.cluster.api.QueryRoutes;
+import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.api.StatusRoutes;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.Evaluator;
+import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.Dispatcher;
+import io.spinecut.cluster.scheduler.HedgePolicy;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.security.AuditLog;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.KeyFiles;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.tree.Manifest;
+import io.spinecut.tree.SpinecutException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+
+/** Puts a coordinator together. It keeps nothing durable but its audit log. */
+final class Coordinator {
+  /** This is also how long a revoked token may still be accepted. */
+  private static final Duration REFRESH = Duration.ofMillis(200);
+
+  private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
+
+  private final CatalogView view;
+  private final Channels channels;
+  private final Dispatcher dispatcher;
+  private final CoordinatorStorage storage;
+  private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
+
+  private Coordinator(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+    view = new CatalogView(catalog);
+    channels = parts.add(new Channels(identity));
+    dispatcher = parts.add(new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT));
+    // Bulk data has connections of its own, so that no task queues behind it.
+    Channels transfers = parts.add(new Channels(identity));
+    storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
+  }
+
+  /** Returns the API's address. */
+  static URI start(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+    return new Coordinator(config, identity, catalog, parts)
+        .serve(config, identity, catalog, parts);
+  }
+
+  private URI serve(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+    Monitor monitor = new Monitor(config.id(), catalog, view, channels, dispatcher);
+    parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
+    parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
+    parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
+    if (config.warmup()) {
+      Warmup.run(identity);
+    }
+
+    AuditLog audit = parts.add(new AuditLog(config.dir().resolve("audit"), InstantSource.system()));
+    Metrics metrics = parts.add(new Metrics(audit));
+    QueryService queries =
+        new QueryService(
+            catalog, this::open, metrics, config.runningQueries(), config.waitingQueries());
+    CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+    Routes routes = new Routes();
+    new QueryRoutes(queries, catalog).addTo(routes);
+    new DocumentRoutes(catalog, storage.manifests()).addTo(routes);
+    new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
+    new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);
+    storage.addRoutes(routes);
+
+    ApiServer api;
+    try {
+      var key =
+          config.apiTls() ? KeyFiles.keyManager(config.apiCertificate(), config.apiKey()) : null;
+      api =
+          parts.add(
+              new ApiServer(
+                  new ApiServer.Listener(config.apiHost(), config.apiPort(), key),
+                  new ApiServer.Guard(this::caller, audit),
+                  routes,
+                  () -> System.nanoTime() - refreshedNanos < OUT_OF_TOUCH.toNanos()));
+    } finally {
+      // Closed before the server, so that waiting callers are told to go elsewhere.
+      parts.add(queries);
+    }
+    if (config.role() == NodeConfig.Role.COORDINATOR) {
+      Presence presence =
+          new Presence(config, Member.Role.COORDINATOR, 0, Heartbeat::getDefaultInstance);
+      RpcServer server =
+          parts.add(RpcServer.start(config.host(), config.port(), identity, List.of(presence)));
+      parts.add(presence.announce(catalog, server.address()));
+    }
+    return api.url();
+  }
+
+  private void refresh() {
+    view.refresh();
+    refreshedNanos = System.nanoTime();
+  }
+
+  private Optional<Caller> caller(String secret) {
+    Optional<Caller> caller =
+        view.authenticate(secret)
+            .map(token -> new Caller(token.getUser(), Role.valueOf(token.getRole().name())));
+    if (caller.isEmpty() && !view.hasTokens()) {
+      throw SpinecutException.unavailable("NOT_READY", "the catalog has no token yet");
+    }
+    return caller;
+  }
+
+  private String address(String worker) {
+    return view.member(worker)
+        .orElseThrow(
+            () -> SpinecutException.unavailable("NODE_UNREACHABLE", "it has left the cluster"))
+        .getAddress();
+  }
+
+  private Evaluator.Opened open(String queryId, Version version) {
+    Manifest manifest = storage.manifests().load(version);
+    return new Evaluator.Opened(
+        manifest, dispatcher.executor(queryId, new VersionLocations(view, version, manifest)));
+  }
+}

@@ -1,0 +1,200 @@
+package io.spinecut.cluster.node;
+
+import io.grpc.Channel;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.scheduler.Dispatcher;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
+import io.spinecut.cluster.scheduler.proto.PingRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's heartbeats. It pings each member over the connection that tasks use, which opens
+ * that connection before the first query and tests the very path that matters. Only a lasting
+ * change is written to the catalog.
+ */
+final class Monitor {
+  static final Duration TICK = Duration.ofMillis(50);
+  static final Duration REVIEW = Duration.ofSeconds(1);
+
+  private static final Duration LEAST_INTERVAL = Duration.ofMillis(500);
+
+  /** Keeps a coordinator under 500 pings a second, however large the cluster. */
+  private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(2);
+
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DEAD_AFTER = Duration.ofSeconds(10);
+  private static final Duration LEASE = Duration.ofSeconds(10);
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+
+  private final String node;
+  private final Catalog catalog;
+  private final CatalogView view;
+  private final Channels channels;
+  private final Dispatcher dispatcher;
+  private final Map<String, Watch> watches = new ConcurrentHashMap<>();
+
+  Monitor(
+      String node, Catalog catalog, CatalogView view, Channels channels, Dispatcher dispatcher) {
+    this.node = node;
+    this.catalog = catalog;
+    this.view = view;
+    this.channels = channels;
+    this.dispatcher = dispatcher;
+  }
+
+  /** The member's last heartbeat, if it answered its last ping. */
+  Optional<Heartbeat> heartbeat(Member member) {
+    Watch watch = watches.get(member.getId());
+    return watch != null && watch.isOf(member) ? Optional.ofNullable(watch.last) : Optional.empty();
+  }
+
+  /** Sends the pings that are due. */
+  void tick() {
+    List<Member> members = view.members();
+    long now = System.nanoTime();
+    long interval =
+        Math.max(LEAST_INTERVAL.toNanos(), INTERVAL_PER_MEMBER.toNanos() * members.size());
+    for (Member member : members) {
+      Watch watch = watches.get(member.getId());
+      if (watch == null || !watch.isOf(member)) {
+        watch = new Watch(member, now);
+        retire(watches.put(member.getId(), watch), members);
+      }
+      // A worker that was only briefly silent should not be shunned for a whole interval.
+      boolean wrongly = watch.last != null && dispatcher.isSuspect(member.getId());
+      if (!watch.pending && (wrongly || now - watch.dueNanos >= 0)) {
+        watch.ping(now + interval);
+      }
+    }
+    if (watches.size() > members.size()) {
+      for (String id : List.copyOf(watches.keySet())) {
+        if (view.member(id).isEmpty()) {
+          retire(watches.remove(id), members);
+        }
+      }
+    }
+  }
+
+  private void retire(@Nullable Watch watch, List<Member> members) {
+    if (watch != null
+        && members.stream()
+            .noneMatch(each -> each.getAddress().equals(watch.member.getAddress()))) {
+      channels.forget(watch.member.getAddress());
+    }
+  }
+
+  /**
+   * Records which workers are dead, full or back. A lease keeps coordinators that see things
+   * differently from undoing each other's writes, and one that reaches no worker abstains.
+   */
+  void review() {
+    List<Member> workers = workers();
+    if (workers.stream().allMatch(worker -> worker.getState() == stateOf(worker))
+        || workers.stream().allMatch(worker -> heartbeat(worker).isEmpty())
+        || !catalog.acquireLease("worker-states", node, LEASE)) {
+      return;
+    }
+    view.refresh();
+    for (Member worker : workers()) {
+      Member.State state = stateOf(worker);
+      if (state != worker.getState()) {
+        catalog.setMemberState(worker.getId(), worker.getDiskId(), state);
+        LOG.atInfo()
+            .addKeyValue("worker", worker.getId())
+            .addKeyValue("state", state)
+            .log("a worker's state changed");
+      }
+    }
+  }
+
+  private List<Member> workers() {
+    return view.members().stream().filter(each -> each.getRole() == Member.Role.WORKER).toList();
+  }
+
+  private Member.State stateOf(Member worker) {
+    Watch watch = watches.get(worker.getId());
+    if (watch == null || !watch.isOf(worker) || worker.getState() == Member.State.DRAINING) {
+      return worker.getState();
+    }
+    Heartbeat last = watch.last;
+    if (last != null) {
+      return last.getFreeBytes() > 0 ? Member.State.ACTIVE : Member.State.FULL;
+    }
+    return watch.failingNanos > DEAD_AFTER.toNanos() ? Member.State.DEAD : worker.getState();
+  }
+
+  /** One member at one address with one disk. */
+  private final class Watch implements StreamObserver<Heartbeat> {
+    final Member member;
+    volatile @Nullable Heartbeat last;
+    volatile boolean pending;
+    volatile long failingNanos;
+    long dueNanos;
+    private volatile long answeredNanos;
+
+    Watch(Member member, long now) {
+      this.member = member;
+      this.dueNanos = now;
+      this.answeredNanos = now;
+    }
+
+    boolean isOf(Member other) {
+      return member.getAddress().equals(other.getAddress())
+          && member.getDiskId() == other.getDiskId();
+    }
+
+    void ping(long nextDueNanos) {
+      Channel channel = channels.get(member.getAddress());
+      dueNanos = nextDueNanos;
+      pending = true;
+      HeartbeatsGrpc.newStub(channel)
+          .withDeadlineAfter(PING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .ping(
+              PingRequest.newBuilder()
+                  .setNode(member.getId())
+                  .setDiskId(member.getDiskId())
+                  .build(),
+              this);
+    }
+
+    @Override
+    public void onNext(Heartbeat heartbeat) {
+      answeredNanos = System.nanoTime();
+      settle(heartbeat, 0);
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      // Counted a ping at a time, so that a pause of this coordinator can't make a worker dead.
+      long now = System.nanoTime();
+      long since = Math.min(now - answeredNanos, 2 * PING_TIMEOUT.toNanos());
+      answeredNanos = now;
+      settle(null, failingNanos + since);
+    }
+
+    private void settle(@Nullable Heartbeat heartbeat, long failing) {
+      failingNanos = failing;
+      last = heartbeat;
+      if (equals(watches.get(member.getId()))) {
+        dispatcher.setReachable(member.getId(), heartbeat != null);
+      }
+      pending = false;
+    }
+
+    @Override
+    public void onCompleted() {}
+  }
+}

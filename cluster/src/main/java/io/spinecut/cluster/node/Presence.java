@@ -1,0 +1,74 @@
+package io.spinecut.cluster.node;
+
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
+import io.spinecut.cluster.scheduler.proto.PingRequest;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a node known: it registers in the catalog and answers coordinators' pings. If the pings
+ * stop, the catalog may have forgotten it, after a restore for example, so it registers again.
+ */
+final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
+  private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
+  private static final Logger LOG = LoggerFactory.getLogger(Presence.class);
+
+  private final Member member;
+  private final Supplier<Heartbeat> heartbeat;
+  private volatile long pingedNanos;
+  private boolean registered;
+
+  Presence(NodeConfig config, Member.Role role, long diskId, Supplier<Heartbeat> heartbeat) {
+    this.heartbeat = heartbeat;
+    this.member =
+        Member.newBuilder()
+            .setId(config.id())
+            .setRole(role)
+            .setMachine(config.machine())
+            .setRack(config.rack())
+            .setDiskId(diskId)
+            .setCores(config.workerThreads())
+            .build();
+  }
+
+  /** Keeps the node registered at this address until the chore is closed. */
+  Chore announce(Catalog catalog, String address) {
+    Runnable register =
+        () -> {
+          if (!registered || System.nanoTime() - pingedNanos > FORGOTTEN_AFTER.toNanos()) {
+            catalog.register(
+                member.toBuilder()
+                    .setAddress(address)
+                    .setCapacityBytes(heartbeat.get().getFreeBytes())
+                    .build());
+            registered = true;
+            pingedNanos = System.nanoTime();
+            LOG.atInfo().addKeyValue("address", address).log("registered");
+          }
+        };
+    return new Chore("registration", Duration.ZERO, Duration.ofSeconds(1), register);
+  }
+
+  @Override
+  public void ping(PingRequest request, StreamObserver<Heartbeat> observer) {
+    Replies.unary(
+        observer,
+        () -> {
+          if (!request.getNode().equals(member.getId())
+              || request.getDiskId() != member.getDiskId()) {
+            throw SpinecutException.unavailable("WRONG_NODE", "another node has this address now");
+          }
+          pingedNanos = System.nanoTime();
+          return heartbeat.get();
+        });
+  }
+}

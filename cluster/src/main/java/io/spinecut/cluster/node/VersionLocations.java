@@ -1,0 +1,63 @@
+package io.spinecut.cluster.node;
+
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.scheduler.Locations;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.tree.Manifest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A version's chunks by its manifest and the catalog's placement, for one query. */
+final class VersionLocations implements Locations {
+  private final CatalogView view;
+  private final Version version;
+  private final Manifest manifest;
+  private final Map<Integer, List<Holder>> holdersByGroup = new HashMap<>();
+  private Placement placement = Placement.getDefaultInstance();
+
+  VersionLocations(CatalogView view, Version version, Manifest manifest) {
+    this.view = view;
+    this.version = version;
+    this.manifest = manifest;
+  }
+
+  @Override
+  public void refresh() {
+    placement = view.placement(version);
+    holdersByGroup.clear();
+  }
+
+  @Override
+  public String upload() {
+    return version.getUploadId();
+  }
+
+  @Override
+  public int checksum(int chunk) {
+    return manifest.chunkChecksum(chunk);
+  }
+
+  @Override
+  public long cost(int chunk) {
+    return Math.max(1, manifest.chunkCost(chunk));
+  }
+
+  @Override
+  public List<Holder> holders(int chunk) {
+    return holdersByGroup.computeIfAbsent(placement.getChunkGroups(chunk), this::holdersOfGroup);
+  }
+
+  /** Rotated, so that a worker is first for about a third of its groups, and caches only those. */
+  private List<Holder> holdersOfGroup(int group) {
+    List<Holder> holders = new ArrayList<>();
+    Groups.holders(view, placement.getGroups(group))
+        .forEach(worker -> holders.add(new Holder(worker.getId(), worker.getCores())));
+    Collections.rotate(holders, group);
+    return holders;
+  }
+}

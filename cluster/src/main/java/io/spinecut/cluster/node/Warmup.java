@@ -1,0 +1,136 @@
+package io.spinecut.cluster.node;
+
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.Dispatcher;
+import io.spinecut.cluster.scheduler.HedgePolicy;
+import io.spinecut.cluster.scheduler.Locations;
+import io.spinecut.cluster.scheduler.TaskService;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.query.TaskRunner;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs queries of each common kind on a small document, through the real scheduler and a loopback
+ * connection, so that classes are loaded and hot loops compiled before an analyst waits for them.
+ */
+final class Warmup {
+  static final List<String> QUERIES =
+      List.of(
+          "count(//a/b[@w > %d])",
+          "count(//a[@w > %d]//b)",
+          "max(//*[not(*)]/sum(ancestor-or-self::*/@w)) + %d",
+          "count(//a[.//c[@w > %d]])",
+          "count(//*[sum(descendant::*/@w) > sum(ancestor::*/@w) + %d])",
+          "count(//b[n > %d][@k = 'x'])",
+          "count(//t[contains(., '%d')])",
+          "for $n in //a[@w > %d] group by $k := $n/@k return [$k, count($n)]",
+          "//c[@w = %d]");
+
+  private static final Duration LONGEST = Duration.ofSeconds(2);
+  private static final int MOST_ROUNDS = 40;
+  private static final int ELEMENTS = 40_000;
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
+
+  private Warmup() {}
+
+  /** A failure costs only speed, so it is logged and the node starts all the same. */
+  static void run(NodeIdentity identity) {
+    long start = System.nanoTime();
+    try {
+      int rounds = exercise(identity, start + LONGEST.toNanos());
+      LOG.atInfo()
+          .addKeyValue("rounds", rounds)
+          .addKeyValue("millis", (System.nanoTime() - start) / 1_000_000)
+          .log("warmed up");
+    } catch (RuntimeException e) {
+      LOG.warn("the warm-up failed", e);
+    }
+  }
+
+  /** Runs every query at least once, and returns how many times. */
+  static int exercise(NodeIdentity identity, long deadlineNanos) {
+    IngestOptions options = IngestOptions.of(Format.XML).withChunkBytes(CHUNK_BYTES).withThreads(1);
+    TaskRunner runner = new TaskRunner();
+    try (LocalDocument document = LocalIngest.inMemory(sample(), options);
+        TaskService tasks =
+            new TaskService(
+                (_, task, shared, cancelled) ->
+                    runner.run(
+                        shared,
+                        document.chunks().get(task.getChunk()),
+                        task.getInput().toByteArray(),
+                        cancelled),
+                1);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, identity, List.of(tasks));
+        Channels channels = new Channels(identity);
+        Dispatcher dispatcher =
+            new Dispatcher(_ -> channels.get(server.address()), HedgePolicy.DEFAULT)) {
+      int round = 0;
+      do {
+        for (String template : QUERIES) {
+          var _ =
+              Query.parse(template.formatted(900 - 23 * round))
+                  .run(document.manifest(), Page.FIRST, dispatcher.executor("warm-up", new Here()));
+        }
+      } while (++round < MOST_ROUNDS && System.nanoTime() - deadlineNanos < 0);
+      return round;
+    }
+  }
+
+  /** Bushy at first and then deep, because the kernels treat spines apart. */
+  private static String sample() {
+    SplittableRandom random = new SplittableRandom(1);
+    StringBuilder xml = new StringBuilder("<r>");
+    Deque<Character> open = new ArrayDeque<>();
+    for (int i = 0; i < ELEMENTS; i++) {
+      char name = "aabbcd".charAt(random.nextInt(6));
+      xml.append('<').append(name).append(" w='").append(random.nextInt(-1_000, 1_001));
+      xml.append("' k='").append("xyz".charAt(random.nextInt(3))).append("'>");
+      if (i % 8 == 0) {
+        xml.append("<n>").append(i % 1_000).append("</n><t>some text ").append(i).append("</t>");
+      }
+      open.push(name);
+      while (!open.isEmpty() && random.nextInt(100) < (i < ELEMENTS / 2 ? 55 : 25)) {
+        xml.append("</").append(open.pop()).append('>');
+      }
+    }
+    open.forEach(name -> xml.append("</").append(name).append('>'));
+    return xml.append("</r>").toString();
+  }
+
+  private static final class Here implements Locations {
+    @Override
+    public String upload() {
+      return "warm-up";
+    }
+
+    @Override
+    public int checksum(int chunk) {
+      return 0;
+    }
+
+    @Override
+    public long cost(int chunk) {
+      return 1;
+    }
+
+    @Override
+    public List<Holder> holders(int chunk) {
+      return List.of(new Holder("here", 1));
+    }
+  }
+}

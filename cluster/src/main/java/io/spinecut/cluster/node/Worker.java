@@ -1,0 +1,69 @@
+package io.spinecut.cluster.node;
+
+import io.grpc.BindableService;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.TaskService;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.storage.OpenChunk;
+import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.query.TaskRunner;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Puts a worker together: its files, its task pool and its port. */
+final class Worker {
+  private Worker() {}
+
+  /** {@code faults} lets a test come between the task pool and the engine. */
+  static void start(
+      NodeConfig config,
+      NodeIdentity identity,
+      Catalog catalog,
+      UnaryOperator<TaskService.Engine> faults,
+      Parts parts) {
+    Channels transfers = parts.add(new Channels(identity));
+    WorkerStorage storage = parts.add(WorkerStorage.start(config.dir().resolve("data"), transfers));
+    WorkerStore store = storage.store();
+    if (config.warmup()) {
+      Warmup.run(identity);
+    }
+    Presence presence =
+        new Presence(
+            config,
+            Member.Role.WORKER,
+            store.diskId(),
+            () ->
+                Heartbeat.newBuilder()
+                    .setFreeBytes(store.freeBytes())
+                    .setCorruptCopies(store.corruptCopies())
+                    .build());
+    List<BindableService> services = new ArrayList<>(storage.services());
+    services.add(presence);
+    services.add(parts.add(new TaskService(faults.apply(engine(store)), config.workerThreads())));
+    RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
+    parts.add(presence.announce(catalog, server.address()));
+  }
+
+  private static TaskService.Engine engine(WorkerStore store) {
+    TaskRunner runner = new TaskRunner();
+    return (upload, task, shared, cancelled) -> {
+      try (OpenChunk copy = store.open(upload, task.getChunk(), task.getChecksum())) {
+        return runner.run(shared, copy.chunk(), task.getInput().toByteArray(), cancelled);
+      } catch (SpinecutException e) {
+        if (e.kind() == SpinecutException.Kind.CORRUPT) {
+          // The check reads the whole file, and the task must not wait for it.
+          Thread.ofVirtual()
+              .name("recheck")
+              .start(() -> store.reportCorrupt(upload, task.getChunk(), task.getChecksum()));
+        }
+        throw e;
+      }
+    };
+  }
+}

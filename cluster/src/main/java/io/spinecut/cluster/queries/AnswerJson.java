@@ -1,0 +1,117 @@
+package io.spinecut.cluster.queries;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import io.spinecut.query.Answer;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+
+/** An answer in the form that the API shows and the ledger keeps. */
+final class AnswerJson {
+  /** It leaves room for the statistics within the ledger's limit. */
+  static final int MAX_BYTES = 768 << 10;
+
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private AnswerJson() {}
+
+  static String type(Answer answer) {
+    return answer instanceof Answer.Scalar scalar ? type(scalar.value()) : "table";
+  }
+
+  /** A page that is too large loses its last rows, which the next page then starts with. */
+  static ByteString encode(Answer answer) {
+    ByteString json = write(answer);
+    while (json.size() > MAX_BYTES) {
+      if (!(answer instanceof Answer.Table table) || table.rows().size() <= 1) {
+        throw SpinecutException.invalid(
+            "ANSWER_TOO_LARGE", "a scalar answer or one row has at most " + MAX_BYTES + " bytes");
+      }
+      int rows = (int) Math.max(1, 0.95 * table.rows().size() * MAX_BYTES / json.size());
+      answer =
+          new Answer.Table(
+              table.columns(), table.rows().subList(0, rows), table.offset(), table.total());
+      json = write(answer);
+    }
+    return json;
+  }
+
+  private static ByteString write(Answer answer) {
+    ByteString.Output bytes = ByteString.newOutput();
+    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+      switch (answer) {
+        case Answer.Scalar scalar -> json.writeString(scalar.value().text());
+        case Answer.Table table -> writeTable(json, table);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteString();
+  }
+
+  private static void writeTable(JsonGenerator json, Answer.Table table) throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("columns");
+    for (String column : table.columns()) {
+      json.writeString(column);
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("types");
+    for (int column = 0; column < table.columns().size(); column++) {
+      json.writeString(columnType(table, column));
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("rows");
+    for (List<Answer.Cell> row : table.rows()) {
+      json.writeStartArray();
+      for (Answer.Cell cell : row) {
+        writeCell(json, cell);
+      }
+      json.writeEndArray();
+    }
+    json.writeEndArray();
+    json.writeNumberField("offset", table.offset());
+    json.writeNumberField("total", table.total());
+    json.writeEndObject();
+  }
+
+  private static void writeCell(JsonGenerator json, Answer.Cell cell) throws IOException {
+    switch (cell) {
+      case Answer.Atom atom when atom.type() == Answer.Type.EMPTY -> json.writeNull();
+      case Answer.Atom atom -> json.writeString(atom.text());
+      case Answer.Node node -> {
+        json.writeStartObject();
+        json.writeNumberField("position", node.position());
+        json.writeNumberField("depth", node.depth());
+        json.writeStringField("kind", node.kind());
+        json.writeStringField("name", node.name());
+        json.writeObjectFieldStart("attributes");
+        for (var attribute : node.attributes().entrySet()) {
+          json.writeStringField(attribute.getKey(), attribute.getValue());
+        }
+        json.writeEndObject();
+        json.writeStringField("text", node.text());
+        json.writeEndObject();
+      }
+    }
+  }
+
+  private static String columnType(Answer.Table table, int column) {
+    List<String> types =
+        table.rows().stream()
+            .filter(row -> column < row.size())
+            .map(row -> type(row.get(column)))
+            .filter(type -> !type.equals("empty"))
+            .distinct()
+            .toList();
+    return types.isEmpty() ? "empty" : types.size() == 1 ? types.getFirst() : "mixed";
+  }
+
+  private static String type(Answer.Cell cell) {
+    return cell instanceof Answer.Atom atom ? atom.type().name().toLowerCase(Locale.ROOT) : "node";
+  }
+}

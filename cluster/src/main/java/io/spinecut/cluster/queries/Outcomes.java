@@ -1,0 +1,65 @@
+package io.spinecut.cluster.queries;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.queries.proto.QueryOptions;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.scheduler.Failures;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.query.Page;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+
+/** Writes and reads the parts of a ledger entry that the catalog treats as opaque. */
+final class Outcomes {
+  private Outcomes() {}
+
+  static ByteString options(int limit) {
+    return QueryOptions.newBuilder().setLimit(limit).build().toByteString();
+  }
+
+  static Page firstPage(QueryEntry entry) {
+    try {
+      return new Page(0, QueryOptions.parseFrom(entry.getOptions()).getLimit());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("unreadable options in the ledger", e);
+    }
+  }
+
+  static ByteString encode(QueryOutcome outcome) {
+    byte[] bytes = Envelope.wrap(outcome);
+    if (bytes.length > Catalog.MAX_ANSWER_BYTES) {
+      QueryOutcome.Builder brief = outcome.toBuilder();
+      brief.getTimelineBuilderList().forEach(SuperstepStats.Builder::clearWorkers);
+      bytes = Envelope.wrap(brief.build());
+    }
+    return ByteString.copyFrom(bytes);
+  }
+
+  /** The answer in an entry that is no longer running, or else the error that stands for it. */
+  static QueryState.Done shown(QueryEntry entry) {
+    return switch (entry.getState()) {
+      case DONE ->
+          shown(entry, Envelope.unwrap(entry.getAnswer().toByteArray(), QueryOutcome.parser()));
+      case CANCELLED ->
+          throw new SpinecutException(
+              Kind.CANCELLED, "QUERY_CANCELLED", "query '" + entry.getId() + "' was cancelled");
+      case EXPIRED ->
+          throw new SpinecutException(
+              Kind.EXPIRED,
+              "QUERY_EXPIRED",
+              "query '" + entry.getId() + "' has expired; ask again under a new ID");
+      default -> throw new IllegalStateException("the ledger shows " + entry.getState());
+    };
+  }
+
+  static QueryState.Done shown(QueryEntry entry, QueryOutcome outcome) {
+    if (outcome.hasFailure()) {
+      throw Failures.decode(outcome.getFailure());
+    }
+    return new QueryState.Done(entry, outcome);
+  }
+}

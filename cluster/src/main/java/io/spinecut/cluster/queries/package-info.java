@@ -1,0 +1,2 @@
+/** A query's life on a coordinator: admit, pin, run, record. */
+package io.spinecut.cluster.queries;
