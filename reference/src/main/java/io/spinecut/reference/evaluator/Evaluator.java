@@ -20,12 +20,15 @@ import java.util.stream.LongStream;
 
 /** Evaluates a query strictly, from left to right, one item at a time. */
 public final class Evaluator {
+  public static final String TOO_SLOW = "TOO_SLOW";
+
   /** How deep calls of the user's functions may nest before one is put off. */
   private static final int MAX_CALL_NESTING = 32;
 
   private final Program program;
   private final Map<Invocation, List<Object>> results = new HashMap<>();
   private int callNesting;
+  private long workLeft;
 
   private record Invocation(String name, List<List<Object>> arguments) {}
 
@@ -40,14 +43,20 @@ public final class Evaluator {
     }
   }
 
-  private Evaluator(Program program) {
+  private Evaluator(Program program, long maxWork) {
+    this.workLeft = maxWork;
     this.program = program;
   }
 
   /** The whole result of a query at a document node, or its error. */
   public static Outcome evaluate(String query, TreeNode document) {
+    return evaluate(query, document, Long.MAX_VALUE);
+  }
+
+  /** Fails with {@link #TOO_SLOW} once it has visited {@code maxWork} expressions and nodes. */
+  public static Outcome evaluate(String query, TreeNode document, long maxWork) {
     try {
-      return Outcome.ofItems(new Evaluator(Parser.parse(query)).run(document));
+      return Outcome.ofItems(new Evaluator(Parser.parse(query), maxWork).run(document));
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }
@@ -91,6 +100,9 @@ public final class Evaluator {
   }
 
   List<Object> value(Expr expr, Scope scope) {
+    if (--workLeft < 0) {
+      throw SpinecutException.invalid(TOO_SLOW, "the evaluator gave up");
+    }
     return switch (expr) {
       case Expr.NumberLiteral number -> List.of(number.value());
       case Expr.StringLiteral string -> List.of(string.value());
@@ -132,12 +144,8 @@ public final class Evaluator {
   }
 
   private List<Object> step(Expr.Step step, Scope scope) {
-    List<Object> nodes = new ArrayList<>();
-    for (TreeNode node : Values.node(scope.item()).along(step.axis())) {
-      if (step.test().matches(node.kind, node.name)) {
-        nodes.add(node);
-      }
-    }
+    List<Object> nodes = List.copyOf(Values.node(scope.item()).along(step.axis(), step.test()));
+    workLeft -= nodes.size();
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
     }

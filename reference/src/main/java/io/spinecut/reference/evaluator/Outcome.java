@@ -22,7 +22,7 @@ public sealed interface Outcome {
           .collect(joining("\n"));
     }
 
-    private static String print(Cell cell) {
+    public static String print(Cell cell) {
       return switch (cell) {
         case Answer.Atom atom -> atom.text();
         case Answer.Node node -> "#" + node.position();

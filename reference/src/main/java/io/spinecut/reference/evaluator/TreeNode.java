@@ -1,5 +1,8 @@
 package io.spinecut.reference.evaluator;
 
+import java.util.Map;
+import java.util.function.Predicate;
+import io.spinecut.query.syntax.NodeTest;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.syntax.Axis;
@@ -7,6 +10,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +32,15 @@ public final class TreeNode {
   /** Every node of the document, attributes included, by position. */
   private final List<TreeNode> document;
 
+  private final Map<NodeTest, List<TreeNode>> nodesByTest;
+
   TreeNode(NodeKind kind, String name, JsonType jsonType, @Nullable TreeNode parent) {
     this.kind = kind;
     this.name = name;
     this.jsonType = jsonType;
     this.parent = parent;
     this.document = parent == null ? new ArrayList<>() : parent.document;
+    this.nodesByTest = parent == null ? new ConcurrentHashMap<>() : parent.nodesByTest;
     this.depth = parent == null ? 0 : parent.depth + 1;
     this.position = document.size();
     this.end = position + 1;
@@ -74,12 +81,26 @@ public final class TreeNode {
       case DESCENDANT_OR_SELF -> Stream.concat(Stream.of(this), range(position + 1, end)).toList();
       case ANCESTOR -> upFrom(parent);
       case ANCESTOR_OR_SELF -> upFrom(this);
-      case FOLLOWING -> range(end, document.size()).toList();
-      case PRECEDING -> range(0, position).filter(node -> node.end <= position).toList().reversed();
+      case FOLLOWING, PRECEDING -> along(axis, NodeTest.ANY);
       case FOLLOWING_SIBLING -> siblings().filter(node -> node.position > position).toList();
       case PRECEDING_SIBLING ->
           siblings().filter(node -> node.position < position).toList().reversed();
     };
+  }
+
+  /** The nodes on an axis that pass a test. The two long axes read a list of those that do. */
+  List<TreeNode> along(Axis axis, NodeTest test) {
+    Predicate<TreeNode> passes = node -> test.matches(node.kind, node.name);
+    if (axis != Axis.FOLLOWING && axis != Axis.PRECEDING) {
+      return along(axis).stream().filter(passes).toList();
+    }
+    Stream<TreeNode> passing =
+        nodesByTest
+            .computeIfAbsent(test, _ -> range(0, document.size()).filter(passes).toList())
+            .stream();
+    return axis == Axis.FOLLOWING
+        ? passing.filter(node -> node.position >= end).toList()
+        : passing.filter(node -> node.end <= position).toList().reversed();
   }
 
   TreeNode root() {

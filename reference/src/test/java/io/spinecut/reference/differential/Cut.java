@@ -1,0 +1,85 @@
+package io.spinecut.reference.differential;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.reference.evaluator.Outcome;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.query.TaskRunner;
+import io.spinecut.tree.TileLimits;
+
+/** A document as the engine holds it, cut one way into chunks and tiles. */
+final class Cut {
+  private static final int[] TILE_ROWS = {1, 2, 3, 5, 9, 70, TileLimits.DEFAULT.rows()};
+  private static final int[] FRAGMENT_BYTES = {4, 7, TileLimits.DEFAULT.fragmentBytes()};
+  private static final Page ALL_ROWS = new Page(0, Page.MAX_LIMIT);
+
+  private final IngestOptions options;
+  private final LocalDocument document;
+  private final TaskRunner runner = new TaskRunner();
+
+  private Cut(byte[] text, Notation notation, int chunkBytes, TileLimits tiles) {
+    options =
+        IngestOptions.of(Format.parse(notation.toString()))
+            .withChunkBytes(chunkBytes)
+            .withTiles(tiles)
+            .withThreads(1);
+    document = LocalIngest.inMemory(text, options);
+  }
+
+  static Cut of(byte[] text, Notation notation, int chunkBytes) {
+    return new Cut(text, notation, chunkBytes, TileLimits.DEFAULT);
+  }
+
+  /**
+   * The document uncut; cut at every legal position at once; in tiles of one row; and cut into
+   * chunks of each of the given sizes, with tiles and text fragments of random small sizes.
+   */
+  static List<Cut> of(byte[] text, Notation notation, IntStream chunkBytes) {
+    List<Cut> cuts = new ArrayList<>();
+    cuts.add(new Cut(text, notation, text.length, TileLimits.DEFAULT));
+    cuts.add(new Cut(text, notation, 1, TileLimits.DEFAULT));
+    cuts.add(new Cut(text, notation, text.length, new TileLimits(1, FRAGMENT_BYTES[0])));
+    SplittableRandom random = new SplittableRandom(text.length);
+    chunkBytes.forEachOrdered(
+        bytes -> {
+          int rows = TILE_ROWS[random.nextInt(TILE_ROWS.length)];
+          int fragment = FRAGMENT_BYTES[random.nextInt(FRAGMENT_BYTES.length)];
+          cuts.add(new Cut(text, notation, bytes, new TileLimits(rows, fragment)));
+        });
+    return cuts;
+  }
+
+  Outcome run(Query query) {
+    SuperstepExecutor oneThread =
+        superstep ->
+            superstep.tasks().stream()
+                .map(
+                    task ->
+                        runner.run(
+                            superstep.shared(),
+                            document.chunks().get(task.chunk()),
+                            task.input(),
+                            () -> false))
+                .toList();
+    try {
+      return Outcome.of(query.run(document.manifest(), ALL_ROWS, oneThread).answer());
+    } catch (SpinecutException e) {
+      return Outcome.of(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "chunks of " + options.chunkBytes() + " bytes, " + options.tiles();
+  }
+}

@@ -1,0 +1,66 @@
+package io.spinecut.reference.differential;
+
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.spinecut.reference.differential.Cases.Palette;
+import io.spinecut.reference.differential.Trial.Verdict;
+
+/** Random queries on random documents: the engine, under many cuts, against the evaluator. */
+class EngineAgainstEvaluatorTest {
+  /** One small document in this many is also cut with every chunk size there is. */
+  private static final int EXHAUSTIVE_EVERY = 8;
+
+  private static final int SMALL_BYTES = 160;
+
+  @Test
+  void randomCasesAgree() {
+    Tally tally = new Tally();
+    Seeds.forCases(3_000).forEach(seed -> check(seed, tally));
+    tally.conclude("The engine against the evaluator");
+    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.25);
+  }
+
+  private static void check(long seed, Tally tally) {
+    Cases cases = new Cases(seed, List.of(Palette.values()));
+    Function<String, Trial> trials =
+        document -> Trial.of(document, cases.notation, chunkSizes(document, seed));
+    Trial trial = trials.apply(cases.document.toString());
+    for (Derivation query : cases.queries) {
+      Verdict verdict = trial.judge(query.toString());
+      if (verdict.failed()) {
+        tally.fail(verdict.name(), () -> describe(cases, query, verdict, trials) + ", seed " + seed);
+      } else {
+        tally.count(verdict.name());
+      }
+    }
+  }
+
+  private static IntStream chunkSizes(String document, long seed) {
+    int length = document.getBytes(UTF_8).length;
+    return seed % EXHAUSTIVE_EVERY == 0 && length <= SMALL_BYTES
+        ? IntStream.range(2, length)
+        : new SplittableRandom(seed).ints(3, 2, length / 2 + 3);
+  }
+
+  private static String describe(
+      Cases cases, Derivation query, Verdict verdict, Function<String, Trial> trials) {
+    Map<String, Trial> made = new HashMap<>();
+    BiFunction<String, String, Verdict> judge =
+        (text, document) -> made.computeIfAbsent(document, trials).judge(text);
+    Cases.Minimal minimal =
+        cases.shrink(query, (text, document) -> judge.apply(text, document).name().equals(verdict.name()));
+    return "%s on %s: %s"
+        .formatted(
+            minimal.query(),
+            minimal.document().replace("\n", "\\n"),
+            judge.apply(minimal.query(), minimal.document()).detail());
+  }
+}

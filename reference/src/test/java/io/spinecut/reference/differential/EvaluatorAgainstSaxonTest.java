@@ -1,0 +1,109 @@
+package io.spinecut.reference.differential;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.Outcome;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import io.spinecut.reference.differential.Cases.Palette;
+
+/**
+ * Checks the yardstick itself. Documents hold only numbers on which doubles are exact, and a case
+ * counts only if neither side raises an error, since the data models differ on errors.
+ */
+class EvaluatorAgainstSaxonTest {
+  private static final List<Palette> EXACT_IN_BINARY = List.of(Palette.INTEGER, Palette.FRACTION);
+  private static final String EQUAL = "equal";
+  private static final String DIFFERENT = "different";
+
+  /** Saxon doesn't remember calls, so mutual recursion takes it exponential time. */
+  private static final int MAX_DEPTH_FOR_TWO_FUNCTIONS = 14;
+
+  @Test
+  void randomCasesAgree() {
+    Tally tally = new Tally();
+    Seeds.forCases(4_000).forEach(seed -> check(seed, tally));
+    tally.conclude("The evaluator against Saxon");
+    assertThat(tally.share(EQUAL)).isGreaterThan(0.8);
+  }
+
+  private static void check(long seed, Tally tally) {
+    Cases cases = new Cases(seed, EXACT_IN_BINARY);
+    Sides sides = Sides.of(cases.document.toString(), cases.notation);
+    for (Derivation query : cases.queries) {
+      String verdict = sides.verdict(query.toString());
+      if (verdict.equals(DIFFERENT)) {
+        tally.fail(verdict, () -> "seed " + seed + ", " + describe(cases, query));
+      } else {
+        tally.count(verdict);
+      }
+    }
+  }
+
+  private static String describe(Cases cases, Derivation query) {
+    Cases.Minimal minimal =
+        cases.shrink(
+            query,
+            (text, document) -> Sides.of(document, cases.notation).verdict(text).equals(DIFFERENT));
+    Sides sides = Sides.of(minimal.document(), cases.notation);
+    return "%s on %s: evaluator %s, Saxon %s"
+        .formatted(
+            minimal.query(),
+            minimal.document(),
+            Evaluator.evaluate(minimal.query(), sides.tree).toString().lines().toList(),
+            sides.saxon.rows(minimal.query()).orElseThrow());
+  }
+
+  private record Sides(TreeNode tree, Saxon saxon) {
+    static Sides of(String text, Notation notation) {
+      String document = text.replace("a key", "a.key"); // Saxon needs XML names.
+      return new Sides(
+          TreeReader.read(document.getBytes(UTF_8), notation), new Saxon(document, notation));
+    }
+
+    String verdict(String query) {
+      Outcome outcome = Evaluator.evaluate(query, tree, Cases.MAX_WORK);
+      if (outcome instanceof Outcome.Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
+        return "too slow for the evaluator";
+      }
+      if (query.contains("local:g") && saxon.depth() > MAX_DEPTH_FOR_TWO_FUNCTIONS) {
+        return "too slow for Saxon";
+      }
+      if (query.contains("contains(") && query.contains(", '')")) {
+        return "left out: Saxon 13.1 says that name(/) doesn't contain ''";
+      }
+      Optional<List<List<String>>> theirs = saxon.rows(query);
+      if (outcome instanceof Outcome.Failure failure) {
+        return (theirs.isEmpty() ? "both raise " : "only the evaluator raises ") + failure.code();
+      }
+      if (theirs.isEmpty()) {
+        return "only Saxon raises an error";
+      }
+      // The standard leaves the order of groups and of distinct values open.
+      boolean ordered = !query.contains("group by") && !query.startsWith("distinct-values");
+      Stream<List<String>> ours =
+          ((Outcome.Rows) outcome).rows().stream().map(row -> row.stream().map(Outcome.Rows::print).toList());
+      return normal(ours, ordered).equals(normal(theirs.get().stream(), ordered)) ? EQUAL : DIFFERENT;
+    }
+  }
+
+  private static List<String> normal(Stream<List<String>> rows, boolean ordered) {
+    Stream<String> lines =
+        rows.map(row -> row.stream().map(EvaluatorAgainstSaxonTest::rounded).collect(joining("\t")));
+    return (ordered ? lines : lines.sorted()).toList();
+  }
+
+  /** Quotients are inexact on both sides, so numbers are compared as floats. */
+  private static String rounded(String cell) {
+    return cell.matches("-?[0-9]+(\\.[0-9]+)?(E-?[0-9]+)?")
+        ? Float.toString(Float.parseFloat(cell) + 0f)
+        : cell;
+  }
+}

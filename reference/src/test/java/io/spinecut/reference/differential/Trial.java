@@ -1,0 +1,140 @@
+package io.spinecut.reference.differential;
+
+import java.util.List;
+import java.util.Set;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.query.Answer;
+import io.spinecut.query.Query;
+import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.Outcome;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.spinecut.query.Answer.Cell;
+import io.spinecut.reference.evaluator.Outcome.Failure;
+import io.spinecut.reference.evaluator.Outcome.Rows;
+
+/** One document, held by the evaluator and by the engine under several cuts. */
+record Trial(TreeNode tree, List<Cut> cuts) {
+  static final String EQUAL = "equal";
+  static final String REFUSED = "refused: ";
+
+  /** Errors of a query that goes past a stated limit, which the evaluator doesn't have. */
+  private static final Set<String> LIMITS =
+      Set.of("STRING_TOO_LONG", "TOO_MANY_DIGITS", "TOO_MANY_ITEMS", "TOO_MANY_GROUPS");
+
+  private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
+
+  /** {@code detail} is empty unless the engine is wrong. */
+  record Verdict(String name, String detail) {
+    boolean failed() {
+      return !detail.isEmpty();
+    }
+  }
+
+  static Trial of(String document, Notation notation, IntStream chunkBytes) {
+    byte[] text = document.getBytes(UTF_8);
+    return new Trial(TreeReader.read(text, notation), Cut.of(text, notation, chunkBytes));
+  }
+
+  Verdict judge(String text) {
+    try {
+      return judge(Query.parse(text));
+    } catch (SpinecutException refusal) {
+      return refusal.kind() == SpinecutException.Kind.INVALID
+          ? new Verdict(REFUSED + refusal.code(), "")
+          : crash(refusal);
+    } catch (RuntimeException | StackOverflowError e) {
+      return crash(e);
+    }
+  }
+
+  private static Verdict crash(Throwable thrown) {
+    String place =
+        Arrays.stream(thrown.getStackTrace())
+            .filter(frame -> frame.getClassName().startsWith("io.spinecut"))
+            .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+            .findFirst()
+            .orElse("?");
+    return new Verdict("crash at " + place, thrown.toString());
+  }
+
+  private Verdict judge(Query query) {
+    Outcome actual = cuts.getFirst().run(query);
+    for (Cut cut : cuts.subList(1, cuts.size())) {
+      Outcome other = cut.run(query);
+      if (!other.equals(actual)) {
+        return new Verdict(
+            "depends on the cut", show(actual) + " uncut, but " + show(other) + " in " + cut);
+      }
+    }
+    Outcome expected = Evaluator.evaluate(query.text(), tree, Cases.MAX_WORK);
+    String both = "expected " + show(expected) + ", got " + show(actual);
+    if (expected instanceof Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
+      return new Verdict("too slow for the evaluator, but the same under every cut", "");
+    }
+    if (actual instanceof Failure failure) {
+      if (LIMITS.contains(failure.code())) {
+        return new Verdict(REFUSED + failure.code(), "");
+      }
+      return expected instanceof Failure theirs
+          ? new Verdict(errors(theirs, failure), "")
+          : new Verdict("raises " + failure.code() + " for no reason", both);
+    }
+    if (expected instanceof Failure failure) {
+      return new Verdict("doesn't raise " + failure.code(), both);
+    }
+    List<List<Cell>> rows = ((Rows) expected).rows();
+    return matches(rows, ((Rows) actual).rows())
+        ? new Verdict(EQUAL + (isTrivial(rows) ? ", and empty or 0" : ""), "")
+        : new Verdict("wrong answer", both);
+  }
+
+  /** A query with several errors may report any of them, so these verdicts are only counted. */
+  private static String errors(Failure expected, Failure actual) {
+    Optional<String> node = position(expected);
+    return expected.code().equals(actual.code()) && (node.isEmpty() || node.equals(position(actual)))
+        ? EQUAL + ", and an error"
+        : "both raise an error, but another one";
+  }
+
+  private static Optional<String> position(Failure failure) {
+    return POSITION.matcher(failure.message()).results().map(match -> match.group(1)).findFirst();
+  }
+
+  private static boolean isTrivial(List<List<Cell>> rows) {
+    return List.of("", "0").contains(new Rows(rows).toString());
+  }
+
+  private static boolean matches(List<List<Cell>> expected, List<List<Cell>> actual) {
+    List<Cell> ours = expected.stream().flatMap(List::stream).toList();
+    List<Cell> theirs = actual.stream().flatMap(List::stream).toList();
+    return expected.size() == actual.size()
+        && ours.size() == theirs.size()
+        && IntStream.range(0, ours.size()).allMatch(i -> matches(ours.get(i), theirs.get(i)));
+  }
+
+  /** The engine cuts a node's text short. */
+  private static boolean matches(Cell expected, Cell actual) {
+    if (expected instanceof Answer.Node ours && actual instanceof Answer.Node theirs) {
+      return ours.text().startsWith(theirs.text())
+          && theirs.text().length() >= Math.min(ours.text().length(), 20)
+          && theirs.equals(
+              new Answer.Node(
+                  ours.position(), ours.depth(), ours.kind(), ours.name(), ours.attributes(), theirs.text()));
+    }
+    return expected.equals(actual);
+  }
+
+  private static String show(Outcome outcome) {
+    return switch (outcome) {
+      case Failure failure -> failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
+      case Rows rows -> rows.rows().toString().replaceAll("Atom\\[type=|text=|Node", "");
+    };
+  }
+}
