@@ -40,6 +40,65 @@
   </build>
 
   <profiles>
+    <!-- The peers' benchmark compiles against their jars, except in the build that users run. -->
+    <profile>
+      <id>peer-apis</id>
+      <activation>
+        <property>
+          <name>!dist</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>net.sf.saxon</groupId>
+          <artifactId>Saxon-HE</artifactId>
+          <scope>provided</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.basex</groupId>
+          <artifactId>basex</artifactId>
+          <version>11.8</version>
+          <scope>provided</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+    <!-- For peers.sh: adds DuckDB's large driver, and gathers the peers' jars in target/peers. -->
+    <profile>
+      <id>peers</id>
+      <activation>
+        <property>
+          <name>peers</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>org.duckdb</groupId>
+          <artifactId>duckdb_jdbc</artifactId>
+          <version>2.0.0.1</version>
+          <scope>provided</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.11.0</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>provided</includeScope>
+                  <outputDirectory>${project.build.directory}/peers</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Gathers every jar that ./spinecut needs in target/lib. -->
     <profile>
       <id>dist</id>
@@ -50,6 +109,17 @@
       </activation>
       <build>
         <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <excludes>
+                <exclude>**/peers/**</exclude>
+              </excludes>
+              <testExcludes>
+                <testExclude>**/peers/**</testExclude>
+              </testExcludes>
+            </configuration>
+          </plugin>
           <plugin>
             <artifactId>maven-dependency-plugin</artifactId>
             <version>3.11.0</version>

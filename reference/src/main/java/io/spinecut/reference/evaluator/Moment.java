@@ -1,5 +1,9 @@
 package io.spinecut.reference.evaluator;
 
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import io.spinecut.tree.SpinecutException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;

@@ -1,5 +1,6 @@
 package io.spinecut.reference.differential;
 
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,6 +26,14 @@ class EvaluatorAgainstSaxonTest {
 
   /** Saxon doesn't remember calls, so mutual recursion takes it exponential time. */
   private static final int MAX_DEPTH_FOR_TWO_FUNCTIONS = 14;
+
+  /**
+   * Queries that may meet a bug in Saxon-HE 13.1. It says that {@code contains(name(/), '')} is
+   * false; that {@code @w = -@w} is false for 0; and that {@code
+   * //text()/following-sibling::*[1]/descendant-or-self::b} has two nodes where there is one b.
+   */
+  private static final Pattern SAXON_BUGS =
+      Pattern.compile("contains\\(.*, ''\\)|= \\(-|following-sibling::\\*\\[1]/descendant");
 
   @Test
   void randomCasesAgree() {
@@ -76,8 +85,8 @@ class EvaluatorAgainstSaxonTest {
       if (query.contains("local:g") && saxon.depth() > MAX_DEPTH_FOR_TWO_FUNCTIONS) {
         return "too slow for Saxon";
       }
-      if (query.contains("contains(") && query.contains(", '')")) {
-        return "left out: Saxon 13.1 says that name(/) doesn't contain ''";
+      if (SAXON_BUGS.matcher(query).find()) {
+        return "left out for a bug in Saxon";
       }
       Optional<List<List<String>>> theirs = saxon.rows(query);
       if (outcome instanceof Outcome.Failure failure) {

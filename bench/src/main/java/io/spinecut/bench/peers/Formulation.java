@@ -1,0 +1,54 @@
+package io.spinecut.bench.peers;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Arrays;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.CheckedQuery;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+/**
+ * One way to write a class of queries for a peer.
+ *
+ * <p>In a resource, each starts with a line {@code == CLASS name}, and lines that start with {@code
+ * --} are comments. {@code $1} to {@code $3} stand for the names and thresholds of Spinecut's query,
+ * from left to right, and {@code \$} for a dollar sign.
+ */
+record Formulation(QueryClass queryClass, String name, String template) {
+  private static final Map<QueryClass, Pattern> PARAMETERS =
+      Map.of(
+          QueryClass.Q1, Pattern.compile(".*//(.)/(.)\\[@w > (\\d+).*"),
+          QueryClass.Q2, Pattern.compile(".*//(.)\\[@w > (\\d+)]//(.).*"),
+          QueryClass.Q3, Pattern.compile(".* or @w > (\\d+).*"),
+          QueryClass.Q4, Pattern.compile(".*//(.)\\[\\.//(.)\\[@w > (\\d+).*"));
+
+  static List<Formulation> load(String resource) {
+    try (InputStream in = requireNonNull(Formulation.class.getResourceAsStream(resource))) {
+      String text = new String(in.readAllBytes(), UTF_8).replaceAll("(?m)^--.*\n", "");
+      return Arrays.stream(text.split("(?m)^== "))
+          .skip(1)
+          .map(block -> block.split("\n", 2))
+          .map(
+              parts ->
+                  new Formulation(
+                      QueryClass.valueOf(parts[0].substring(0, 2)), parts[0].substring(3), parts[1]))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The peer's text for one of Spinecut's queries on plain XML, other than variant 0 of Q3. */
+  String translate(CheckedQuery query) {
+    Matcher parameters = requireNonNull(PARAMETERS.get(queryClass)).matcher(query.text());
+    if (!parameters.matches()) {
+      throw new IllegalArgumentException("can't translate " + query.text());
+    }
+    return parameters.replaceFirst(template);
+  }
+}
