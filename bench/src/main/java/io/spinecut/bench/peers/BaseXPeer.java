@@ -1,11 +1,11 @@
 package io.spinecut.bench.peers;
 
-import java.util.List;
-import java.util.Optional;
+import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import io.spinecut.synthetic.SyntheticDocument;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.basex.core.BaseXException;

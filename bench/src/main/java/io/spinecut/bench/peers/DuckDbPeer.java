@@ -1,19 +1,19 @@
 package io.spinecut.bench.peers;
 
-import java.util.List;
-import java.util.Optional;
+import io.spinecut.synthetic.Fields;
+import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.synthetic.Fields;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
 
 /** DuckDB on every core, over tables that are shredded for it beforehand. */
 final class DuckDbPeer implements Peer {

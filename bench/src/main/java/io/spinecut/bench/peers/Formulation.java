@@ -1,23 +1,25 @@
 package io.spinecut.bench.peers;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
-import io.spinecut.reference.workload.QueryClass;
-import io.spinecut.reference.workload.CheckedQuery;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import java.util.regex.Pattern;
+
 /**
  * One way to write a class of queries for a peer.
  *
  * <p>In a resource, each starts with a line {@code == CLASS name}, and lines that start with {@code
- * --} are comments. {@code $1} to {@code $3} stand for the names and thresholds of Spinecut's query,
- * from left to right, and {@code \$} for a dollar sign.
+ * --} are comments. {@code $1} to {@code $3} stand for the names and thresholds of Spinecut's
+ * query, from left to right, and {@code \$} for a dollar sign.
  */
 record Formulation(QueryClass queryClass, String name, String template) {
   private static final Map<QueryClass, Pattern> PARAMETERS =
@@ -33,10 +35,9 @@ record Formulation(QueryClass queryClass, String name, String template) {
       return Arrays.stream(text.split("(?m)^== "))
           .skip(1)
           .map(block -> block.split("\n", 2))
-          .map(
-              parts ->
-                  new Formulation(
-                      QueryClass.valueOf(parts[0].substring(0, 2)), parts[0].substring(3), parts[1]))
+          .map(parts ->
+              new Formulation(
+                  QueryClass.valueOf(parts[0].substring(0, 2)), parts[0].substring(3), parts[1]))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,6 +1,7 @@
 package io.spinecut.bench.peers;
 
 import java.util.Arrays;
+
 /** How fast all cores together can read memory that is far larger than their caches. */
 final class MemoryBandwidth {
   private static final int BLOCKS = 256;

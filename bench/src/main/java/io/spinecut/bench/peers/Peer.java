@@ -2,6 +2,7 @@ package io.spinecut.bench.peers;
 
 import java.util.List;
 import java.util.Optional;
+
 /** Another engine, holding one document. */
 interface Peer extends AutoCloseable {
   /** The ways to write each query for this engine that are fit for the document. */

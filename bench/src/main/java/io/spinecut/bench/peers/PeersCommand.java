@@ -1,17 +1,5 @@
 package io.spinecut.bench.peers;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Locale;
-import java.util.EnumMap;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import io.spinecut.synthetic.Shape;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.bench.load.Testbed;
 import io.spinecut.bench.load.TestbedOptions;
 import io.spinecut.cli.ByteSize;
@@ -21,6 +9,18 @@ import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,25 +50,43 @@ public final class PeersCommand extends BaseCommand {
     BASEX
   }
 
-  @Option(names = "--items", paramLabel = "N", description = "Elements a document. Default: 5000000.")
+  @Option(
+      names = "--items",
+      paramLabel = "N",
+      description = "Elements a document. Default: 5000000.")
   long items = 5_000_000;
 
   @Option(names = "--depth", paramLabel = "N", description = "At most N levels in the deep shapes.")
   long depth = SyntheticDocument.NATURAL_DEPTH;
 
-  @Option(names = "--shapes", paramLabel = "SHAPE", split = ",", description = "Default: balanced,random,chain,caterpillar.")
+  @Option(
+      names = "--shapes",
+      paramLabel = "SHAPE",
+      split = ",",
+      description = "Default: balanced,random,chain,caterpillar.")
   List<Shape> shapes = List.of(Shape.BALANCED, Shape.RANDOM, Shape.CHAIN, Shape.CATERPILLAR);
 
-  @Option(names = "--peers", paramLabel = "PEER", split = ",", description = "Default: duckdb,saxon,basex.")
+  @Option(
+      names = "--peers",
+      paramLabel = "PEER",
+      split = ",",
+      description = "Default: duckdb,saxon,basex.")
   List<Engine> engines = List.of(Engine.values());
 
   @Option(names = "--runs", paramLabel = "N", description = "Timed queries a cell. Default: 5.")
   int runs = 5;
 
-  @Option(names = "--limit", paramLabel = "SECONDS", description = "For one query of a peer. Default: 60.")
+  @Option(
+      names = "--limit",
+      paramLabel = "SECONDS",
+      description = "For one query of a peer. Default: 60.")
   int limitSeconds = 60;
 
-  @Option(names = "--duckdb-memory", paramLabel = "SIZE", converter = ByteSize.class, description = "Default: 20GB.")
+  @Option(
+      names = "--duckdb-memory",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Default: 20GB.")
   long duckDbBytes = 20_000_000_000L;
 
   @Mixin TestbedOptions cluster;
@@ -89,7 +107,8 @@ public final class PeersCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     if (runs < 1 || limitSeconds < 1 || shapes.stream().anyMatch(Shape::isRealistic)) {
-      throw new UsageException("--runs and --limit are at least 1, and shapes are of the first six");
+      throw new UsageException(
+          "--runs and --limit are at least 1, and shapes are of the first six");
     }
     double bandwidth = MemoryBandwidth.bytesPerSecond();
     try (Testbed testbed = new Testbed(terminal, cluster)) {
@@ -113,13 +132,15 @@ public final class PeersCommand extends BaseCommand {
         int unused = specimen.workload().variants(queryClass) - i;
         specimen.ask(testbed.client(), specimen.workload().query(queryClass, unused));
       }
-      double millis = race.median(queryClass, query -> specimen.ask(testbed.client(), query).millis());
+      double millis =
+          race.median(queryClass, query -> specimen.ask(testbed.client(), query).millis());
       ours.put(queryClass, millis);
       addRow(table, "spinecut", queryClass, millis, millis, "through the API");
     }
     long stored = testbed.client().describe(specimen.name(), null).json().count("storedBytes");
     double floor = 1e3 * stored / bandwidth;
-    table.row("memory", "any", round(floor), round(items / floor / 1e3), "", "reading one stored copy");
+    table.row(
+        "memory", "any", round(floor), round(items / floor / 1e3), "", "reading one stored copy");
     for (Engine engine : engines) {
       String name = engine.name().toLowerCase(Locale.ROOT);
       Optional<String> obstacle = obstacle(engine, specimen.workload().depth());
@@ -130,12 +151,12 @@ public final class PeersCommand extends BaseCommand {
       terminal.err().println("Loading " + name + "...");
       Path folder = Files.createTempDirectory("spinecut-peer-");
       try (Peer peer = load(engine, specimen, folder)) {
-        ours.forEach(
-            (queryClass, millis) ->
-                race.best(peer, queryClass)
-                    .ifPresentOrElse(
-                        time -> addRow(table, name, queryClass, time.millis(), millis, time.formulation()),
-                        () -> table.row(name, queryClass, "", "", "", "out of time or memory")));
+        ours.forEach((queryClass, millis) ->
+            race.best(peer, queryClass)
+                .ifPresentOrElse(
+                    time ->
+                        addRow(table, name, queryClass, time.millis(), millis, time.formulation()),
+                    () -> table.row(name, queryClass, "", "", "", "out of time or memory")));
       }
       Files.delete(folder);
     }
@@ -149,7 +170,9 @@ public final class PeersCommand extends BaseCommand {
     }
     if (levels > SaxonPeer.MAX_DEPTH) {
       return Optional.of(
-          "not run: " + (engine == Engine.SAXON ? "wrong" : "quadratic") + " at this depth; see --depth");
+          "not run: "
+              + (engine == Engine.SAXON ? "wrong" : "quadratic")
+              + " at this depth; see --depth");
     }
     long heap = items * (engine == Engine.SAXON ? SAXON_HEAP_PER_ITEM : BASEX_HEAP_PER_ITEM);
     return heap > Runtime.getRuntime().maxMemory()
@@ -159,15 +182,22 @@ public final class PeersCommand extends BaseCommand {
 
   private Peer load(Engine engine, Specimen specimen, Path folder) {
     return switch (engine) {
-      case DUCKDB -> new DuckDbPeer(specimen.document(), specimen.workload().depth(), folder, duckDbBytes);
+      case DUCKDB ->
+          new DuckDbPeer(specimen.document(), specimen.workload().depth(), folder, duckDbBytes);
       case SAXON -> new SaxonPeer(specimen.document());
       case BASEX -> new BaseXPeer(specimen.document());
     };
   }
 
   private void addRow(
-      TextTable table, String engine, QueryClass queryClass, double millis, double ours, String note) {
-    table.row(engine, queryClass, round(millis), round(items / millis / 1e3), round(millis / ours), note);
+      TextTable table,
+      String engine,
+      QueryClass queryClass,
+      double millis,
+      double ours,
+      String note) {
+    table.row(
+        engine, queryClass, round(millis), round(items / millis / 1e3), round(millis / ours), note);
   }
 
   private static String round(double value) {

@@ -1,13 +1,13 @@
 package io.spinecut.bench.peers;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import io.spinecut.reference.workload.Workload;
-import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Workload;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Times engines on the same variants of a query, and checks every answer. */
 record Race(Workload workload, int runs, int limitSeconds) {

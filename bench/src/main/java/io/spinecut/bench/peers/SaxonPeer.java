@@ -1,10 +1,10 @@
 package io.spinecut.bench.peers;
 
-import java.util.List;
-import java.util.Optional;
+import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.io.InputStream;
-import io.spinecut.synthetic.SyntheticDocument;
+import java.util.List;
+import java.util.Optional;
 import javax.xml.transform.stream.StreamSource;
 import net.sf.saxon.s9api.Processor;
 import net.sf.saxon.s9api.SaxonApiException;
@@ -30,7 +30,9 @@ final class SaxonPeer implements Peer {
   /** It has no index of values. */
   @Override
   public List<Formulation> formulations() {
-    return Formulation.load("xquery.xq").stream().filter(each -> !each.name().equals("by value")).toList();
+    return Formulation.load("xquery.xq").stream()
+        .filter(each -> !each.name().equals("by value"))
+        .toList();
   }
 
   @Override

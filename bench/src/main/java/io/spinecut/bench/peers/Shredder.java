@@ -1,10 +1,10 @@
 package io.spinecut.bench.peers;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.synthetic.Fields;
 import io.spinecut.synthetic.ItemVisitor;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 
 /** Turns a document into the rows of DuckDB's two tables, in document order, as CSV. */
@@ -41,7 +41,9 @@ final class Shredder {
             super.open(id, parent, level, first, leaf);
             int above = level == 0 ? -1 : open[(int) level - 1];
             String name = Fields.NAMES.get(fields.name(id));
-            line(out, number + "," + above + "," + lasts[number] + "," + name + "," + fields.weight(id));
+            line(
+                out,
+                number + "," + above + "," + lasts[number] + "," + name + "," + fields.weight(id));
           }
         });
   }

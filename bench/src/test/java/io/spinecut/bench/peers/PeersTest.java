@@ -1,17 +1,17 @@
 package io.spinecut.bench.peers;
 
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.spinecut.synthetic.Shape;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.reference.workload.Workload;
-import io.spinecut.reference.workload.CheckedQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.Workload;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every formulation gives the right answers. DuckDB's are tried only with {@code -Dpeers}. */
 class PeersTest {

@@ -55,7 +55,10 @@ final class Functions {
       case "xs:date" -> cast(atom -> Moment.parse(Values.string(atom), false));
       case "xs:dateTime" -> cast(atom -> Moment.parse(Values.string(atom), true));
       case "xs:boolean" ->
-          cast(atom -> Values.isText(atom) ? Values.castToBoolean(Values.string(atom)) : Values.truth(List.of(atom)));
+          cast(atom ->
+              Values.isText(atom)
+                  ? Values.castToBoolean(Values.string(atom))
+                  : Values.truth(List.of(atom)));
       case "xs:string" -> cast(Values::string);
       case "xs:decimal", "xs:double", "xs:float" -> cast(Functions::castToNumber);
       case "xs:integer" -> cast(atom -> castToNumber(atom).setScale(0, RoundingMode.DOWN));

@@ -1,12 +1,12 @@
 package io.spinecut.reference.evaluator;
 
-import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.spinecut.tree.SpinecutException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A date, or a date and time, as the instant at which it starts. No time zone means UTC. */
 record Moment(Instant start, boolean hasTime) {

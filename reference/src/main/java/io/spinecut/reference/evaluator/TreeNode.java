@@ -1,16 +1,16 @@
 package io.spinecut.reference.evaluator;
 
-import java.util.Map;
-import java.util.function.Predicate;
-import io.spinecut.query.syntax.NodeTest;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.syntax.NodeTest;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

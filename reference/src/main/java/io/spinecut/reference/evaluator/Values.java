@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
  * Items and the conversions between them.
  *
  * <p>A value is a list of items. An item is a {@link TreeNode}, a {@link BigDecimal}, {@link
- * Special#NAN}, a {@link String}, a {@link Boolean}, a {@link Moment}, an {@link Untyped} or a {@link Row}.
+ * Special#NAN}, a {@link String}, a {@link Boolean}, a {@link Moment}, an {@link Untyped} or a
+ * {@link Row}.
  */
 final class Values {
   private static final Pattern NUMBER =
@@ -201,7 +202,9 @@ final class Values {
     if (left instanceof Boolean first && right instanceof Boolean second) {
       return first.compareTo(second);
     }
-    if (left instanceof Moment first && right instanceof Moment second && first.hasTime() == second.hasTime()) {
+    if (left instanceof Moment first
+        && right instanceof Moment second
+        && first.hasTime() == second.hasTime()) {
       return first.start().compareTo(second.start());
     }
     if (isText(left) && isText(right)) {

@@ -1,13 +1,19 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.Locale;
-import java.util.SplittableRandom;
-import java.util.function.BiPredicate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.Outcome;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 
 /** A random document and the random queries to ask of it, all from one seed. */
 final class Cases {
@@ -58,10 +64,22 @@ final class Cases {
             notation == Notation.XML ? "attribute" : "child",
             field ->
                 new Grammar(
-                    "queries.grammar", Map.of("field", field + "-field", "label", field + "-label")));
-    for (int i = 0; i < QUERIES; i++) {
-      queries.add(queryGrammar.derive("query", random.nextInt(1, large ? 4 : 8), random));
+                    "queries.grammar",
+                    Map.of("field", field + "-field", "label", field + "-label")));
+    TreeNode tree = TreeReader.read(document.toString().getBytes(UTF_8), notation);
+    while (queries.size() < QUERIES) {
+      Derivation query = queryGrammar.derive("query", random.nextInt(1, large ? 4 : 8), random);
+      // Most random queries select nothing, which proves little: keep few of those.
+      if (random.nextInt(6) == 0
+          || !isTrivial(Evaluator.evaluate(query.toString(), tree, MAX_WORK))) {
+        queries.add(query);
+      }
     }
+  }
+
+  /** Whether it holds nothing but empty strings and zeros. */
+  static boolean isTrivial(Outcome outcome) {
+    return outcome.toString().replace('0', ' ').isBlank();
   }
 
   /** A query and a document, as small as they can get while {@code fails} holds for them. */

@@ -1,21 +1,21 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.query.Page;
-import io.spinecut.query.Query;
-import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
 import io.spinecut.query.SuperstepExecutor;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.reference.evaluator.Outcome;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.TileLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** A document as the engine holds it, cut one way into chunks and tiles. */
 final class Cut {
@@ -50,12 +50,11 @@ final class Cut {
     cuts.add(new Cut(text, notation, 1, TileLimits.DEFAULT));
     cuts.add(new Cut(text, notation, text.length, new TileLimits(1, FRAGMENT_BYTES[0])));
     SplittableRandom random = new SplittableRandom(text.length);
-    chunkBytes.forEachOrdered(
-        bytes -> {
-          int rows = TILE_ROWS[random.nextInt(TILE_ROWS.length)];
-          int fragment = FRAGMENT_BYTES[random.nextInt(FRAGMENT_BYTES.length)];
-          cuts.add(new Cut(text, notation, bytes, new TileLimits(rows, fragment)));
-        });
+    chunkBytes.forEachOrdered(bytes -> {
+      int rows = TILE_ROWS[random.nextInt(TILE_ROWS.length)];
+      int fragment = FRAGMENT_BYTES[random.nextInt(FRAGMENT_BYTES.length)];
+      cuts.add(new Cut(text, notation, bytes, new TileLimits(rows, fragment)));
+    });
     return cuts;
   }
 
@@ -63,13 +62,12 @@ final class Cut {
     SuperstepExecutor oneThread =
         superstep ->
             superstep.tasks().stream()
-                .map(
-                    task ->
-                        runner.run(
-                            superstep.shared(),
-                            document.chunks().get(task.chunk()),
-                            task.input(),
-                            () -> false))
+                .map(task ->
+                    runner.run(
+                        superstep.shared(),
+                        document.chunks().get(task.chunk()),
+                        task.input(),
+                        () -> false))
                 .toList();
     try {
       return Outcome.of(query.run(document.manifest(), ALL_ROWS, oneThread).answer());

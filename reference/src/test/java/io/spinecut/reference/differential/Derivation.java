@@ -1,15 +1,18 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Optional;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
-/** A text as the tree of rules that made it, so that it can be made smaller and stay well formed. */
+import java.util.stream.Stream;
+
+/**
+ * A text as the tree of rules that made it, so that it can be made smaller and stay well formed.
+ */
 record Derivation(String sort, List<String> texts, List<Derivation> parts) {
   /** The shortest text, reached greedily, that still fails. */
   Derivation shrink(Grammar grammar, Predicate<String> fails) {
@@ -30,10 +33,11 @@ record Derivation(String sort, List<String> texts, List<Derivation> parts) {
     }
   }
 
-  /** Every way to replace one part by the simplest of its sort, or by one of that sort within it. */
+  /**
+   * Every way to replace one part by the simplest of its sort, or by one of that sort within it.
+   */
   private Stream<Derivation> variants(Grammar grammar) {
-    Stream<Derivation> whole =
-        Stream.concat(Stream.of(grammar.simplest(sort)), nearest(sort));
+    Stream<Derivation> whole = Stream.concat(Stream.of(grammar.simplest(sort)), nearest(sort));
     Stream<Derivation> inParts =
         IntStream.range(0, parts.size())
             .boxed()

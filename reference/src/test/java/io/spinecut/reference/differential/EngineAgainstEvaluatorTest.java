@@ -1,17 +1,18 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.SplittableRandom;
-import java.util.function.Function;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spinecut.reference.differential.Cases.Palette;
 import io.spinecut.reference.differential.Trial.Verdict;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Random queries on random documents: the engine, under many cuts, against the evaluator. */
 class EngineAgainstEvaluatorTest {
@@ -36,7 +37,8 @@ class EngineAgainstEvaluatorTest {
     for (Derivation query : cases.queries) {
       Verdict verdict = trial.judge(query.toString());
       if (verdict.failed()) {
-        tally.fail(verdict.name(), () -> describe(cases, query, verdict, trials) + ", seed " + seed);
+        tally.fail(
+            verdict.name(), () -> describe(cases, query, verdict, trials) + ", seed " + seed);
       } else {
         tally.count(verdict.name());
       }
@@ -56,7 +58,8 @@ class EngineAgainstEvaluatorTest {
     BiFunction<String, String, Verdict> judge =
         (text, document) -> made.computeIfAbsent(document, trials).judge(text);
     Cases.Minimal minimal =
-        cases.shrink(query, (text, document) -> judge.apply(text, document).name().equals(verdict.name()));
+        cases.shrink(
+            query, (text, document) -> judge.apply(text, document).name().equals(verdict.name()));
     return "%s on %s: %s"
         .formatted(
             minimal.query(),

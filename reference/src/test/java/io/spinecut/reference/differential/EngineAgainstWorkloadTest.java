@@ -1,16 +1,18 @@
 package io.spinecut.reference.differential;
 
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.query.Query;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Workload;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import io.spinecut.synthetic.Shape;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.query.Query;
-import io.spinecut.reference.workload.Workload;
-import io.spinecut.reference.workload.QueryClass;
-import io.spinecut.reference.workload.CheckedQuery;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.stream.Collectors.joining;
+
 /** The benchmark's queries on every shape, at sizes that fill real tiles and several chunks. */
 class EngineAgainstWorkloadTest {
   @ParameterizedTest

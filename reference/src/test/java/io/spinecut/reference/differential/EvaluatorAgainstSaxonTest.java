@@ -1,19 +1,20 @@
 package io.spinecut.reference.differential;
 
-import java.util.regex.Pattern;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.reference.evaluator.Evaluator;
-import io.spinecut.reference.evaluator.TreeReader;
-import io.spinecut.reference.evaluator.TreeNode;
-import io.spinecut.reference.evaluator.Outcome;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spinecut.reference.differential.Cases.Palette;
+import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.Outcome;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Checks the yardstick itself. Documents hold only numbers on which doubles are exact, and a case
@@ -98,14 +99,18 @@ class EvaluatorAgainstSaxonTest {
       // The standard leaves the order of groups and of distinct values open.
       boolean ordered = !query.contains("group by") && !query.startsWith("distinct-values");
       Stream<List<String>> ours =
-          ((Outcome.Rows) outcome).rows().stream().map(row -> row.stream().map(Outcome.Rows::print).toList());
-      return normal(ours, ordered).equals(normal(theirs.get().stream(), ordered)) ? EQUAL : DIFFERENT;
+          ((Outcome.Rows) outcome)
+              .rows().stream().map(row -> row.stream().map(Outcome.Rows::print).toList());
+      return normal(ours, ordered).equals(normal(theirs.get().stream(), ordered))
+          ? EQUAL
+          : DIFFERENT;
     }
   }
 
   private static List<String> normal(Stream<List<String>> rows, boolean ordered) {
     Stream<String> lines =
-        rows.map(row -> row.stream().map(EvaluatorAgainstSaxonTest::rounded).collect(joining("\t")));
+        rows.map(
+            row -> row.stream().map(EvaluatorAgainstSaxonTest::rounded).collect(joining("\t")));
     return (ordered ? lines : lines.sorted()).toList();
   }
 

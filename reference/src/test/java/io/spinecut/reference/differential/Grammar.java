@@ -1,16 +1,17 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,13 +48,12 @@ final class Grammar {
     }
     unbounded = new HashSet<>(rules.keySet());
     for (int round = 0; round < rules.size(); round++) {
-      rules.forEach(
-          (sort, choices) -> {
-            heights.put(sort, choices.stream().mapToInt(this::height).min().orElseThrow());
-            if (choices.stream().noneMatch(this::grows)) {
-              unbounded.remove(sort);
-            }
-          });
+      rules.forEach((sort, choices) -> {
+        heights.put(sort, choices.stream().mapToInt(this::height).min().orElseThrow());
+        if (choices.stream().noneMatch(this::grows)) {
+          unbounded.remove(sort);
+        }
+      });
     }
   }
 
@@ -95,7 +95,9 @@ final class Grammar {
     List<Rule> all = requireNonNull(rules.get(sort), sort);
     List<Rule> bounded = all.stream().filter(rule -> !grows(rule)).toList();
     int least = requireNonNull(heights.get(sort));
-    return bounded.isEmpty() ? all.stream().filter(rule -> height(rule) == least).toList() : bounded;
+    return bounded.isEmpty()
+        ? all.stream().filter(rule -> height(rule) == least).toList()
+        : bounded;
   }
 
   private boolean grows(Rule rule) {
@@ -103,7 +105,8 @@ final class Grammar {
   }
 
   private int height(Rule rule) {
-    return 1 + rule.sorts.stream().mapToInt(sort -> heights.getOrDefault(sort, 1000)).max().orElse(0);
+    return 1
+        + rule.sorts.stream().mapToInt(sort -> heights.getOrDefault(sort, 1000)).max().orElse(0);
   }
 
   private static Rule choose(List<Rule> choices, RandomGenerator random) {

@@ -1,19 +1,20 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.Optional;
-import io.spinecut.tree.NodeKind;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.query.syntax.Axis;
-import io.spinecut.reference.evaluator.TreeReader;
-import io.spinecut.reference.evaluator.TreeNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+
+import io.spinecut.query.syntax.Axis;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.NodeKind;
 import java.io.StringReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import javax.xml.transform.stream.StreamSource;
 import net.sf.saxon.s9api.Processor;
 import net.sf.saxon.s9api.SaxonApiException;
@@ -32,7 +33,8 @@ final class Saxon {
   private final Map<XdmItem, Integer> positions = new HashMap<>();
 
   Saxon(String text, Notation notation) {
-    String xml = notation == Notation.XML ? text : asXml(TreeReader.read(text.getBytes(UTF_8), notation));
+    String xml =
+        notation == Notation.XML ? text : asXml(TreeReader.read(text.getBytes(UTF_8), notation));
     try {
       document = PROCESSOR.newDocumentBuilder().build(new StreamSource(new StringReader(xml)));
       for (XdmItem node : run(". | //node() | //@*")) {
@@ -53,7 +55,8 @@ final class Saxon {
   }
 
   int depth() {
-    return Integer.parseInt(rows("max(//*/count(ancestor::node()))").orElseThrow().getFirst().getFirst());
+    return Integer.parseInt(
+        rows("max(//*/count(ancestor::node()))").orElseThrow().getFirst().getFirst());
   }
 
   private XdmValue run(String query) throws SaxonApiException {

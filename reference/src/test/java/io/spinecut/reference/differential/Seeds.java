@@ -1,6 +1,7 @@
 package io.spinecut.reference.differential;
 
 import java.util.stream.LongStream;
+
 /** Which seeds a randomized test runs. */
 final class Seeds {
   private Seeds() {}
@@ -11,7 +12,8 @@ final class Seeds {
    */
   static LongStream forCases(int usual) {
     long first = Long.getLong("spinecut.seed", 0);
-    return LongStream.range(first, first + Math.ceilDiv(Long.getLong("spinecut.cases", usual), Cases.QUERIES))
+    return LongStream.range(
+            first, first + Math.ceilDiv(Long.getLong("spinecut.cases", usual), Cases.QUERIES))
         .parallel();
   }
 }

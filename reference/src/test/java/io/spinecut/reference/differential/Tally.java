@@ -1,11 +1,11 @@
 package io.spinecut.reference.differential;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
-import java.util.Comparator;
-import java.util.function.Supplier;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
 
 /** What became of the cases of a run. Any thread may add to it. */
 final class Tally {

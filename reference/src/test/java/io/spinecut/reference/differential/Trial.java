@@ -1,23 +1,24 @@
 package io.spinecut.reference.differential;
 
-import java.util.List;
-import java.util.Set;
-import java.util.Arrays;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.synthetic.Notation;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.query.Answer;
+import io.spinecut.query.Answer.Cell;
 import io.spinecut.query.Query;
 import io.spinecut.reference.evaluator.Evaluator;
-import io.spinecut.reference.evaluator.TreeReader;
-import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.Outcome;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.spinecut.query.Answer.Cell;
 import io.spinecut.reference.evaluator.Outcome.Failure;
 import io.spinecut.reference.evaluator.Outcome.Rows;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.SpinecutException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** One document, held by the evaluator and by the engine under several cuts. */
 record Trial(TreeNode tree, List<Cut> cuts) {
@@ -91,24 +92,21 @@ record Trial(TreeNode tree, List<Cut> cuts) {
     }
     List<List<Cell>> rows = ((Rows) expected).rows();
     return matches(rows, ((Rows) actual).rows())
-        ? new Verdict(EQUAL + (isTrivial(rows) ? ", and empty or 0" : ""), "")
+        ? new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "")
         : new Verdict("wrong answer", both);
   }
 
   /** A query with several errors may report any of them, so these verdicts are only counted. */
   private static String errors(Failure expected, Failure actual) {
     Optional<String> node = position(expected);
-    return expected.code().equals(actual.code()) && (node.isEmpty() || node.equals(position(actual)))
+    return expected.code().equals(actual.code())
+            && (node.isEmpty() || node.equals(position(actual)))
         ? EQUAL + ", and an error"
         : "both raise an error, but another one";
   }
 
   private static Optional<String> position(Failure failure) {
     return POSITION.matcher(failure.message()).results().map(match -> match.group(1)).findFirst();
-  }
-
-  private static boolean isTrivial(List<List<Cell>> rows) {
-    return List.of("", "0").contains(new Rows(rows).toString());
   }
 
   private static boolean matches(List<List<Cell>> expected, List<List<Cell>> actual) {
@@ -126,14 +124,20 @@ record Trial(TreeNode tree, List<Cut> cuts) {
           && theirs.text().length() >= Math.min(ours.text().length(), 20)
           && theirs.equals(
               new Answer.Node(
-                  ours.position(), ours.depth(), ours.kind(), ours.name(), ours.attributes(), theirs.text()));
+                  ours.position(),
+                  ours.depth(),
+                  ours.kind(),
+                  ours.name(),
+                  ours.attributes(),
+                  theirs.text()));
     }
     return expected.equals(actual);
   }
 
   private static String show(Outcome outcome) {
     return switch (outcome) {
-      case Failure failure -> failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
+      case Failure failure ->
+          failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
       case Rows rows -> rows.rows().toString().replaceAll("Atom\\[type=|text=|Node", "");
     };
   }
