@@ -15,11 +15,13 @@ import java.util.List;
 final class Translator {
   private final Program program;
   private final CallGraph calls;
+  private final Folds folds;
   private final Paths paths = new Paths(this);
 
   Translator(Program program) {
     this.program = program;
     this.calls = new CallGraph(program);
+    this.folds = new Folds(calls);
   }
 
   Value translate(Context context, Expr expr) {
@@ -142,20 +144,12 @@ final class Translator {
     }
     List<Value> arguments = translateAll(context, call.arguments());
     if (calls.isRecursive(function)) {
-      return recursiveCall(function);
+      return folds.call(context, function, arguments);
     }
     Context inner = context.forFunction();
     for (int i = 0; i < arguments.size(); i++) {
       inner = inner.with(function.parameters().get(i), arguments.get(i));
     }
     return translate(inner, function.body());
-  }
-
-  /** A call of a function that can reach itself, and so can't be inlined. */
-  private Value recursiveCall(FunctionDeclaration function) {
-    throw Refusal.unsupported(
-        "recursion isn't supported: "
-            + calls.cycleOf(function).getFirst().name()
-            + " calls itself");
   }
 }
