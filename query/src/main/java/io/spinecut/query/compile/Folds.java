@@ -11,6 +11,7 @@ final class Folds {
     this.calls = calls;
   }
 
+  @SuppressWarnings("DoNotCallSuggester")
   Value call(Context context, FunctionDeclaration function, List<Value> arguments) {
     throw Refusal.unsupported(
         "recursion isn't supported: "
