@@ -3,6 +3,7 @@ package io.spinecut.bench;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
+import io.spinecut.bench.tree.ChunksCommand;
 import io.spinecut.cli.Execution;
 import io.spinecut.cli.Terminal;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ public final class Bench {
     CommandLine root =
         new CommandLine(new StandardRun(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
+            .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));
     return Execution.run(root, terminal, arguments);
   }

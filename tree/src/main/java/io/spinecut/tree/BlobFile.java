@@ -8,9 +8,7 @@ import java.util.zip.CRC32C;
 record BlobFile(MemorySegment bytes, StoredFormat format) {
   private static final int HEADER_BYTES = 8;
   private static final int TRAILER_BYTES = 4;
-
-  /** No index is this long, so a damaged length is refused before it is allocated. */
-  private static final int MAX_INDEX_BYTES = 1 << 30;
+  private static final int CHECKSUM_STEP = 1 << 16;
 
   /** Checks the header and the index, and returns a reader of the index. */
   ByteReader index() {
@@ -23,34 +21,69 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
   int verify() {
     int expected = message().readInt();
     CRC32C crc = new CRC32C();
-    Bytes.update(crc, bytes.asSlice(0, indexStart()));
+    update(crc, 0, indexStart());
     if ((int) crc.getValue() != expected) {
       throw format.corrupt("its checksum doesn't match");
     }
-    Bytes.update(crc, bytes.asSlice(indexStart()));
+    update(crc, indexStart(), bytes.byteSize());
     return (int) crc.getValue();
   }
 
   /** Replaces the writer's content with a checked blob. */
   void read(Blob blob, ByteWriter into) {
-    if (blob.offset() + blob.length() > bytes.byteSize()) {
-      throw format.corrupt("it is cut short");
-    }
+
     into.clear();
-    into.write(bytes.asSlice(blob.offset(), blob.length()));
+    into.reserve(blob.length());
+    into.resize(blob.length());
+    copy(blob.offset(), into.array(), blob.length());
     if (Bytes.checksum(into.array(), 0, into.size()) != blob.checksum()) {
       throw format.corrupt("the checksum at byte " + blob.offset() + " doesn't match");
     }
   }
 
+  /**
+   * All reading goes through here. A copy from a mapping whose file has shrunk or whose disk has
+   * failed throws, where a checksum taken in place would bring the process down.
+   */
+  void copy(long offset, byte[] into, int length) {
+    if (offset + length > bytes.byteSize()) {
+      throw format.corrupt("it is cut short");
+    }
+    try {
+      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, into, 0, length);
+    } catch (InternalError e) {
+      throw format.corrupt("byte " + offset + " can't be read (" + e.getMessage() + ")");
+    }
+  }
+
+  int readInt(long offset) {
+    byte[] four = new byte[4];
+    copy(offset, four, 4);
+    return Bytes.getInt(four, 0);
+  }
+
+  private void update(CRC32C crc, long start, long end) {
+    byte[] buffer = new byte[(int) Math.min(CHECKSUM_STEP, bytes.byteSize())];
+    for (long at = start; at < end; at += CHECKSUM_STEP) {
+      int length = (int) Math.min(CHECKSUM_STEP, end - at);
+      copy(at, buffer, length);
+      crc.update(buffer, 0, length);
+    }
+  }
+
   private ByteReader message() {
     long start = indexStart();
-    MemorySegment message = bytes.asSlice(start, bytes.byteSize() - TRAILER_BYTES - start);
-    if (message.byteSize() < 4 || message.get(Bytes.INT, 0) != Bytes.checksum(message.asSlice(4))) {
+    long end = bytes.byteSize() - TRAILER_BYTES;
+    // Checked in steps first, so that a damaged length is refused before it is allocated.
+    CRC32C crc = new CRC32C();
+    update(crc, start + 4, end);
+    if (readInt(start) != (int) crc.getValue()) {
       throw format.corrupt("the checksum of its index doesn't match");
     }
-    ByteReader index = format.read(message.toArray(ValueLayout.JAVA_BYTE));
-    if (bytes.get(Bytes.LONG, 0) != format.header()) {
+    byte[] message = new byte[(int) (end - start)];
+    copy(start, message, message.length);
+    ByteReader index = format.read(message);
+    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0))) != format.header()) {
       throw format.corrupt("its header is wrong");
     }
     return index;
@@ -58,8 +91,8 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
 
   private long indexStart() {
     long end = bytes.byteSize() - TRAILER_BYTES;
-    int length = end < HEADER_BYTES ? -1 : bytes.get(Bytes.INT, end);
-    if (length < 0 || length > Math.min(end - HEADER_BYTES, MAX_INDEX_BYTES)) {
+    int length = end < HEADER_BYTES ? -1 : readInt(end);
+    if (length < 0 || length > end - HEADER_BYTES) {
       throw format.corrupt("it is cut short");
     }
     return end - length;

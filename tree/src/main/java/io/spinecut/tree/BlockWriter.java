@@ -38,7 +38,7 @@ final class BlockWriter {
    * Writes the rows of a level, whose cells start at the one given; returns the cell after them.
    */
   int writeLevel(Rows rows, int from, int to, int firstCell, LabelTable labels) {
-    int hole = from == to ? -1 : rows.holeIn(from, to);
+    int hole = rows.holeIn(from, to);
     if (hole >= 0 || !tiles.isEmpty() || weight >= weightLimit || !labels.equals(table)) {
       flush();
       table = labels;

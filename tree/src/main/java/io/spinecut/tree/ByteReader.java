@@ -36,7 +36,12 @@ final class ByteReader {
   }
 
   long readVarint() {
-    byte next = bytes[position++];
+    byte first = bytes[position++];
+    return first >= 0 ? first : readLongVarint(first);
+  }
+
+  private long readLongVarint(byte first) {
+    byte next = first;
     long value = next & 0x7F;
     for (int shift = 7; next < 0; shift += 7) {
       next = bytes[position++];

@@ -4,46 +4,36 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Numbers tagged byte strings in the order first seen. The hash is seeded at random so that no
- * document can choose its collisions; the numbers, and so the output, don't depend on it.
+ * Numbers byte strings, each with a six-bit tag, in the order first seen. A string of up to seven
+ * bytes is its own key, so finding it takes one multiplication and one comparison. A longer one's
+ * key is a hash with the sign bit set. Hashing is seeded at random so that no document can choose
+ * its collisions; the numbers, and so the output, don't depend on it.
  */
 class ByteTable {
-  private static final long SEED = ThreadLocalRandom.current().nextLong();
+  private static final long SEED = ThreadLocalRandom.current().nextLong() | 1;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int TAG_BITS = 8;
+  private static final int TAG_SHIFT = 57;
   private static final int FIRST_SLOTS = 512;
 
   private final ByteWriter content = new ByteWriter();
+
+  /** Each slot holds a number plus one, or 0. */
   private int[] slots = new int[FIRST_SLOTS];
-  private long[] heads = new long[16];
-  private int[] shapes = new int[16];
-  private int[] starts = new int[16];
+
+  private long[] keys = new long[16];
+  private int[] starts = new int[17];
   private int size;
 
   final int intern(int tag, byte[] bytes, int start, int end) {
-    int length = end - start;
-    long head = Bytes.head(bytes, start, length);
-    int shape = length << TAG_BITS | tag;
-    int mask = slots.length - 1;
-    for (int slot = hash(head, shape, bytes, start, end) & mask; ; slot = (slot + 1) & mask) {
-      int id = slots[slot] - 1;
-      if (id < 0) {
-        return add(slot, head, shape, bytes, start, end);
-      }
-      if (heads[id] == head
-          && shapes[id] == shape
-          && (length <= 8 || sameBytes(id, bytes, start, end))) {
-        return id;
-      }
-    }
+    long key = key(tag, bytes, start, end);
+    int id = slots[firstSlot(key)] - 1;
+    return id >= 0 && keys[id] == key && key >= 0 ? id : probe(key, bytes, start, end);
   }
 
   final boolean matches(int id, int tag, byte[] bytes, int start, int end) {
-    int length = end - start;
-    return length == length(id)
-        && tag == tag(id)
-        && heads[id] == Bytes.head(bytes, start, length)
-        && (length <= 8 || sameBytes(id, bytes, start, end));
+    return end - start < 8
+        ? keys[id] == key(tag, bytes, start, end)
+        : tag(id) == tag && sameBytes(id, bytes, start, end);
   }
 
   final int size() {
@@ -51,7 +41,7 @@ class ByteTable {
   }
 
   final int tag(int id) {
-    return shapes[id] & ((1 << TAG_BITS) - 1);
+    return (int) (keys[id] >>> TAG_SHIFT) & 63;
   }
 
   /** The strings, one after another. */
@@ -67,41 +57,83 @@ class ByteTable {
     return starts[id];
   }
 
-  final int length(int id) {
-    return shapes[id] >>> TAG_BITS;
+  final int end(int id) {
+    return starts[id + 1];
   }
 
-  final int end(int id) {
-    return start(id) + length(id);
+  final int length(int id) {
+    return end(id) - start(id);
   }
 
   final void clear() {
-    if (slots.length > FIRST_SLOTS) {
+    if (slots.length > 16 * size + FIRST_SLOTS) {
       slots = new int[FIRST_SLOTS];
-    } else if (size > 0) {
+    } else {
       Arrays.fill(slots, 0);
     }
     size = 0;
     content.clear();
   }
 
+  private static long key(int tag, byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length < 8 && start + 8 <= bytes.length) {
+      long stop = 1L << (8 * length);
+      return (long) tag << TAG_SHIFT | stop | (Bytes.getLong(bytes, start) & (stop - 1));
+    }
+    return (long) tag << TAG_SHIFT | slowKey(bytes, start, end);
+  }
+
+  private static long slowKey(byte[] bytes, int start, int end) {
+    if (end - start < 8) {
+      long key = 1;
+      for (int at = end - 1; at >= start; at--) {
+        key = key << 8 | (bytes[at] & 0xFF);
+      }
+      return key;
+    }
+    long hash = SEED + (end - start);
+    for (int at = start; at < end; at += 8) {
+      hash = mix(hash ^ Bytes.getLong(bytes, Math.min(at, end - 8)));
+    }
+    return Long.MIN_VALUE | hash >>> (Long.SIZE - TAG_SHIFT);
+  }
+
+  private static long mix(long value) {
+    return Math.multiplyHigh(value, MULTIPLIER) ^ (value * MULTIPLIER);
+  }
+
+  private int firstSlot(long key) {
+    return (int) (mix(key ^ SEED) >>> 32) & (slots.length - 1);
+  }
+
+  private int probe(long key, byte[] bytes, int start, int end) {
+    for (int slot = firstSlot(key); ; slot = (slot + 1) & (slots.length - 1)) {
+      int id = slots[slot] - 1;
+      if (id < 0) {
+        return add(slot, key, bytes, start, end);
+      }
+      if (keys[id] == key && (key >= 0 || sameBytes(id, bytes, start, end))) {
+        return id;
+      }
+    }
+  }
+
   private boolean sameBytes(int id, byte[] bytes, int start, int end) {
     return Arrays.equals(bytes(), start(id), end(id), bytes, start, end);
   }
 
-  private int add(int slot, long head, int shape, byte[] bytes, int start, int end) {
-    if (size == heads.length) {
-      heads = Arrays.copyOf(heads, 2 * size);
-      shapes = Arrays.copyOf(shapes, 2 * size);
-      starts = Arrays.copyOf(starts, 2 * size);
+  private int add(int slot, long key, byte[] bytes, int start, int end) {
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, 2 * size);
+      starts = Arrays.copyOf(starts, 2 * size + 1);
     }
-    heads[size] = head;
-    shapes[size] = shape;
-    starts[size] = content.size();
+    keys[size] = key;
     content.write(bytes, start, end);
     slots[slot] = ++size;
+    starts[size] = content.size();
     // A small table is kept nearly empty, since each collision is a mispredicted branch.
-    if (size * (size < 1024 ? 32 : 3) > slots.length) {
+    if (size * (size < 256 ? 16 : 3) > slots.length) {
       grow();
     }
     return size - 1;
@@ -109,25 +141,12 @@ class ByteTable {
 
   private void grow() {
     slots = new int[2 * slots.length];
-    int mask = slots.length - 1;
     for (int id = 0; id < size; id++) {
-      int slot = hash(heads[id], shapes[id], bytes(), start(id), end(id)) & mask;
+      int slot = firstSlot(keys[id]);
       while (slots[slot] != 0) {
-        slot = (slot + 1) & mask;
+        slot = (slot + 1) & (slots.length - 1);
       }
       slots[slot] = id + 1;
     }
-  }
-
-  private static int hash(long head, int shape, byte[] bytes, int start, int end) {
-    long hash = mix(head ^ (SEED + shape));
-    for (int at = start + 8; at < end; at += 8) {
-      hash = mix(hash ^ Bytes.getLong(bytes, Math.min(at, end - 8)));
-    }
-    return (int) (hash >>> 32);
-  }
-
-  private static long mix(long value) {
-    return Math.multiplyHigh(value, MULTIPLIER) ^ (value * MULTIPLIER);
   }
 }

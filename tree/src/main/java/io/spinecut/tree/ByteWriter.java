@@ -1,7 +1,6 @@
 package io.spinecut.tree;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -62,6 +61,14 @@ final class ByteWriter {
   }
 
   void writeVarint(long value) {
+    if ((value & ~0x7FL) == 0 && size < bytes.length) {
+      bytes[size++] = (byte) value;
+    } else {
+      writeLongVarint(value);
+    }
+  }
+
+  private void writeLongVarint(long value) {
     reserve(10);
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
@@ -75,13 +82,6 @@ final class ByteWriter {
     reserve(end - start + Bytes.SLACK);
     Bytes.copy(source, start, bytes, size, end - start);
     size += end - start;
-  }
-
-  void write(MemorySegment source) {
-    int length = Math.toIntExact(source.byteSize());
-    reserve(length);
-    MemorySegment.copy(source, ValueLayout.JAVA_BYTE, 0, bytes, size, length);
-    size += length;
   }
 
   /** Writes the length, then the bytes. */

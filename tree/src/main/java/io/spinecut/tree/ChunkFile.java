@@ -12,16 +12,16 @@ import java.util.List;
 public final class ChunkFile implements Chunk {
   private final List<Piece> pieces = new ArrayList<>();
 
-  private ChunkFile(MemorySegment bytes) {
-    ByteReader index = new BlobFile(bytes, StoredFormat.CHUNK).index();
+  private ChunkFile(BlobFile file) {
+    ByteReader index = file.index();
     for (int left = index.readCount(); left > 0; left--) {
-      pieces.add(new StoredPiece(bytes, index));
+      pieces.add(new StoredPiece(file, index));
     }
   }
 
   /** Reads only the index. The bytes must stay mapped while the chunk is in use. */
   public static ChunkFile open(MemorySegment bytes) {
-    return new ChunkFile(bytes);
+    return new ChunkFile(new BlobFile(bytes, StoredFormat.CHUNK));
   }
 
   /** Checks every byte, and returns the CRC32C of the whole file. */

@@ -65,6 +65,35 @@ public final class Numeral {
 
   /** Reads a string. A narrow number stays in this object until the next call. */
   public Form scan(byte[] bytes, int start, int end) {
+    return scanShortInteger(bytes, start, end) ? Form.NARROW : scanDecimal(bytes, start, end);
+  }
+
+  /** Reads a plain integer of up to eight bytes as one word, with no branch on sign or length. */
+  private boolean scanShortInteger(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length < 1 || length > 8 || start + 8 > bytes.length) {
+      return false;
+    }
+    long word = Bytes.getLong(bytes, start);
+    int sign = ((((int) word & 0xFF) ^ '-') - 1) >>> 31;
+    long unsigned = (word ^ 0x3030303030303030L) >>> (8 * sign);
+    long digits = unsigned << (64 - 8 * (length - sign));
+    if ((((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L) != 0
+        || length == sign
+        || ((unsigned & 0xFF) == 0 && length > 1)) {
+      return false;
+    }
+    // Neighbouring digits, then pairs, then fours are joined by one multiplication each.
+    digits = (digits * (10 * 256 + 1)) >>> 8 & 0x00FF00FF00FF00FFL;
+    digits = (digits * (100 * 65536 + 1)) >>> 16 & 0x0000FFFF0000FFFFL;
+    digits = (digits * (10_000 * (1L << 32) + 1)) >>> 32;
+    unscaled = (digits ^ -sign) + sign;
+    scale = 0;
+    plain = true;
+    return true;
+  }
+
+  private Form scanDecimal(byte[] bytes, int start, int end) {
     int length = end - start;
     if (length == 0 || length > MAX_DIGITS) {
       return scanAnyForm(bytes, start, end);

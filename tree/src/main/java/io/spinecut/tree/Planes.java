@@ -84,13 +84,15 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
   /** Writes the mask of the values whose bit is set in a mask of {@code codes} bits. */
   void select(long[] passing, int codes, long[] into, Scratch.Pool pool) {
     int mark = pool.mark();
-    int[] edges = pool.ints(2 * MAX_RANGES);
+    int[] edges = pool.ints(2 * MAX_RANGES + 64);
     int edgeCount = 0;
-    for (int code = 0; code <= codes && edgeCount <= 2 * MAX_RANGES; code++) {
-      boolean passes = code < codes && Masks.get(passing, code);
-      if (passes != (edgeCount % 2 == 1)) {
-        edges[edgeCount++] = code;
+    long carry = 0;
+    for (int word = 0; word <= codes >>> 6 && edgeCount <= 2 * MAX_RANGES; word++) {
+      long passes = word < codes >>> 6 ? passing[word] : passing[word] & ((1L << codes) - 1);
+      for (long changes = passes ^ (passes << 1 | carry); changes != 0; changes &= changes - 1) {
+        edges[edgeCount++] = word << 6 | Long.numberOfTrailingZeros(changes);
       }
+      carry = passes >>> 63;
     }
     if (edgeCount == 0) {
       Masks.clear(into, count);

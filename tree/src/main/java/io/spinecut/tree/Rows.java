@@ -102,6 +102,9 @@ final class Rows {
 
   /** The row of the last hole in a range, or -1. */
   int holeIn(int from, int to) {
+    if (holes.isEmpty()) {
+      return -1;
+    }
     int index = holesBefore(to) - 1;
     return index >= 0 && holes.get(index).row() >= from ? holes.get(index).row() : -1;
   }

@@ -1,11 +1,10 @@
 package io.spinecut.tree;
 
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
 final class StoredPiece implements Piece {
-  private final MemorySegment file;
+  private final BlobFile file;
   private final Skeleton skeleton;
   private final long[] offsets;
   private final int[] lengths;
@@ -13,7 +12,7 @@ final class StoredPiece implements Piece {
   /** The checksum of each tile's header, which ties the tile to its place in this file. */
   private final int[] headerChecksums;
 
-  StoredPiece(MemorySegment file, ByteReader index) {
+  StoredPiece(BlobFile file, ByteReader index) {
     this.file = file;
     int size = index.readCount();
     offsets = new long[size];
@@ -29,9 +28,6 @@ final class StoredPiece implements Piece {
       headerChecksums[part] = index.readInt();
       extents[part] = Extent.read(index);
       hole = lengths[part] == 0 ? part : hole;
-      if (offsets[part] + lengths[part] > file.byteSize()) {
-        throw StoredFormat.CHUNK.corrupt("it is cut short");
-      }
     }
     skeleton = new Skeleton(parents, extents, hole);
   }

@@ -135,9 +135,11 @@ final class StoredTile implements Tile {
   long[] columnsOf(long[] passing, int endCode) {
     long[] wanted = temporary.mask(header.columns());
     Masks.clear(wanted, header.columns());
-    for (int code = 0; code < endCode; code++) {
-      if (Masks.get(passing, code) && labelList().column(code) >= 0) {
-        Masks.set(wanted, labelList().column(code));
+    int[] passingCodes = temporary.ints(endCode + 64);
+    for (int i = Masks.list(passing, endCode, passingCodes) - 1; i >= 0; i--) {
+      int column = passingCodes[i] < endCode ? labelList().column(passingCodes[i]) : -1;
+      if (column >= 0) {
+        Masks.set(wanted, column);
       }
     }
     return wanted;

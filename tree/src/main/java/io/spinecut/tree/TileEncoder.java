@@ -236,13 +236,7 @@ final class TileEncoder {
     sectionStart = out.size();
     out.writeLongs(parentheses, Masks.words(2 * header.rows()));
     endSection();
-    for (int code = 0; code < codes.size(); code++) {
-      int id = codes.idOf(code);
-      out.writeInt(TileLabels.entry(labels.tag(id), columnOf[code], labels.length(id)));
-    }
-    for (int code = 0; code < codes.size(); code++) {
-      out.write(labels.bytes(), labels.start(codes.idOf(code)), labels.end(codes.idOf(code)));
-    }
+    TileLabels.write(codes, labels, columnOf, out);
     endSection();
     Planes.write(rowCodes, header.rows(), 0, Planes.bitsFor(header.rowLabels() - 1), out);
     endSection();

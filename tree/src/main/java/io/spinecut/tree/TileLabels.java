@@ -9,37 +9,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The labels of a stored tile by code, followed by two that aren't stored: the hole's, and that of
- * the text nodes in own values. The section is a 32-bit entry for each label, then the names.
+ * the text nodes in own values.
+ *
+ * <p>The section holds a hash byte for each label, a 16-bit entry for each with its tag and column,
+ * the 32-bit end of each name, and the names. A name is found by scanning the hashes a word at a
+ * time, so a tile with thousands of names is not much slower to query than one with ten.
  */
 final class TileLabels extends AbstractList<Label> implements RandomAccess {
   private static final int TAG_BITS = 6;
-  private static final int COLUMN_BITS = 9;
+  private static final long LOW_BITS = 0x0101010101010101L;
 
   private final byte[] bytes;
   private final int stored;
-  private final int[] entries;
-  private final int[] starts;
   private @Nullable Label @Nullable [] labels;
 
   TileLabels(TileSections sections) {
-    Scratch.Pool pool = sections.scratch.kept;
-    bytes = sections.read(TileHeader.LABELS, pool);
+    bytes = sections.read(TileHeader.LABELS, sections.scratch.kept);
     stored = sections.header.labels();
-    entries = pool.ints(size());
-    starts = pool.ints(size() + 1);
-    for (int code = 0; code < stored; code++) {
-      entries[code] = Bytes.getInt(bytes, 4 * code);
-    }
-    entries[holeCode()] = entry(Tags.of(NodeKind.HOLE), -1, 0);
-    entries[textCode()] = entry(Tags.of(NodeKind.TEXT), -1, 0);
-    starts[0] = 4 * stored;
-    for (int code = 0; code < size(); code++) {
-      starts[code + 1] = starts[code] + (entries[code] >>> (TAG_BITS + COLUMN_BITS));
-    }
   }
 
-  static int entry(int tag, int column, int nameBytes) {
-    return (nameBytes << COLUMN_BITS | (column + 1)) << TAG_BITS | tag;
+  /** Writes the section, given each code's column or -1. */
+  static void write(LabelCodes codes, LabelTable table, int[] columns, ByteWriter out) {
+    int start = out.size();
+    out.reserve(7 * codes.size());
+    out.resize(start + codes.size());
+    for (int code = 0; code < codes.size(); code++) {
+      int id = codes.idOf(code);
+      out.array()[start + code] = hash(table.bytes(), table.start(id), table.end(id));
+      out.writeShort((columns[code] + 1) << TAG_BITS | table.tag(id));
+    }
+    for (int code = 0, end = 0; code < codes.size(); code++) {
+      end += table.length(codes.idOf(code));
+      out.writeInt(end);
+    }
+    for (int code = 0; code < codes.size(); code++) {
+      out.write(table.bytes(), table.start(codes.idOf(code)), table.end(codes.idOf(code)));
+    }
   }
 
   int holeCode() {
@@ -62,7 +67,7 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
     }
     Label label = labels[code];
     if (label == null) {
-      label = Tags.label(tag(code), bytes, starts[code], starts[code + 1]);
+      label = Tags.label(tag(code), bytes, nameStart(code), nameStart(code + 1));
       labels[code] = label;
     }
     return label;
@@ -72,20 +77,15 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
     return Tags.kind(tag(code));
   }
 
-  /** The column with this label's values, or -1. */
+  /** The column with a stored label's values, or -1. */
   int column(int code) {
-    return (entries[code] >>> TAG_BITS & ((1 << COLUMN_BITS) - 1)) - 1;
+    return (entry(code) >>> TAG_BITS) - 1;
   }
 
   /** The code of an attribute, or -1. */
   int findAttribute(String name, int firstCode) {
-    byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
-    for (int code = firstCode; code < stored; code++) {
-      if (isNamed(code, utf8)) {
-        return code;
-      }
-    }
-    return -1;
+    int code = nextNamed(name.getBytes(StandardCharsets.UTF_8), firstCode);
+    return code < stored ? code : -1;
   }
 
   /** A mask, from the pool, of the codes that pass. */
@@ -98,22 +98,56 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
     Predicate<Label> refinement = test.refinement();
     long[] passing = pool.mask(size());
     Masks.clear(passing, size());
-    for (int code = 0; code < size(); code++) {
-      if ((tags >>> tag(code) & 1) != 0
-          && (name == null || isNamed(code, name))
-          && (refinement == null || refinement.test(get(code)))) {
+    for (int code = nextNamed(name, 0); code < size(); code = nextNamed(name, code + 1)) {
+      if ((tags >>> tag(code) & 1) != 0 && (refinement == null || refinement.test(get(code)))) {
         Masks.set(passing, code);
       }
     }
     return passing;
   }
 
-  private int tag(int code) {
-    return entries[code] & ((1 << TAG_BITS) - 1);
+  /** The first code from the given one on that has the name, if one is given; else the size. */
+  private int nextNamed(byte @Nullable [] name, int from) {
+    if (name == null) {
+      return from;
+    }
+    long wanted = (hash(name, 0, name.length) & 0xFF) * LOW_BITS;
+    for (int first = from; first < stored; first += 8) {
+      long differences = Bytes.getLong(bytes, first) ^ wanted;
+      for (long hits = (differences - LOW_BITS) & ~differences & LOW_BITS << 7;
+          hits != 0;
+          hits &= hits - 1) {
+        int code = first + Long.numberOfTrailingZeros(hits) / 8;
+        if (code < stored
+            && Arrays.equals(bytes, nameStart(code), nameStart(code + 1), name, 0, name.length)) {
+          return code;
+        }
+      }
+    }
+    return name.length == 0 ? Math.max(from, stored) : size();
   }
 
-  private boolean isNamed(int code, byte[] name) {
-    return starts[code + 1] - starts[code] == name.length
-        && Arrays.equals(bytes, starts[code], starts[code + 1], name, 0, name.length);
+  private static byte hash(byte[] name, int start, int end) {
+    int hash = 0;
+    for (int at = start; at < end; at++) {
+      hash = (hash + name[at]) * 0x9E3779B1;
+    }
+    return (byte) (hash >>> 24);
+  }
+
+  private int entry(int code) {
+    return Bytes.getInt(bytes, stored + 2 * code) & 0xFFFF;
+  }
+
+  private int tag(int code) {
+    if (code < stored) {
+      return entry(code) & ((1 << TAG_BITS) - 1);
+    }
+    return Tags.of(code == holeCode() ? NodeKind.HOLE : NodeKind.TEXT);
+  }
+
+  private int nameStart(int code) {
+    return 7 * stored
+        + (code == 0 ? 0 : Bytes.getInt(bytes, 3 * stored + 4 * (Math.min(code, stored) - 1)));
   }
 }

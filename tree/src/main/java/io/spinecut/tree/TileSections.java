@@ -1,21 +1,18 @@
 package io.spinecut.tree;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-
 /** Copies the sections of one tile out of its file, and checks the copies. */
 final class TileSections {
   final TileHeader header;
   final Scratch scratch;
-  private final MemorySegment file;
+  private final BlobFile file;
   private final long offset;
   private final byte[] table;
 
-  TileSections(MemorySegment file, long offset, int length, int headerChecksum, Scratch scratch) {
+  TileSections(BlobFile file, long offset, int length, int headerChecksum, Scratch scratch) {
     this.file = file;
     this.offset = offset;
     this.scratch = scratch;
-    int headerBytes = file.get(Bytes.INT, offset);
+    int headerBytes = file.readInt(offset);
     if (headerBytes < TileHeader.FIXED_BYTES || headerBytes > length) {
       throw damaged(0);
     }
@@ -39,7 +36,7 @@ final class TileSections {
 
   private byte[] copy(int start, int length, int checksum, Scratch.Pool pool) {
     byte[] bytes = pool.bytes(length);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, offset + start, bytes, 0, length);
+    file.copy(offset + start, bytes, length);
     if (Bytes.checksum(bytes, 0, length) != checksum) {
       throw damaged(start);
     }

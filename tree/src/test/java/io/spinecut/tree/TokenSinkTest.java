@@ -1,0 +1,134 @@
+package io.spinecut.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the sink refuses, and how large and how many its tiles are. */
+class TokenSinkTest {
+  @Test
+  void refusesDuplicateAttributesAndWhatIsPastItsLimits() {
+    byte[] bytes = new byte[TokenSink.MAX_ATTRIBUTE_BYTES];
+    try (TokenSink sink = new TokenSink(OutputStream.nullOutputStream(), TileLimits.DEFAULT)) {
+      for (int element = 0; element < 2; element++) {
+        sink.openElement(bytes, 0, 1, JsonType.NONE);
+        assertThat(sink.attribute(bytes, 0, 1, bytes, 0, 1)).isTrue();
+        assertThat(sink.attribute(bytes, 0, 1, bytes, 0, 2)).isFalse();
+      }
+      assertThat(sink.innermostIsNamed(bytes, 0, 1)).isTrue();
+      assertThat(sink.innermostIsNamed(bytes, 0, 2)).isFalse();
+      assertThatThrownBy(() -> sink.attribute(bytes, 0, 2, bytes, 0, bytes.length))
+          .hasMessageContaining("attributes");
+      assertThatThrownBy(
+              () -> sink.openElement(bytes, 0, TokenSink.MAX_NAME_BYTES + 1, JsonType.NONE))
+          .hasMessageContaining("name");
+    }
+  }
+
+  @Test
+  void keepsWhatIsExactlyAtItsLimits() {
+    Documents document = new Documents().open("n".repeat(TokenSink.MAX_NAME_BYTES));
+    document.attribute("v", "x".repeat(TokenSink.MAX_ATTRIBUTE_BYTES - 1)).open("wide");
+    for (int i = 0; i < TokenSink.MAX_ATTRIBUTES; i++) {
+      document.attribute("a" + i, i % 1000 == 0 ? "none" : Integer.toString(i));
+    }
+    List<Token> tokens = document.finish();
+    assertThat(Ingested.of(tokens, TileLimits.DEFAULT, 4).walk().equals(tokens)).isTrue();
+  }
+
+  @Test
+  void theLargestTilesFitTheirBound() {
+    Documents document = new Documents().open("");
+    for (int size : new int[] {19_999, 39_990, 20_001, 39_998, 39_999, 1}) {
+      document.open("");
+      IntStream.range(0, size).forEach(_ -> document.open("").close());
+      document.close();
+    }
+    assertThat(tileRows(Ingested.of(document.finish(), TileLimits.ofRows(40_000))))
+        .allMatch(rows -> rows <= Tile.MAX_ROWS)
+        .anyMatch(rows -> rows > 50_000);
+  }
+
+  @Test
+  void aListOfRecordsMakesFullTilesSideBySide() {
+    Documents document = new Documents().open("list");
+    for (int i = 0; i < 50_000; i++) {
+      document.open("r").open("v").text("1").close().close();
+    }
+    Ingested ingested = Ingested.of(document.finish(), TileLimits.ofRows(1000));
+    Skeleton skeleton = ingested.pieces().getFirst().skeleton();
+    assertThat(IntStream.range(1, skeleton.size()).map(skeleton::parent)).containsOnly(0);
+    assertThat(tileRows(ingested).subList(1, skeleton.size())).allMatch(rows -> rows > 800);
+  }
+
+  @Test
+  void aSpineMakesFullTiles() {
+    List<Token> tokens = Documents.spine(30_000, true, true);
+    assertThat(
+            tileRows(Ingested.of(tokens, TileLimits.ofRows(1000), tokens.size() / 3)).stream()
+                .filter(rows -> rows < 600))
+        .hasSizeLessThan(5);
+  }
+
+  @Test
+  void smallIntegersUnderEightNamesTakeSixteenBitsARow() {
+    Random random = new Random(1);
+    Documents document = new Documents();
+    for (int i = 0; i < 200_000; i++) {
+      document
+          .open("abcdefgh".substring(i % 8, i % 8 + 1))
+          .attribute("w", Integer.toString(random.nextInt(-1000, 1001)));
+    }
+    assertThat(
+            8.0
+                * Ingested.of(document.finish(), TileLimits.DEFAULT).manifest().storedBytes()
+                / 200_000)
+        .isBetween(16.0, 16.5);
+  }
+
+  @Test
+  void distinctNamesCostLittleMoreThanTheirBytes() {
+    Documents document = new Documents().open("r");
+    for (int i = 100_000; i < 300_000; i++) {
+      document.open("id" + i).attribute("k" + i, "1").text("2").close();
+    }
+    Manifest manifest = Ingested.of(document.finish(), TileLimits.DEFAULT).manifest();
+    assertThat(manifest.storedBytes())
+        .isLessThan(200_000L * "<id100000 k100000='1'>2</id100000>".length());
+    assertThat(manifest.toBytes()).hasSizeLessThan(50_000);
+  }
+
+  @Test
+  void aLongTextIsOneNodeOfWholeCharacters() {
+    List<Token> tokens = new Documents().open("a").text("€𝄞é.".repeat(600_000)).finish();
+    Ingested ingested = Ingested.of(tokens, TileLimits.DEFAULT);
+    assertThat(ingested.manifest().nodes()).isEqualTo(3);
+    assertThat(tileRows(ingested)).hasSizeGreaterThan(3);
+    assertThat(ingested.walk().equals(tokens)).isTrue();
+  }
+
+  @Test
+  void aLongTextWithoutContentIsNoNode() {
+    List<Token> tokens = new Documents().open("a").open(Token.TEXT).finish();
+    for (int cut = 0; cut < tokens.size(); cut++) {
+      assertThat(Ingested.of(tokens, TileLimits.DEFAULT, cut).walk())
+          .isEqualTo(new Documents().open("a").finish());
+    }
+  }
+
+  private static List<Integer> tileRows(Ingested ingested) {
+    List<Integer> rows = new ArrayList<>();
+    for (Piece piece : ingested.pieces()) {
+      IntStream.range(0, piece.skeleton().size())
+          .filter(part -> part != piece.skeleton().hole())
+          .forEach(part -> rows.add(piece.tile(part).rows()));
+    }
+    return rows;
+  }
+}
