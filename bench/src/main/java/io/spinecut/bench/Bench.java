@@ -1,5 +1,6 @@
 package io.spinecut.bench;
 
+import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
@@ -20,6 +21,7 @@ public final class Bench {
   public static int run(Terminal terminal, String... arguments) {
     CommandLine root =
         new CommandLine(new StandardRun(terminal))
+            .addSubcommand("ingest", new IngestSpeedCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));

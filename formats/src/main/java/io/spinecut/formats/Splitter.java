@@ -91,7 +91,7 @@ public final class Splitter {
 
   /**
    * Makes the last slice end at the first legal cut at or after the offset. The stream must go on
-   * past it: about 100 KB as a rule, and to the end of the token if the offset falls inside one.
+   * past it: about 200 KB as a rule, and to the end of the token if the offset falls inside one.
    */
   public void stopAt(long offset) {
     stopOffset = offset;
@@ -113,7 +113,9 @@ public final class Splitter {
     }
     int skipped = boundary.offset() == 0 ? prolog.header().end() : 0;
     int size = (int) Math.max(skipped + 1L, Math.min(sliceBytes, stopOffset - boundary.offset()));
-    for (int beyond = FIRST_READ_BYTES; ; beyond = Math.min(4 * beyond, OVERFLOW_BYTES)) {
+    // Failing to find a cut means skimming again, so a large slice looks further at once.
+    int firstLook = Math.clamp(size / 8, FIRST_READ_BYTES, 2 * Limits.UNCUT_VALUE_BYTES);
+    for (int beyond = firstLook; ; beyond = Math.min(4 * beyond, OVERFLOW_BYTES)) {
       window.fill(size + beyond + MARGIN);
       int start = window.start;
       int limit = window.ended ? window.limit : window.limit - MARGIN;

@@ -26,7 +26,15 @@ final class PeerParsers {
   /** Keeps the reads from being optimized away. */
   long characters;
 
-  long aalto(byte[] source) throws XMLStreamException {
+  long aalto(byte[] source) throws IOException {
+    try {
+      return aaltoElements(source);
+    } catch (XMLStreamException e) {
+      throw new IOException("Aalto refuses the document", e);
+    }
+  }
+
+  private long aaltoElements(byte[] source) throws XMLStreamException {
     XMLStreamReader reader = aalto.createXMLStreamReader(new ByteArrayInputStream(source));
     long elements = 0;
     while (reader.hasNext()) {

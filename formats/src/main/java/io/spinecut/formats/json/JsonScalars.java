@@ -16,17 +16,21 @@ final class JsonScalars {
 
   /** The first quote, backslash, control character or byte outside ASCII. */
   static int plainEnd(byte[] in, int from) {
+    long flags = flagSpecial(Bytes.word(in, from));
+    return flags != 0 ? from + Bytes.firstFlagged(flags) : longPlainEnd(in, from + 8);
+  }
+
+  private static int longPlainEnd(byte[] in, int from) {
     for (int at = from; ; at += 8) {
-      long word = Bytes.word(in, at);
-      long flags =
-          Bytes.equalTo(word, '"')
-              | Bytes.equalTo(word, '\\')
-              | Bytes.below(word, ' ')
-              | word & Bytes.HIGH_BITS;
+      long flags = flagSpecial(Bytes.word(in, at));
       if (flags != 0) {
         return at + Bytes.firstFlagged(flags);
       }
     }
+  }
+
+  private static long flagSpecial(long word) {
+    return Bytes.equalTo(word, '"') | Bytes.equalTo(word, '\\') | Bytes.unprintable(word);
   }
 
   /**
@@ -102,8 +106,20 @@ final class JsonScalars {
   }
 
   static int numberEnd(byte[] in, int from) {
-    int first = from + (in[from] == '-' ? 1 : 0);
+    // Without a branch, since signs are often random: only '-' is below '0'.
+    int first = from + ((in[from] - '0') >>> 31);
     int at = digitsEnd(in, first);
+    if (in[first] == '0'
+        || in[at] == '.'
+        || (in[at] | 0x20) == 'e'
+        || at - from > Limits.NAME_BYTES) {
+      return restOfNumber(in, from, first, at);
+    }
+    return at;
+  }
+
+  private static int restOfNumber(byte[] in, int from, int first, int integerEnd) {
+    int at = integerEnd;
     if (in[first] == '0' && at > first + 1) {
       throw new Malformed(first, SYNTAX, "a number may not have a leading zero");
     }
@@ -121,17 +137,21 @@ final class JsonScalars {
 
   /** Where a run of one or more digits ends. */
   private static int digitsEnd(byte[] in, int from) {
-    int at = from;
-    int digits;
-    do {
-      long values = Bytes.word(in, at) ^ '0' * Bytes.ONES;
-      digits = Bytes.firstFlagged((values + (0x80 - 10) * Bytes.ONES | values) & Bytes.HIGH_BITS);
-      at += digits;
-    } while (digits == 8);
+    int at = from + digitsInWord(in, from);
+    if (at == from + 8) {
+      while (in[at] >= '0' && in[at] <= '9') {
+        at++;
+      }
+    }
     if (at == from) {
       throw expected(in, at, "a digit");
     }
     return at;
+  }
+
+  private static int digitsInWord(byte[] in, int at) {
+    long values = Bytes.word(in, at) ^ '0' * Bytes.ONES;
+    return Bytes.firstFlagged((values + (0x80 - 10) * Bytes.ONES | values) & Bytes.HIGH_BITS);
   }
 
   static int literalEnd(byte[] in, int from, String literal) {

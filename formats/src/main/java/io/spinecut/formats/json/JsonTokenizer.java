@@ -36,6 +36,21 @@ public final class JsonTokenizer extends Tokenizer {
   private static final byte[] ROOT = Arrays.copyOf("json".getBytes(UTF_8), Bytes.PADDING);
   private static final byte[] ITEM = Arrays.copyOf("_".getBytes(UTF_8), Bytes.PADDING);
 
+  /** The type of the value that each byte starts. */
+  private static final JsonType[] TYPES = new JsonType[256];
+
+  static {
+    Arrays.fill(TYPES, JsonType.NONE);
+    Arrays.fill(TYPES, '0', '9' + 1, JsonType.NUMBER);
+    TYPES['-'] = JsonType.NUMBER;
+    TYPES['"'] = JsonType.STRING;
+    TYPES['{'] = JsonType.OBJECT;
+    TYPES['['] = JsonType.ARRAY;
+    TYPES['t'] = JsonType.BOOLEAN;
+    TYPES['f'] = JsonType.BOOLEAN;
+    TYPES['n'] = JsonType.NULL;
+  }
+
   private final byte[] in;
   private final int end;
   private final boolean lines;
@@ -83,7 +98,7 @@ public final class JsonTokenizer extends Tokenizer {
     }
     try {
       while (at < end) {
-        at = opened > 0 || depth() > 0 ? inContainer(at) : atTop(at);
+        at = depth() > 0 ? inContainer(at) : atTop(at);
       }
     } finally {
       if (assumed != JsonType.NONE) {
@@ -122,26 +137,34 @@ public final class JsonTokenizer extends Tokenizer {
     return lines ? value(ITEM, 0, 1, at) : value(ROOT, 0, 4, at);
   }
 
-  /** Reads one entry with its comma, or one closing bracket. */
+  /** Reads entries and closing brackets until the slice ends or nothing is open. */
   private int inContainer(int from) {
-    int at = skipSpace(from);
-    byte next = in[at];
-    if (at >= end && (next != ',' || state == AFTER_VALUE)) {
-      return at;
-    }
-    if (next == '}' || next == ']') {
-      close(next == '}' ? JsonType.OBJECT : JsonType.ARRAY, at);
-      return at + 1;
-    }
-    if (state == AFTER_VALUE) {
-      if (next != ',') {
-        throw expected(in, at, "',' or a closing bracket");
+    int at = from;
+    do {
+      at = skipSpace(at);
+      byte next = in[at];
+      if (at >= end && (next != ',' || state == AFTER_VALUE)) {
+        break;
       }
-      at = skipSpace(at + 1);
-    }
-    if (in[at] == '"') {
-      return entryWithString(at);
-    }
+      if ((next | 0x20) == '}') {
+        close(next == '}' ? JsonType.OBJECT : JsonType.ARRAY, at++);
+        if (opened == 0 && depth() <= 0) {
+          break;
+        }
+        continue;
+      }
+      if (state == AFTER_VALUE) {
+        if (next != ',') {
+          throw expected(in, at, "',' or a closing bracket");
+        }
+        at = skipSpace(at + 1);
+      }
+      at = in[at] == '"' ? entryWithString(at) : item(at);
+    } while (at < end);
+    return at;
+  }
+
+  private int item(int at) {
     if (typeOf(in[at]) == JsonType.NONE) {
       throw expected(in, at, "a quoted key or a value");
     }
@@ -156,8 +179,12 @@ public final class JsonTokenizer extends Tokenizer {
       require(JsonType.OBJECT, quote);
       return value(in, quote + 1, close, skipSpace(close + 2));
     }
+    return entryWithOtherString(quote);
+  }
+
+  private int entryWithOtherString(int quote) {
     int limit = quote + Limits.NAME_BYTES;
-    close = JsonScalars.decode(in, quote + 1, limit, pending);
+    int close = JsonScalars.decode(in, quote + 1, limit, pending);
     if (close <= limit && in[close] == '"') {
       int next = skipSpace(close + 1);
       if (in[next] == ':') {
@@ -185,7 +212,7 @@ public final class JsonTokenizer extends Tokenizer {
       throw expected(in, at, "a value");
     }
     sink.openElement(name, nameStart, nameEnd, type);
-    if (type == JsonType.OBJECT || type == JsonType.ARRAY) {
+    if ((first | 0x20) == '{') {
       container = type;
       opened++;
       state = AFTER_OPEN;
@@ -193,34 +220,29 @@ public final class JsonTokenizer extends Tokenizer {
     }
     int start = at;
     int stop;
-    if (type == JsonType.STRING) {
+    int next;
+    if (first == '"') {
       stop = JsonScalars.plainEnd(in, ++start);
       if (in[stop] != '"' || stop >= end) {
         return restOfString(start);
       }
-    } else if (type == JsonType.NUMBER) {
-      stop = JsonScalars.numberEnd(in, at);
+      next = stop + 1;
+    } else if (first <= '9') {
+      next = JsonScalars.numberEnd(in, at);
+      stop = next;
     } else {
-      stop =
+      next =
           JsonScalars.literalEnd(in, at, first == 't' ? "true" : first == 'f' ? "false" : "null");
+      stop = first == 'n' ? start : next;
     }
-    if (type != JsonType.NULL) {
-      sink.text(in, start, stop);
-    }
+    sink.text(in, start, stop);
     sink.closeNode();
     state = AFTER_VALUE;
-    return stop + start - at;
+    return next;
   }
 
   private static JsonType typeOf(byte first) {
-    return switch (first) {
-      case '"' -> JsonType.STRING;
-      case '{' -> JsonType.OBJECT;
-      case '[' -> JsonType.ARRAY;
-      case 't', 'f' -> JsonType.BOOLEAN;
-      case 'n' -> JsonType.NULL;
-      default -> first == '-' || (first >= '0' && first <= '9') ? JsonType.NUMBER : JsonType.NONE;
-    };
+    return TYPES[first & 0xff];
   }
 
   /** Reads on in a string whose element is open, to its end or the slice's. */
@@ -241,9 +263,12 @@ public final class JsonTokenizer extends Tokenizer {
 
   /** Holds an entry or a closing bracket against the innermost container. */
   private void require(JsonType type, int at) {
-    if (container == type) {
-      return;
+    if (container != type) {
+      assume(type, at);
     }
+  }
+
+  private void assume(JsonType type, int at) {
     if (container != JsonType.NONE) {
       throw new Malformed(at, MISMATCH, mismatchCause(container));
     }

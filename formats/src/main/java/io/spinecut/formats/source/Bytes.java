@@ -32,12 +32,15 @@ public final class Bytes {
 
   /** Flags the first byte equal to the value by its high bit. Later flags may be false. */
   public static long equalTo(long word, int value) {
-    return below(word ^ value * ONES, 1);
+    long differences = word ^ value * ONES;
+    return (differences - ONES) & ~differences & HIGH_BITS;
   }
 
-  /** Flags the first ASCII byte below the bound. Later flags may be false. */
-  public static long below(long word, int bound) {
-    return (word - bound * ONES) & ~word & HIGH_BITS;
+  /**
+   * Flags the first byte that is a control character or outside ASCII. Later flags may be false.
+   */
+  public static long unprintable(long word) {
+    return (word - ' ' * ONES | word) & HIGH_BITS;
   }
 
   /** The index of the first flagged byte, or 8. */
@@ -79,6 +82,17 @@ public final class Bytes {
     return -1;
   }
 
+  /** How often an ASCII value occurs in the range. */
+  public static int count(byte[] bytes, int from, int to, int value) {
+    int count = 0;
+    for (int at = from; at < to; at += 8) {
+      long differences = word(bytes, at) ^ value * ONES;
+      long equal = ~((differences & ~HIGH_BITS) + ~HIGH_BITS | differences) & HIGH_BITS;
+      count += Long.bitCount(to - at < 8 ? equal & firstBytes(to - at) : equal);
+    }
+    return count;
+  }
+
   public static boolean startsWith(byte[] bytes, int at, String ascii) {
     for (int i = 0; i < ascii.length(); i++) {
       if (bytes[at + i] != ascii.charAt(i)) {
@@ -90,7 +104,7 @@ public final class Bytes {
 
   /** Whether the byte is white space, which XML and JSON define alike. */
   public static boolean isSpace(int value) {
-    return value <= ' ' && (value == ' ' || value == '\n' || value == '\t' || value == '\r');
+    return value == ' ' || (value < ' ' && (value == '\n' || value == '\t' || value == '\r'));
   }
 
   /** The first place from here on that isn't white space. */

@@ -13,8 +13,8 @@ public final class Locator {
   private final int end;
   private final Boundary from;
   private final Charset charset;
+  private final boolean utf8;
   private int at;
-  private int nextLineFeed;
   private long offset;
   private long line;
 
@@ -24,6 +24,7 @@ public final class Locator {
     this.end = end;
     this.from = from;
     this.charset = charset;
+    utf8 = charset.equals(UTF_8);
     at = Integer.MAX_VALUE;
   }
 
@@ -32,13 +33,9 @@ public final class Locator {
       at = start;
       offset = from.offset();
       line = from.line();
-      nextLineFeed = Bytes.indexOf(bytes, start, end, '\n');
     }
-    while (nextLineFeed < place && nextLineFeed < end) {
-      line++;
-      nextLineFeed = Bytes.indexOf(bytes, nextLineFeed + 1, end, '\n');
-    }
-    offset += Encodings.sourceLength(charset, bytes, at, place);
+    line += Bytes.count(bytes, at, Math.min(place, end), '\n');
+    offset += utf8 ? place - at : Encodings.sourceLength(charset, bytes, at, place);
     at = place;
   }
 
@@ -58,7 +55,7 @@ public final class Locator {
   /** The error for a place that doesn't hold well-formed UTF-8. */
   public SourceError encodingError(int place) {
     String cause;
-    if (charset.equals(UTF_8)) {
+    if (utf8) {
       cause =
           "byte 0x%02X isn't valid UTF-8 here; the file seems to be saved in another encoding"
               .formatted(bytes[place]);

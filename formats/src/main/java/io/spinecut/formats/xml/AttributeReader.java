@@ -12,6 +12,7 @@ import io.spinecut.tree.TokenSink;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a start tag's attributes, normalizes their values and adds the DTD's defaults. */
 final class AttributeReader {
@@ -24,40 +25,43 @@ final class AttributeReader {
 
   private final TokenSink sink;
   private final Dtd dtd;
+  private final boolean hasDeclarations;
   private final References references;
   private final ValueBuffer value = new ValueBuffer();
   private final References.Expansion expansion =
       (text, length) -> normalize(text, 0, length, NO_QUOTE);
-  private Set<String> namespaces = new HashSet<>();
+  private @Nullable Set<String> namespaces;
   private int totalBytes;
   private int count;
 
   AttributeReader(TokenSink sink, Dtd dtd, References references) {
     this.sink = sink;
     this.dtd = dtd;
+    hasDeclarations = dtd.hasAttributes();
     this.references = references;
   }
 
   /** Reads on from the element's name, and returns where {@code >} or {@code /} is. */
   int read(byte[] in, int elementStart, int elementEnd) {
     List<Dtd.Attribute> declared =
-        dtd.hasAttributes() ? dtd.attributesOf(text(in, elementStart, elementEnd)) : List.of();
+        hasDeclarations ? dtd.attributesOf(text(in, elementStart, elementEnd)) : List.of();
     totalBytes = 0;
     count = 0;
+    if (namespaces != null) {
+      namespaces = null;
+    }
     int at = elementEnd;
     while (in[at] != '>' && in[at] != '/') {
-      if (!Bytes.isSpace(in[at])) {
-        throw expected(in, at, "a space, '>' or '/>'");
+      if (!Bytes.isSpace(in[at++])) {
+        throw expected(in, at - 1, "a space, '>' or '/>'");
       }
-      at = Bytes.skipSpace(in, at + 1);
-      if (in[at] != '>' && in[at] != '/') {
+      // Letters come after '>', so one comparison finds the usual name after one space.
+      if (in[at] > '>' || (!Bytes.isSpace(in[at]) && in[at] != '>' && in[at] != '/')) {
         at = attribute(in, at, declared);
       }
     }
-    if (!namespaces.isEmpty()) {
-      namespaces = new HashSet<>();
-    }
-    if (dtd.hasAttributes()) {
+
+    if (hasDeclarations) {
       addDefaults(declared);
     }
     return at;
@@ -68,14 +72,18 @@ final class AttributeReader {
     int open = in[nameEnd] == '=' && in[nameEnd + 1] == '"' ? nameEnd + 1 : openQuote(in, nameEnd);
     int quote = in[open];
     int close = plainEnd(in, open + 1, quote);
-    boolean tokenized = dtd.hasAttributes() && isTokenized(declared, text(in, name, nameEnd));
+    boolean tokenized = hasDeclarations && isTokenized(declared, text(in, name, nameEnd));
     if (in[close] == quote && !tokenized) {
       charge(close - name, close);
       add(in, name, nameEnd, in, open + 1, close);
       return close + 1;
     }
+    return normalizedAttribute(in, name, nameEnd, open, tokenized);
+  }
+
+  private int normalizedAttribute(byte[] in, int name, int nameEnd, int open, boolean tokenized) {
     value.truncate(0);
-    close = normalize(in, open + 1, Integer.MAX_VALUE, quote);
+    int close = normalize(in, open + 1, Integer.MAX_VALUE, in[open]);
     if (tokenized) {
       collapseSpaces();
     }
@@ -156,12 +164,23 @@ final class AttributeReader {
 
     boolean fresh =
         in[name] == 'x' && isNamespace(in, name, nameEnd)
-            ? namespaces.add(text(in, name, nameEnd))
+            ? declareNamespace(text(in, name, nameEnd))
             : sink.attribute(in, name, nameEnd, bytes, from, to);
     if (!fresh) {
-      throw new Malformed(
-          name, SYNTAX, "the attribute " + Malformed.quote(in, name, nameEnd) + " is repeated");
+      throw repeated(in, name, nameEnd);
     }
+  }
+
+  private boolean declareNamespace(String name) {
+    if (namespaces == null) {
+      namespaces = new HashSet<>();
+    }
+    return namespaces.add(name);
+  }
+
+  private static Malformed repeated(byte[] in, int name, int nameEnd) {
+    return new Malformed(
+        name, SYNTAX, "the attribute " + Malformed.quote(in, name, nameEnd) + " is repeated");
   }
 
   private void addDefaults(List<Dtd.Attribute> declared) {

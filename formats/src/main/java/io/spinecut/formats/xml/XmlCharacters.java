@@ -50,10 +50,7 @@ final class XmlCharacters {
 
   /** Flags the first byte that is '<', '&', a control character or outside ASCII. */
   static long flagSpecial(long word) {
-    return Bytes.equalTo(word, '<')
-        | Bytes.equalTo(word, '&')
-        | Bytes.below(word, ' ')
-        | word & Bytes.HIGH_BITS;
+    return Bytes.equalTo(word, '<') | Bytes.equalTo(word, '&') | Bytes.unprintable(word);
   }
 
   static boolean mayStartName(byte first) {

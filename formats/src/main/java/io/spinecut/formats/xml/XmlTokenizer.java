@@ -26,11 +26,13 @@ import java.nio.charset.Charset;
  */
 public final class XmlTokenizer extends Tokenizer {
   private static final String MISMATCH = "MISMATCHED_TAG";
+  private static final int SHORT_NAME_BYTES = 64;
 
   private final XmlHeader header;
   private final References references;
   private final AttributeReader attributes;
   private final References.Expansion expansion = this::entityContent;
+  private final boolean hasDeclarations;
   private boolean rootSeen;
 
   /** Elements open in this slice that the entity being read may not close. */
@@ -39,6 +41,7 @@ public final class XmlTokenizer extends Tokenizer {
   public XmlTokenizer(SourceSlice slice, Charset charset, XmlHeader header, TokenSink sink) {
     super(slice, charset, sink);
     this.header = header;
+    hasDeclarations = header.dtd().hasAttributes();
     references = new References(header.dtd(), slice);
     attributes = new AttributeReader(sink, header.dtd(), references);
     rootSeen = slice.from().state() >= ROOT_SEEN;
@@ -132,7 +135,8 @@ public final class XmlTokenizer extends Tokenizer {
       rootSeen = true;
     }
     sink.openElement(in, open + 1, nameEnd, JsonType.NONE);
-    int at = attributes.read(in, open + 1, nameEnd);
+    int at =
+        in[nameEnd] == '>' && !hasDeclarations ? nameEnd : attributes.read(in, open + 1, nameEnd);
     if (in[at] == '>') {
       opened++;
       return at + 1;
@@ -145,6 +149,20 @@ public final class XmlTokenizer extends Tokenizer {
   }
 
   private int endTag(byte[] in, int open) {
+    int name = open + 2;
+    if (opened > openedOutsideEntity) {
+      // Bytes that equal the start tag's name need no checking as a name.
+      int close = Bytes.indexOf(in, name, name + SHORT_NAME_BYTES, '>');
+      if (in[close] == '>' && sink.innermostIsNamed(in, name, close)) {
+        sink.closeNode();
+        opened--;
+        return close + 1;
+      }
+    }
+    return otherEndTag(in, open);
+  }
+
+  private int otherEndTag(byte[] in, int open) {
     int name = open + 2;
     int nameEnd = XmlCharacters.nameEnd(in, name);
     int close = Bytes.skipSpace(in, nameEnd);
@@ -288,7 +306,7 @@ public final class XmlTokenizer extends Tokenizer {
     int at = from;
     while (at < end) {
       long word = Bytes.word(in, at);
-      long flags = Bytes.equalTo(word, first) | Bytes.below(word, ' ') | word & Bytes.HIGH_BITS;
+      long flags = Bytes.equalTo(word, first) | Bytes.unprintable(word);
       at += Bytes.firstFlagged(flags);
       if (flags == 0 || at >= end) {
         continue;

@@ -1,5 +1,8 @@
 package io.spinecut.bench.ingest;
 
+import io.spinecut.cli.ByteSize;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalIngest;
@@ -15,56 +18,74 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /**
  * Times a whole ingest on one thread (split, tokenize, encode, move runs, seal) beside Aalto or
  * Jackson parsing the same bytes, all in memory. Rounds alternate, and the median counts.
- *
- * <p>Arguments: megabytes per document (default 128), then shapes or files (default every shape).
  */
-public final class IngestBenchmark {
+@Command(
+    description = "Time ingest on one thread beside Aalto and Jackson, and show the stored size.",
+    footer = {
+      "  spinecut bench ingest --shapes random,threads",
+      "  spinecut bench ingest dump.xml"
+    })
+public final class IngestSpeedCommand extends BaseCommand {
   private static final int WARM_UP_ROUNDS = 2;
   private static final int ROUNDS = 5;
+
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Of each document, under 2GB. Default: 128MB.")
+  long bytes = 128_000_000;
+
+  @Option(names = "--shapes", paramLabel = "SHAPE", split = ",", description = "Default: all.")
+  List<String> shapes = Arrays.stream(Shape.values()).map(Shape::toString).toList();
+
+  @Parameters(paramLabel = "FILE", description = "Files to time instead of the shapes.")
+  List<Path> files = List.of();
 
   private final PeerParsers peers = new PeerParsers();
   private double worstRatio = Double.MAX_VALUE;
 
-  private IngestBenchmark() {}
-
-  public static void main(String[] args) throws Exception {
-    long bytes = (args.length > 0 ? Long.parseLong(args[0]) : 128) * 1_000_000;
-    List<String> subjects =
-        args.length > 1
-            ? List.of(args).subList(1, args.length)
-            : Arrays.stream(Shape.values()).map(Shape::toString).toList();
-    long seed = RandomGenerator.getDefault().nextLong();
-    System.out.println(
-        "MB/s on one thread; the peer is Aalto or Jackson, parsing only; seed " + seed);
-    System.out.println(
-        "document         format bytewise    split   ingest     peer  ratio  stored");
-    var benchmark = new IngestBenchmark();
-    for (String subject : subjects) {
-      if (Files.isRegularFile(Path.of(subject))) {
-        Path file = Path.of(subject);
-        benchmark.measure(
-            file.getFileName() + "", Format.ofFileName(subject), Files.readAllBytes(file));
-        continue;
-      }
-      for (Notation notation : List.of(Notation.XML, Notation.JSON)) {
-        var document = SyntheticDocument.ofSize(Shape.named(subject), notation, bytes, 0, seed);
-        benchmark.measure(subject, Format.parse(notation.toString()), document.toBytes());
-      }
-    }
-    System.out.printf(Locale.ROOT, "worst ingest / peer: %.2f%n", benchmark.worstRatio);
+  public IngestSpeedCommand(Terminal terminal) {
+    super(terminal);
   }
 
-  private void measure(String name, Format format, byte[] source) throws Exception {
+  @Override
+  protected void run() throws IOException {
+    long seed = RandomGenerator.getDefault().nextLong();
+    terminal.println(
+        "MB/s on one thread; the peer is Aalto or Jackson, parsing only; seed " + seed);
+    terminal.println("document         format bytewise    split   ingest     peer  ratio  stored");
+    for (Path file : files) {
+      measure(
+          file.getFileName() + "", Format.ofFileName(file.toString()), Files.readAllBytes(file));
+    }
+    for (String shape : files.isEmpty() ? shapes : List.<String>of()) {
+      for (Notation notation : List.of(Notation.XML, Notation.JSON)) {
+        var document = SyntheticDocument.ofSize(Shape.named(shape), notation, bytes, 0, seed);
+        measure(shape, Format.parse(notation.toString()), document.toBytes());
+      }
+    }
+    terminal.println(String.format(Locale.ROOT, "worst ingest / peer: %.2f", worstRatio));
+  }
+
+  /** Something timed, which returns a result so that its work can't be optimized away. */
+  private interface Contender {
+    long call() throws IOException;
+  }
+
+  private void measure(String name, Format format, byte[] source) throws IOException {
     IngestOptions options = IngestOptions.of(format).withThreads(1);
     Manifest manifest = LocalIngest.inMemory(source, options).manifest();
     boolean xml = format == Format.XML;
-    Callable<Long> peer = () -> xml ? peers.aalto(source) : peers.jackson(source);
+    Contender peer = () -> xml ? peers.aalto(source) : peers.jackson(source);
     if (peer.call() + (format == Format.JSONL ? 1 : 0) != manifest.elements()) {
       throw new IllegalStateException(name + ": the peer counts other elements");
     }
@@ -77,20 +98,21 @@ public final class IngestBenchmark {
                 () -> LocalIngest.inMemory(source, options).manifest().elements(),
                 peer));
     worstRatio = Math.min(worstRatio, speeds[2] / speeds[3]);
-    System.out.printf(
-        Locale.ROOT,
-        "%-16.16s %-6s %8.0f %8.0f %8.0f %8.0f %6.2f %6.1f%%%n",
-        name,
-        format,
-        speeds[0],
-        speeds[1],
-        speeds[2],
-        speeds[3],
-        speeds[2] / speeds[3],
-        100.0 * manifest.storedBytes() / source.length);
+    terminal.println(
+        String.format(
+            Locale.ROOT,
+            "%-16.16s %-6s %8.0f %8.0f %8.0f %8.0f %6.2f %6.1f%%",
+            name,
+            format,
+            speeds[0],
+            speeds[1],
+            speeds[2],
+            speeds[3],
+            speeds[2] / speeds[3],
+            100.0 * manifest.storedBytes() / source.length));
   }
 
-  private double[] speeds(long bytes, List<Callable<Long>> contenders) throws Exception {
+  private double[] speeds(long bytes, List<Contender> contenders) throws IOException {
     double[][] rounds = new double[contenders.size()][ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
       for (int i = 0; i < contenders.size(); i++) {
