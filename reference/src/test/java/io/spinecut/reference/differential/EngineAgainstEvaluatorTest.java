@@ -21,6 +21,9 @@ class EngineAgainstEvaluatorTest {
 
   private static final int SMALL_BYTES = 160;
 
+  /** Verdicts to shrink and print like failures, such as {@code refused.*}. */
+  private static final String SHOWN = System.getProperty("spinecut.show", "");
+
   @Test
   void randomCasesAgree() {
     Tally tally = new Tally();
@@ -36,7 +39,7 @@ class EngineAgainstEvaluatorTest {
     Trial trial = trials.apply(cases.document.toString());
     for (Derivation query : cases.queries) {
       Verdict verdict = trial.judge(query.toString());
-      if (verdict.failed()) {
+      if (verdict.failed() || verdict.name().matches(SHOWN)) {
         tally.fail(
             verdict.name(), () -> describe(cases, query, verdict, trials) + ", seed " + seed);
       } else {

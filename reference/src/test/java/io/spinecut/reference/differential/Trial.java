@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 record Trial(TreeNode tree, List<Cut> cuts) {
   static final String EQUAL = "equal";
   static final String REFUSED = "refused: ";
+  private static final String SLOW = "too slow for the evaluator, but the same under every cut";
+  private static final String OTHER_ERROR = "both raise an error, but not the same";
 
   /** Errors of a query that goes past a stated limit, which the evaluator doesn't have. */
   private static final Set<String> LIMITS =
@@ -31,10 +33,10 @@ record Trial(TreeNode tree, List<Cut> cuts) {
 
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
 
-  /** {@code detail} is empty unless the engine is wrong. */
+  /** What became of a case. */
   record Verdict(String name, String detail) {
     boolean failed() {
-      return !detail.isEmpty();
+      return Stream.of(EQUAL, REFUSED, SLOW, OTHER_ERROR).noneMatch(name::startsWith);
     }
   }
 
@@ -48,7 +50,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
       return judge(Query.parse(text));
     } catch (SpinecutException refusal) {
       return refusal.kind() == SpinecutException.Kind.INVALID
-          ? new Verdict(REFUSED + refusal.code(), "")
+          ? new Verdict(REFUSED + refusal.code(), show(Outcome.of(refusal)))
           : crash(refusal);
     } catch (RuntimeException | StackOverflowError e) {
       return crash(e);
@@ -77,14 +79,14 @@ record Trial(TreeNode tree, List<Cut> cuts) {
     Outcome expected = Evaluator.evaluate(query.text(), tree, Cases.MAX_WORK);
     String both = "expected " + show(expected) + ", got " + show(actual);
     if (expected instanceof Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
-      return new Verdict("too slow for the evaluator, but the same under every cut", "");
+      return new Verdict(SLOW, "");
     }
     if (actual instanceof Failure failure) {
       if (LIMITS.contains(failure.code())) {
-        return new Verdict(REFUSED + failure.code(), "");
+        return new Verdict(REFUSED + failure.code(), both);
       }
       return expected instanceof Failure theirs
-          ? new Verdict(errors(theirs, failure), "")
+          ? new Verdict(errors(theirs, failure), both)
           : new Verdict("raises " + failure.code() + " for no reason", both);
     }
     if (expected instanceof Failure failure) {
@@ -102,7 +104,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
     return expected.code().equals(actual.code())
             && (node.isEmpty() || node.equals(position(actual)))
         ? EQUAL + ", and an error"
-        : "both raise an error, but another one";
+        : OTHER_ERROR;
   }
 
   private static Optional<String> position(Failure failure) {
