@@ -59,6 +59,10 @@ final class Cut {
   }
 
   Outcome run(Query query) {
+    return run(query, ALL_ROWS);
+  }
+
+  Outcome run(Query query, Page page) {
     SuperstepExecutor oneThread =
         superstep ->
             superstep.tasks().stream()
@@ -70,7 +74,7 @@ final class Cut {
                         () -> false))
                 .toList();
     try {
-      return Outcome.of(query.run(document.manifest(), ALL_ROWS, oneThread).answer());
+      return Outcome.of(query.run(document.manifest(), page, oneThread).answer());
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }

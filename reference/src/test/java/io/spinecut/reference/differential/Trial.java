@@ -1,5 +1,6 @@
 package io.spinecut.reference.differential;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.query.Answer;
@@ -76,6 +77,14 @@ record Trial(TreeNode tree, List<Cut> cuts) {
             "depends on the cut", show(actual) + " uncut, but " + show(other) + " in " + cut);
       }
     }
+    if (actual instanceof Rows(List<List<Cell>> rows) && rows.size() > 2) {
+      Page page = new Page(rows.size() / 3, 2);
+      Outcome slice = new Rows(rows.subList(rows.size() / 3, rows.size() / 3 + 2));
+      Outcome paged = cuts.getLast().run(query, page);
+      if (!paged.equals(slice)) {
+        return new Verdict("wrong page", page + " of " + show(actual) + " is " + show(paged));
+      }
+    }
     Outcome expected = Evaluator.evaluate(query.text(), tree, Cases.MAX_WORK);
     String both = "expected " + show(expected) + ", got " + show(actual);
     if (expected instanceof Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
@@ -98,17 +107,21 @@ record Trial(TreeNode tree, List<Cut> cuts) {
         : new Verdict("wrong answer", both);
   }
 
-  /** A query with several errors may report any of them, so these verdicts are only counted. */
+  /**
+   * A query with several errors may report any of them. But the engine names the first node in
+   * document order that isn't a number, so never a later one than the evaluator met.
+   */
   private static String errors(Failure expected, Failure actual) {
-    Optional<String> node = position(expected);
-    return expected.code().equals(actual.code())
-            && (node.isEmpty() || node.equals(position(actual)))
-        ? EQUAL + ", and an error"
-        : OTHER_ERROR;
+    if (!expected.code().equals(actual.code())) {
+      return OTHER_ERROR;
+    }
+    long later = expected.code().equals("NOT_A_NUMBER") ? position(actual) - position(expected) : 0;
+    return later == 0 ? EQUAL + ", and an error" : later < 0 ? OTHER_ERROR : "names a later node";
   }
 
-  private static Optional<String> position(Failure failure) {
-    return POSITION.matcher(failure.message()).results().map(match -> match.group(1)).findFirst();
+  private static long position(Failure failure) {
+    Matcher match = POSITION.matcher(failure.message());
+    return match.find() ? Long.parseLong(match.group(1)) : 0;
   }
 
   private static boolean matches(List<List<Cell>> expected, List<List<Cell>> actual) {
