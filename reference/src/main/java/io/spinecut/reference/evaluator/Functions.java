@@ -177,13 +177,8 @@ final class Functions {
     if (Values.number(atom) instanceof BigDecimal number) {
       return number;
     }
-    String where = atom instanceof Untyped value ? " at position " + holder(value.node()).position : "";
+    String where = atom instanceof Untyped value ? " at position " + value.node().position : "";
     throw SpinecutException.invalid("NOT_A_NUMBER", "the value" + where + " is not a number");
-  }
-
-  /** An error about an attribute names its element. */
-  private static TreeNode holder(TreeNode node) {
-    return node.kind == NodeKind.ATTRIBUTE ? requireNonNull(node.parent) : node;
   }
 
   static long whole(Object atom) {

@@ -60,6 +60,11 @@ public final class TreeNode {
     return position;
   }
 
+  /** The node of this one's document that has the given position. */
+  public TreeNode nodeAt(int wanted) {
+    return document.get(wanted);
+  }
+
   public String stringValue() {
     if (kind != NodeKind.DOCUMENT && kind != NodeKind.ELEMENT) {
       return content;

@@ -1,7 +1,6 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.syntax.Expr.Relation;
-import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -32,7 +31,7 @@ final class Values {
     NAN
   }
 
-  /** A node's string value, which takes its type from its use. */
+  /** A node's string value, a comment's too, which takes its type from its use. */
   record Untyped(String text, TreeNode node) {}
 
   /** An array. */
@@ -48,9 +47,6 @@ final class Values {
     List<Object> atoms = new ArrayList<>();
     for (Object item : value) {
       switch (item) {
-        case TreeNode node
-            when node.kind == NodeKind.COMMENT || node.kind == NodeKind.PROCESSING_INSTRUCTION ->
-            atoms.add(node.stringValue());
         case TreeNode node -> atoms.add(new Untyped(node.stringValue(), node));
         case Row row -> row.members.forEach(member -> atoms.addAll(atomize(member)));
         default -> atoms.add(item);

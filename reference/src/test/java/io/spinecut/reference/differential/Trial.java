@@ -1,11 +1,12 @@
 package io.spinecut.reference.differential;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.query.Answer;
 import io.spinecut.query.Answer.Cell;
+import io.spinecut.query.Page;
 import io.spinecut.query.Query;
+import io.spinecut.query.syntax.Axis;
 import io.spinecut.reference.evaluator.Evaluator;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.Outcome.Failure;
@@ -13,13 +14,15 @@ import io.spinecut.reference.evaluator.Outcome.Rows;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One document, held by the evaluator and by the engine under several cuts. */
 record Trial(TreeNode tree, List<Cut> cuts) {
@@ -111,17 +114,27 @@ record Trial(TreeNode tree, List<Cut> cuts) {
    * A query with several errors may report any of them. But the engine names the first node in
    * document order that isn't a number, so never a later one than the evaluator met.
    */
-  private static String errors(Failure expected, Failure actual) {
+  private String errors(Failure expected, Failure actual) {
     if (!expected.code().equals(actual.code())) {
       return OTHER_ERROR;
     }
-    long later = expected.code().equals("NOT_A_NUMBER") ? position(actual) - position(expected) : 0;
-    return later == 0 ? EQUAL + ", and an error" : later < 0 ? OTHER_ERROR : "names a later node";
+    int ours = culprit(expected);
+    int theirs = culprit(actual);
+    if (ours < 0 || ours == theirs) {
+      return EQUAL + ", and an error";
+    }
+    return theirs < ours ? OTHER_ERROR : "names a later node";
   }
 
-  private static long position(Failure failure) {
+  /** The position of the node that an error names, or -1. An attribute counts as its element. */
+  private int culprit(Failure failure) {
     Matcher match = POSITION.matcher(failure.message());
-    return match.find() ? Long.parseLong(match.group(1)) : 0;
+    if (!match.find()) {
+      return -1;
+    }
+    TreeNode node = tree.nodeAt(Integer.parseInt(match.group(1)));
+    return (node.kind() == NodeKind.ATTRIBUTE ? node.along(Axis.PARENT).getFirst() : node)
+        .position();
   }
 
   private static boolean matches(List<List<Cell>> expected, List<List<Cell>> actual) {
