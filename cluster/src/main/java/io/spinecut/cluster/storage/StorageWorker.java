@@ -84,6 +84,7 @@ public final class StorageWorker implements StorageService {
 
   /** Reads every file once, and sets aside those that are corrupt. The healer replaces them. */
   public void scrub(long bytesPerSecond) {
+    store.mendLabel();
     Throttle throttle = new Throttle(concurrency, bytesPerSecond);
     for (Holding holding : store.holdings()) {
       for (FileName file : store.files(holding)) {

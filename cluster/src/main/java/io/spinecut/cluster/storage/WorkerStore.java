@@ -17,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,6 +58,11 @@ public final class WorkerStore implements AutoCloseable {
   private final AtomicLong partials = new AtomicLong();
   private final AtomicLong corruptCopies = new AtomicLong();
   private final Set<Holding> syncedFolders = ConcurrentHashMap.newKeySet();
+  private final Set<String> beingWritten = ConcurrentHashMap.newKeySet();
+
+  /** Counts the renames in each holding that no sync is known to have covered. */
+  private final Map<Holding, Integer> unsyncedRenames = new ConcurrentHashMap<>();
+
   private volatile boolean failing;
 
   /** Writes a file's content. */
@@ -83,18 +89,10 @@ public final class WorkerStore implements AutoCloseable {
       long diskId = readLabel(disk).orElse(0L);
       if (diskId == 0) {
         diskId = random.nextLong(1, Long.MAX_VALUE);
-        writeSynced(disk, LABEL, Envelope.wrap(DiskLabel.newBuilder().setId(diskId).build()));
+        writeLabel(disk, diskId);
       }
       disk.syncFolder("");
-      WorkerStore store = new WorkerStore(disk, diskId, reserveBytes);
-      for (Holding holding : store.holdings()) {
-        for (String name : disk.list(folder(holding))) {
-          if (name.startsWith(PARTIAL)) {
-            disk.delete(folder(holding) + "/" + name);
-          }
-        }
-      }
-      return store;
+      return new WorkerStore(disk, diskId, reserveBytes);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the worker's disk", e);
     }
@@ -105,6 +103,24 @@ public final class WorkerStore implements AutoCloseable {
       return Optional.of(Envelope.unwrap(in.readAllBytes(), DiskLabel.parser()).getId());
     } catch (NoSuchFileException | SpinecutException unreadable) {
       return Optional.empty();
+    }
+  }
+
+  private static void writeLabel(Disk disk, long id) throws IOException {
+    writeSynced(disk, LABEL, Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
+  }
+
+  /**
+   * A damaged label would cost every copy on the disk at the next start. A missing one stays so.
+   */
+  void mendLabel() {
+    try {
+      if (hasLabel() && readLabel(disk).isEmpty()) {
+        writeLabel(disk, diskId);
+        disk.syncFolder("");
+      }
+    } catch (IOException e) {
+      throw failure(e);
     }
   }
 
@@ -173,6 +189,7 @@ public final class WorkerStore implements AutoCloseable {
     requireDisk(target);
     Holding holding = target.getHolding();
     String partial = folder(holding) + "/" + PARTIAL + partials.incrementAndGet();
+    beingWritten.add(partial);
     try {
       if (disk.freeBytes() - reserveBytes <= (expected == null ? 0 : expected.length())) {
         throw SpinecutException.unavailable("DISK_FULL", "the worker's disk is full");
@@ -190,9 +207,11 @@ public final class WorkerStore implements AutoCloseable {
         }
         file.sync();
       }
+      unsyncedRenames.merge(holding, 1, Integer::sum);
       disk.move(partial, path(holding, name));
       disk.delete(path(holding, name) + CORRUPT_SUFFIX);
       sync(holding);
+      unsyncedRenames.computeIfPresent(holding, (_, count) -> count == 1 ? null : count - 1);
       return name;
     } catch (IOException | RuntimeException e) {
       deleteQuietly(partial);
@@ -201,6 +220,8 @@ public final class WorkerStore implements AutoCloseable {
         case RuntimeException other -> other;
         default -> failure(e);
       };
+    } finally {
+      beingWritten.remove(partial);
     }
   }
 
@@ -338,7 +359,10 @@ public final class WorkerStore implements AutoCloseable {
     return names.stream().flatMap(name -> FileName.tryParse(name).stream()).toList();
   }
 
-  /** Lists the disk. A disk that has failed is tried again first. */
+  /**
+   * Lists what is durable on the disk: on the strength of this, other copies are given up. A disk
+   * that has failed is tried again first.
+   */
   Inventory inventory() {
     if (failing || !hasLabel()) {
       failing = !probe();
@@ -347,6 +371,9 @@ public final class WorkerStore implements AutoCloseable {
         Inventory.newBuilder().setDisk(diskId).setAcceptsData(acceptsData());
     for (Holding holding : holdings()) {
       List<String> names = list(folder(holding));
+      if (!isDurable(holding)) {
+        continue;
+      }
       List<FileName> permanent =
           intact(names).stream().filter(file -> file.kind().isPermanent()).toList();
       inventory
@@ -357,6 +384,19 @@ public final class WorkerStore implements AutoCloseable {
           .setBytes(permanent.stream().mapToLong(FileName::length).sum());
     }
     return inventory.build();
+  }
+
+  /** Makes sure that what has just been listed in a holding would survive a power loss. */
+  private boolean isDurable(Holding holding) {
+    try {
+      if (unsyncedRenames.containsKey(holding) || !syncedFolders.contains(holding)) {
+        sync(holding);
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.debug("cannot sync {}", folder(holding), failure(e));
+      return false;
+    }
   }
 
   private boolean probe() {
@@ -376,7 +416,8 @@ public final class WorkerStore implements AutoCloseable {
     try {
       for (String name : disk.list(folder(holding))) {
         Optional<FileName> file = FileName.tryParse(name);
-        if (!name.startsWith(PARTIAL) && file.filter(keep::contains).isEmpty()) {
+        if (!beingWritten.contains(folder(holding) + "/" + name)
+            && file.filter(keep::contains).isEmpty()) {
           disk.delete(folder(holding) + "/" + name);
           file.ifPresent(deleted -> chunks.forget(holding, deleted));
         }

@@ -1,0 +1,61 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code -Dsimulation.seed=N -Dsimulation.schedules=1} replays one schedule. */
+final class StorageSimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
+  private static final int SCHEDULES = Integer.getInteger("simulation.schedules", 1_000);
+  private static final List<Sample> SAMPLES = Sample.assortment();
+
+  @Test
+  void everyScheduleKeepsTheInvariants() {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES)
+        .parallel()
+        .forEach(seed -> {
+          try {
+            new Schedule(seed, SAMPLES)
+                .run()
+                .forEach((event, n) -> counts.merge(event, n, Integer::sum));
+          } catch (RuntimeException | AssertionError e) {
+            failures.put(seed, e);
+          }
+        });
+    System.out.println(SCHEDULES + " schedules: " + counts);
+    if (!failures.isEmpty()) {
+      failures.entrySet().stream().limit(20).forEach(System.out::println);
+      throw new AssertionError(
+          failures.size()
+              + " schedules failed; the first has seed "
+              + failures.keySet().iterator().next(),
+          failures.values().iterator().next());
+    }
+    if (SCHEDULES >= 1_000) {
+      assertThat(counts)
+          .containsKeys(
+              "late request", "lost request", "lost reply", "broken body", "resumed", "guessed")
+          .containsKeys("commit with a lost reply", "changePlacement", "abortUpload", "read back");
+      assertThat(Schedule.Fault.values())
+          .allMatch(fault -> counts.getOrDefault(fault.name(), 0) >= 100);
+    }
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameSchedule() {
+    for (long seed = 0; seed < 5; seed++) {
+      Schedule first = new Schedule(seed, SAMPLES);
+      Map<String, Integer> events = first.run();
+      Schedule second = new Schedule(seed, SAMPLES);
+      assertThat(second.run()).isEqualTo(events);
+      assertThat(second.trace()).isEqualTo(first.trace());
+    }
+  }
+}
