@@ -27,7 +27,7 @@ final class Client {
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
-  private final Scheduler.Process process;
+  private final Scheduler.Program process;
   final Sample sample;
   final Uploads.Request request;
   @Nullable Version acknowledged;
@@ -36,7 +36,7 @@ final class Client {
   Client(SimulatedCluster cluster, Sample sample, String document, String key) {
     this.cluster = cluster;
     this.random = cluster.scheduler.random;
-    this.process = cluster.scheduler.newProcess();
+    this.process = cluster.scheduler.newProgram();
     this.sample = sample;
     this.request =
         new Uploads.Request(
@@ -70,7 +70,7 @@ final class Client {
       status = send(id, 0, OptionalLong.of(1 + random.nextInt(10_000)));
       // Other uploaders start at arbitrary bytes, beside this one.
       for (int others = random.nextInt(3); others > 0; others--) {
-        long offset = 1 + random.nextInt(sample.source().length - 1);
+        long offset = 1L + random.nextInt(sample.source().length - 1);
         cluster.count("guessed");
         process.fork(() -> send(id, offset, OptionalLong.empty()));
       }

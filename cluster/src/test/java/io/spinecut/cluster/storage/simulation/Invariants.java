@@ -31,7 +31,7 @@ public final class Invariants {
   private final SimulatedCluster cluster;
   private final CatalogView view;
   private final Map<String, List<String>> filesByUpload = new HashMap<>();
-  private final Map<byte[], Boolean> checked = new IdentityHashMap<>();
+  private final IdentityHashMap<byte[], Boolean> checked = new IdentityHashMap<>();
 
   /** The machines whose durable copy of a file the test itself has destroyed. */
   private final Map<String, Set<String>> destroyed = new HashMap<>();

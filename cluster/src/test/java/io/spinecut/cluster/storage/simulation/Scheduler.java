@@ -32,11 +32,11 @@ final class Scheduler {
   private record Wakeup(long nanos, long order, Strand strand, long epoch) {}
 
   private static final class Strand {
-    final Process process;
+    final Program process;
     final Semaphore turn = new Semaphore(0);
     long epoch;
 
-    Strand(Process process) {
+    Strand(Program process) {
       this.process = process;
     }
   }
@@ -44,8 +44,8 @@ final class Scheduler {
   final SplittableRandom random;
   private final PriorityQueue<Wakeup> due =
       new PriorityQueue<>(Comparator.comparingLong(Wakeup::nanos).thenComparingLong(Wakeup::order));
-  private final List<Process> processes = new ArrayList<>();
-  private final Process driver = new Process();
+  private final List<Program> processes = new ArrayList<>();
+  private final Program driver = new Program();
   private Strand running = new Strand(driver);
   private long nanos;
   private long steps;
@@ -56,12 +56,12 @@ final class Scheduler {
   }
 
   /** The thread that made the scheduler. */
-  Process driver() {
+  Program driver() {
     return driver;
   }
 
-  Process newProcess() {
-    processes.add(new Process());
+  Program newProgram() {
+    processes.add(new Program());
     return processes.getLast();
   }
 
@@ -83,7 +83,7 @@ final class Scheduler {
 
   /** Ends every thread, and throws what any of them threw that no failure explains. */
   void finish() {
-    processes.forEach(Process::kill);
+    processes.forEach(Program::kill);
     while (processes.stream().anyMatch(process -> !process.strands.isEmpty())) {
       await(1);
     }
@@ -123,7 +123,7 @@ final class Scheduler {
   }
 
   /** One run of a node's program. */
-  final class Process implements Concurrency {
+  final class Program implements Concurrency {
     private final Set<Strand> strands = new LinkedHashSet<>();
     private boolean alive = true;
     private long pausedUntilNanos;
@@ -181,7 +181,7 @@ final class Scheduler {
     private final List<Strand> waiting = new ArrayList<>();
     private @Nullable Supplier<T> outcome;
 
-    private void run(Process process, Supplier<T> work) {
+    private void run(Program process, Supplier<T> work) {
       try {
         process.requireAlive();
         T result = work.get();

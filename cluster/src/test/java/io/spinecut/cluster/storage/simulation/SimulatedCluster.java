@@ -105,7 +105,7 @@ public final class SimulatedCluster implements AutoCloseable {
   /** A machine's program, which can be killed and started again. */
   public abstract class Node {
     final String id;
-    Scheduler.Process process = scheduler.newProcess();
+    Scheduler.Program process = scheduler.newProgram();
     long isolatedUntilNanos;
 
     Node(String id) {
@@ -191,7 +191,7 @@ public final class SimulatedCluster implements AutoCloseable {
       if (process.isAlive() || disk.full || disk.failing) {
         return;
       }
-      process = scheduler.newProcess();
+      process = scheduler.newProgram();
       store = WorkerStore.open(disk, scheduler.random, 0);
       files = new StorageWorker(store, address -> remote(StorageService.class, address), process);
       ingest =
@@ -248,7 +248,7 @@ public final class SimulatedCluster implements AutoCloseable {
       if (process.isAlive()) {
         return;
       }
-      process = scheduler.newProcess();
+      process = scheduler.newProgram();
       Catalog remote = proxy(Catalog.class, this::callCatalog);
       var view = new CatalogView(remote);
       var peers =
@@ -272,7 +272,7 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     private void repeat(Duration interval, Runnable work) {
-      Scheduler.Process owner = process;
+      Scheduler.Program owner = process;
       owner.fork(() -> {
         while (true) {
           owner.sleep(interval);
