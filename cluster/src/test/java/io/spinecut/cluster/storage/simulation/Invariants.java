@@ -41,15 +41,16 @@ public final class Invariants {
     this.view = new CatalogView(cluster.catalog);
   }
 
-  /** Call it before a fault destroys a worker's files, or those with this in their path. */
+  /** Call it before a fault destroys a worker's disk. */
+  void excuse(Worker worker) {
+    durableFiles(worker).values().forEach(found -> excuse(worker, found.path));
+  }
+
+  /** Call it when a fault damages one file. */
   void excuse(Worker worker, String path) {
-    durableFiles(worker)
-        .forEach((key, found) -> {
-          if (found.path.contains(path)
-              || key.endsWith(path.substring(path.lastIndexOf('/') + 1))) {
-            destroyed.computeIfAbsent(key, _ -> new HashSet<>()).add(worker.machine);
-          }
-        });
+    if (path.startsWith("holdings/")) {
+      destroyed.computeIfAbsent(key(path), _ -> new HashSet<>()).add(worker.machine);
+    }
   }
 
   /**

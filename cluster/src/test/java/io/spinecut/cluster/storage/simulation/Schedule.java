@@ -160,7 +160,7 @@ final class Schedule {
   }
 
   private void restore(Worker victim, SimulatedDisk.Snapshot snapshot) {
-    invariants.excuse(victim, "");
+    invariants.excuse(victim);
     victim.kill();
     victim.disk.restore(snapshot);
   }
