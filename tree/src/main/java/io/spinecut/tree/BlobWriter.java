@@ -34,7 +34,9 @@ final class BlobWriter {
   /** Appends a blob of another file, after checking it. */
   Blob copy(BlobFile source, Blob blob) {
     source.read(blob, buffer);
-    return append(buffer);
+    Blob copy = new Blob(size, blob.length(), blob.checksum());
+    write(buffer.array(), buffer.size());
+    return copy;
   }
 
   void finish(Consumer<ByteWriter> index) {

@@ -44,10 +44,10 @@ final class BlockReader {
       } else {
         rows.add(label, rowDepth, labels.length(label));
       }
-      for (int cells = in.readCount(); cells > 0; cells--) {
+      for (int length = in.readCount() - 1; length >= 0; length = in.readCount() - 1) {
+        int start = in.skip(length);
         int key = readLabel(labels);
-        int start = in.skip(in.readCount());
-        rows.addCell(key, key == label ? 0 : labels.length(key), in.array(), start, in.position());
+        rows.addCell(key, key == label ? 0 : labels.length(key), in.array(), start, start + length);
       }
     }
   }
@@ -76,9 +76,9 @@ final class BlockReader {
     for (int left = in.readCount(); left > 0; left--) {
       readCode();
       in.readCount();
-      for (int cells = in.readCount(); cells > 0; cells--) {
+      for (int length = in.readCount() - 1; length >= 0; length = in.readCount() - 1) {
+        in.skip(length);
         readCode();
-        in.skip(in.readCount());
       }
     }
   }

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
  * Packs the levels of a run into {@link Block}s, held outside the heap.
  *
  * <p>A level is a count of rows, the rows, and in a close run the label, offset and line of the
- * close, the last two as differences. A row is its label, its depth within the level and its cells,
- * each a label and a value. A label is 0, its tag and its name when first used, and afterwards its
- * number among those, from 1.
+ * close, the last two as differences. A row is its label, its depth within the level, its cells and
+ * a 0. A cell is its length plus one, its value and its label. A label is 0, its tag and its name
+ * when first used, and afterwards its number among those, from 1.
  */
 final class BlockWriter {
   private static final int CLOSE_WEIGHT = 8;
+
+  /** Room for a close without its name, or for a count and a copy that overruns. */
+  private static final int CLOSE_BYTES = 32;
 
   private final Arena arena;
   private final List<Block> blocks;
@@ -46,21 +49,25 @@ final class BlockWriter {
     if (hole >= 0) {
       tiles = rows.tilesAt(hole);
     }
-    out.writeVarint(to - from);
+    // No row or cell takes more bytes than it weighs.
+    out.reserve(rows.weight(from, to) + CLOSE_BYTES);
+    byte[] bytes = out.array();
+    int at = Bytes.setVarint(bytes, out.size(), to - from);
+    int[] cellRows = rows.cellRows;
     int cell = firstCell;
     for (int row = from; row < to; row++) {
-      int end = cell;
-      while (end < rows.cellCount && rows.cellRows[end] == row) {
-        end++;
+      at = writeLabel(rows.labels[row], labels, bytes, at);
+      at = Bytes.setVarint(bytes, at, rows.depths[row] - rows.depths[from]);
+      for (; cell < rows.cellCount && cellRows[cell] == row; cell++) {
+        int start = rows.cellStarts[cell];
+        int length = rows.cellStarts[cell + 1] - start;
+        at = Bytes.setVarint(bytes, at, length + 1L);
+        Bytes.copy(rows.text, start, bytes, at, length);
+        at = writeLabel(rows.cellLabels[cell], labels, bytes, at + length);
       }
-      writeLabel(rows.labels[row], labels);
-      out.writeVarint(rows.depths[row] - rows.depths[from]);
-      out.writeVarint(end - cell);
-      for (; cell < end; cell++) {
-        writeLabel(rows.cellLabels[cell], labels);
-        out.writeSized(rows.text, rows.cellStarts[cell], rows.cellStarts[cell + 1]);
-      }
+      bytes[at++] = 0;
     }
+    out.resize(at);
     levels++;
     weight += rows.weight(from, to);
     return cell;
@@ -68,9 +75,11 @@ final class BlockWriter {
 
   /** Ends the last level with its close. */
   void writeClose(int label, long offset, long line, LabelTable labels) {
-    writeLabel(label, labels);
-    out.writeVarint(offset - lastOffset);
-    out.writeVarint(line - lastLine);
+    out.reserve(labels.length(label) + CLOSE_BYTES);
+    byte[] bytes = out.array();
+    int at = writeLabel(label, labels, bytes, out.size());
+    at = Bytes.setVarint(bytes, at, offset - lastOffset);
+    out.resize(Bytes.setVarint(bytes, at, line - lastLine));
     lastOffset = offset;
     lastLine = line;
     weight += CLOSE_WEIGHT + labels.length(label);
@@ -102,15 +111,17 @@ final class BlockWriter {
     lastLine = 0;
   }
 
-  private void writeLabel(int id, LabelTable labels) {
+  private int writeLabel(int id, LabelTable labels, byte[] bytes, int at) {
     int known = codes.size();
     int code = codes.codeOf(id);
-    if (code < known) {
-      out.writeVarint(code + 1L);
-    } else {
-      out.writeVarint(0);
-      out.writeVarint(labels.tag(id));
-      out.writeSized(labels.bytes(), labels.start(id), labels.end(id));
-    }
+    return code < known ? Bytes.setVarint(bytes, at, code + 1L) : define(id, labels, bytes, at);
+  }
+
+  private static int define(int id, LabelTable labels, byte[] bytes, int at) {
+    bytes[at] = 0;
+    bytes[at + 1] = (byte) labels.tag(id);
+    int name = Bytes.setVarint(bytes, at + 2, labels.length(id));
+    System.arraycopy(labels.bytes(), labels.start(id), bytes, name, labels.length(id));
+    return name + labels.length(id);
   }
 }

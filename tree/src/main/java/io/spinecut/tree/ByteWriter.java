@@ -61,21 +61,8 @@ final class ByteWriter {
   }
 
   void writeVarint(long value) {
-    if ((value & ~0x7FL) == 0 && size < bytes.length) {
-      bytes[size++] = (byte) value;
-    } else {
-      writeLongVarint(value);
-    }
-  }
-
-  private void writeLongVarint(long value) {
     reserve(10);
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
-      rest >>>= 7;
-    }
-    bytes[size++] = (byte) rest;
+    size = Bytes.setVarint(bytes, size, value);
   }
 
   void write(byte[] source, int start, int end) {

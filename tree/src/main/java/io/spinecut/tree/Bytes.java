@@ -39,6 +39,25 @@ final class Bytes {
     LONGS.set(bytes, at, value);
   }
 
+  /** Returns the position after the varint. */
+  static int setVarint(byte[] bytes, int at, long value) {
+    if ((value & ~0x7FL) != 0) {
+      return setLongVarint(bytes, at, value);
+    }
+    bytes[at] = (byte) value;
+    return at + 1;
+  }
+
+  private static int setLongVarint(byte[] bytes, int start, long value) {
+    int at = start;
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      bytes[at++] = (byte) (rest | 0x80);
+    }
+    bytes[at] = (byte) rest;
+    return at + 1;
+  }
+
   /** Copies a short value as two words, whatever its length, so that no branch depends on it. */
   static void copy(byte[] source, int start, byte[] target, int at, int length) {
     if (length <= SLACK && start + SLACK <= source.length) {

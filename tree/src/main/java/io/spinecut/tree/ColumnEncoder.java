@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** Encodes the values of one column of a tile. {@link ColumnHeader} gives the layout. */
 final class ColumnEncoder {
@@ -66,7 +67,10 @@ final class ColumnEncoder {
     }
   }
 
-  /** Writes the numbers section. Without a first row (-1), value n is on row n. */
+  /**
+   * Writes the numbers section, after which there is nothing to tally. Without a first row (-1),
+   * value n is on row n.
+   */
   void writeNumbers(int firstRow, int rowCount, ByteWriter out) {
     long lowest = spellings[0];
     long highest = lowest;
@@ -132,36 +136,55 @@ final class ColumnEncoder {
     Packing.pack(strings, out);
   }
 
-  /** What the values add to a census. */
+  /** What the values add to a census, if they all have one label. */
   Tally tally() {
-    Tally tally = new Tally();
     if (!narrow) {
-      for (int slot = 0; slot < count; slot++) {
-        tally.merge(tally(slot));
-      }
-      return tally;
+      return tallies(_ -> 0, 1)[0];
     }
+    Tally tally = new Tally();
     tally.values = count;
     tally.numbers = numbers;
     tally.hasOtherText = hasOtherText;
-    if (numbers > 0) {
-      tally.include(BigDecimal.valueOf(minimum, scale));
-      tally.include(BigDecimal.valueOf(maximum, scale));
-    }
+    includeRange(tally, minimum, maximum);
     return tally;
   }
 
-  /** What one value adds to a census. */
-  Tally tally(int slot) {
-    Tally tally = new Tally();
-    tally.values = 1;
-    if (Masks.get(numeric, slot)) {
-      tally.numbers = 1;
-      tally.include(Numeral.parse(value.set(rows.text, start(slot), end(slot))));
-    } else {
-      tally.hasOtherText = numeral.scan(rows.text, start(slot), end(slot)) != Numeral.Form.BLANK;
+  /** What the values of each group of slots add to a census. */
+  Tally[] tallies(IntUnaryOperator groupOfSlot, int groups) {
+    Tally[] tallies = new Tally[groups];
+    Arrays.setAll(tallies, _ -> new Tally());
+    long[] lows = new long[groups];
+    long[] highs = new long[groups];
+    Arrays.fill(lows, Long.MAX_VALUE);
+    Arrays.fill(highs, Long.MIN_VALUE);
+    for (int slot = 0; slot < count; slot++) {
+      int group = groupOfSlot.applyAsInt(slot);
+      Tally tally = tallies[group];
+      tally.values++;
+      if (!Masks.get(numeric, slot)) {
+        tally.hasOtherText =
+            tally.hasOtherText
+                || numeral.scan(rows.text, start(slot), end(slot)) != Numeral.Form.BLANK;
+      } else if (narrow) {
+        tally.numbers++;
+        lows[group] = Math.min(lows[group], unscaled[slot]);
+        highs[group] = Math.max(highs[group], unscaled[slot]);
+      } else {
+        tally.numbers++;
+        tally.include(Numeral.parse(value.set(rows.text, start(slot), end(slot))));
+      }
     }
-    return tally;
+    for (int group = 0; group < groups && narrow; group++) {
+      includeRange(tallies[group], lows[group], highs[group]);
+    }
+    return tallies;
+  }
+
+  private void includeRange(Tally tally, long low, long high) {
+    if (tally.numbers > 0) {
+      tally.include(BigDecimal.valueOf(low, scale));
+      tally.include(BigDecimal.valueOf(high, scale));
+    }
   }
 
   private int start(int slot) {

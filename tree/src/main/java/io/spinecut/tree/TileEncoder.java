@@ -285,6 +285,7 @@ final class TileEncoder {
     for (int column = 0; column < header.columns(); column++) {
       int count = starts[column + 1] - starts[column];
       columnEncoder.load(rows, sortedCells, starts[column], count);
+      tallyValues(starts[column], count, firstCell, tallies);
       if (header.isPool(column)) {
         columnEncoder.writeNumbers(-1, count, out);
       } else {
@@ -293,16 +294,21 @@ final class TileEncoder {
       endSection();
       columnEncoder.writeText(out);
       endSection();
-      int code = cellCodes[sortedCells[starts[column]] - firstCell];
-      if (cellCounts[code] == count) {
-        addValues(columnEncoder.tally(), code, tallies);
-      } else {
-        for (int i = 0; i < count; i++) {
-          addValues(
-              columnEncoder.tally(i),
-              cellCodes[sortedCells[starts[column] + i] - firstCell],
-              tallies);
-        }
+    }
+  }
+
+  private void tallyValues(int start, int count, int firstCell, Tally[] tallies) {
+    int firstCode = cellCodes[sortedCells[start] - firstCell];
+    if (cellCounts[firstCode] == count) {
+      addValues(columnEncoder.tally(), firstCode, tallies);
+      return;
+    }
+    Tally[] byCode =
+        columnEncoder.tallies(
+            slot -> cellCodes[sortedCells[start + slot] - firstCell], tallies.length);
+    for (int code = 0; code < byCode.length; code++) {
+      if (byCode[code].values > 0) {
+        addValues(byCode[code], code, tallies);
       }
     }
   }

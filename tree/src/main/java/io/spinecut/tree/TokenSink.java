@@ -83,6 +83,19 @@ public final class TokenSink implements AutoCloseable {
     return true;
   }
 
+  /** An element without attributes whose only content, if any, is this text, in one step. */
+  public void leafElement(
+      byte[] name, int nameStart, int nameEnd, JsonType type, byte[] text, int start, int end) {
+    if (end - start <= limits.fragmentBytes()) {
+      int label = intern(Tags.of(NodeKind.ELEMENT, type), name, nameStart, nameEnd);
+      tiler.leaf(label, nameEnd - nameStart, text, start, end);
+    } else {
+      openElement(name, nameStart, nameEnd, type);
+      text(text, start, end);
+      tiler.close();
+    }
+  }
+
   /** A whole text node, of any length. An empty one is no node. */
   public void text(byte[] bytes, int start, int end) {
     if (start < end) {

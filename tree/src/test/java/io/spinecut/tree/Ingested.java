@@ -75,7 +75,12 @@ record Ingested(
                 && i + 2 < end
                 && tokens.get(i + 1).type() == Token.Type.CONTENT
                 && tokens.get(i + 2).type() == Token.Type.CLOSE;
-        if (whole) {
+        if (isLeafElement(tokens.subList(i, end)) && i % 2 == 0) {
+          byte[] name = utf8(token.label().name());
+          byte[] text = utf8(tokens.get(i + 2).value());
+          sink.leafElement(name, 0, name.length, token.label().type(), text, 0, text.length);
+          i += 4;
+        } else if (whole) {
           feedWhole(sink, tokens.get(i + 1));
           i += 2;
         } else {
@@ -142,6 +147,16 @@ record Ingested(
           }
         });
     return Token.joined(tokens);
+  }
+
+  private static boolean isLeafElement(List<Token> rest) {
+    return rest.size() >= 5
+        && rest.get(0).equals(Token.open(rest.get(4).label()))
+        && rest.get(0).label().kind() == NodeKind.ELEMENT
+        && rest.get(1).equals(Token.open(Token.TEXT))
+        && rest.get(2).type() == Token.Type.CONTENT
+        && rest.get(3).equals(Token.close(Token.TEXT))
+        && rest.get(4).type() == Token.Type.CLOSE;
   }
 
   private static void feedWhole(TokenSink sink, Token content) {
