@@ -53,7 +53,7 @@ public final class CatalogAdmin {
    * majority has an old disk, commits are lost. Returns the status of each voter.
    */
   public List<VoterStatus> override() {
-    return askEveryVoter(CatalogVoterBlockingStub::overrideGate);
+    return askEveryVoter((voter, none) -> voter.withWaitForReady().overrideGate(none));
   }
 
   /**

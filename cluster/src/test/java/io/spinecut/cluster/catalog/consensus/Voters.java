@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -128,7 +129,9 @@ final class Voters implements AutoCloseable {
   void stop(int... voters) {
     List<Running> stopped = IntStream.of(voters).mapToObj(running::remove).toList();
     stopped.forEach(each -> each.server.close());
-    stopped.forEach(each -> each.voter.close());
+    try (var closing = Executors.newVirtualThreadPerTaskExecutor()) {
+      stopped.forEach(each -> closing.execute(each.voter::close));
+    }
   }
 
   /** Calls from one voter to another fail from now on. Clients still reach both. */
@@ -147,13 +150,13 @@ final class Voters implements AutoCloseable {
     cutLinks.clear();
   }
 
-  /** Copies a stopped voter's folder, for {@link #rollBack}. */
+  /** Copies an idle voter's log and snapshots, for {@link #rollBack}. */
   void saveDisk(int voter) throws IOException {
-    copy(dir(voter), root.resolve("saved" + voter));
+    copy(dir(voter).resolve("raft"), root.resolve("saved" + voter));
   }
 
   void rollBack(int voter) throws IOException {
-    copy(root.resolve("saved" + voter), dir(voter));
+    copy(root.resolve("saved" + voter), dir(voter).resolve("raft"));
   }
 
   void wipe(int... voters) throws IOException {
@@ -217,6 +220,14 @@ final class Voters implements AutoCloseable {
 
   Catalog catalog(Duration patience) {
     return RemoteCatalog.connect(channels::get, addresses(), patience);
+  }
+
+  /** A client that never calls one of the voters. */
+  Catalog catalogWithout(int voter) {
+    return RemoteCatalog.connect(
+        address -> channels.get(address.equals(address(voter)) ? nobody.address() : address),
+        addresses(),
+        Duration.ofSeconds(60));
   }
 
   Channel channel(int voter) {

@@ -1,0 +1,79 @@
+package io.spinecut.cluster.catalog;
+
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.begin;
+import static io.spinecut.cluster.catalog.Samples.group;
+import static io.spinecut.cluster.catalog.Samples.placement;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static io.spinecut.cluster.catalog.Samples.worker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.security.Tokens;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CatalogViewTest {
+  private final Catalog catalog = InProcessCatalog.create(() -> 0);
+  private final CatalogView view = new CatalogView(catalog);
+
+  @Test
+  void followsMembersAndTheirDisks() {
+    registerWorkers(catalog, 3);
+    assertThat(view.refresh()).isTrue();
+    assertThat(view.refresh()).isFalse();
+    catalog.setMemberState("w1", 1, Member.State.DRAINING);
+    catalog.register(worker(1).toBuilder().setDiskId(11).build());
+    catalog.removeMember("w2");
+    assertRefused("DISK_CHANGED", () -> catalog.setMemberState("w1", 1, Member.State.DEAD));
+    assertRefused(
+        "DISK_IN_USE", () -> catalog.register(worker(4).toBuilder().setDiskId(3).build()));
+    view.refresh();
+    assertThat(view.members()).isEqualTo(catalog.members()).hasSize(2);
+    assertThat(view.holder(1)).isEmpty();
+    assertThat(view.holder(11).orElseThrow().getState()).isEqualTo(Member.State.DRAINING);
+  }
+
+  @Test
+  void followsTheFullSizeClusterPageByPage() {
+    registerWorkers(catalog, 1_000);
+    Random random = new Random(1);
+    Version last = Version.getDefaultInstance();
+    for (int document = 0; document < 40; document++) {
+      Placement.Builder placement = Placement.newBuilder();
+      for (int group = 0; group < 4_096; group++) {
+        long first = 1L + random.nextInt(998);
+        placement.addGroups(group(first, first + 1, first + 2));
+      }
+      random.ints(40_000, 0, 4_096).forEach(placement::addChunkGroups);
+      Upload upload = begin(catalog, "doc" + document, "");
+      last = catalog.commit(upload.getId(), 1, placement.build(), ByteString.EMPTY);
+    }
+    assertThat(catalog.changes(0, 0).getMore()).isTrue();
+    assertThat(view.placement(last).getChunkGroupsCount()).isEqualTo(40_000);
+    assertThat(view.placements()).hasSize(40);
+    assertThat(catalog.changes(0, view.revision()).getSerializedSize()).isLessThan(8);
+    catalog.removeDocument("doc0");
+    view.refresh();
+    assertThat(view.placements()).hasSize(39);
+  }
+
+  @Test
+  void aTokenWorksAtOnceAndStaysRevoked() {
+    String secret = Tokens.generate();
+    Token token = catalog.addToken(USER, Token.Role.WRITE, Tokens.hash(secret));
+    assertThat(view.authenticate(secret)).contains(token);
+    assertThat(view.authenticate(Tokens.generate())).isEmpty();
+    catalog.revokeToken(token.getId());
+    catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(secret));
+    assertThat(catalog.authenticate(secret)).isEmpty();
+    view.refresh();
+    assertThat(view.authenticate(secret)).isEmpty();
+  }
+}

@@ -1,0 +1,116 @@
+package io.spinecut.cluster.catalog.state;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.bytes;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.query;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private long now;
+  private final Catalog catalog = InProcessCatalog.create(() -> now);
+  private final Version version;
+
+  LedgerTest() {
+    registerWorkers(catalog, 3);
+    version = ingest(catalog, "doc");
+  }
+
+  @Test
+  void anIdKeepsItsVersionItsTextAndItsFirstAnswer() {
+    catalog.pin(query("q", "doc"), LEASE);
+    ingest(catalog, "doc");
+    assertThat(catalog.pin(query("q", "doc"), LEASE).getVersion()).isEqualTo(version);
+    QueryEntry other = query("q", "doc").toBuilder().setText("count(//b)").build();
+    assertRefused("QUERY_ID_CONFLICT", () -> catalog.pin(other, LEASE));
+
+    catalog.record(USER, "q", bytes("1"), LEASE);
+    assertThat(catalog.record(USER, "q", bytes("2"), LEASE).getAnswer()).isEqualTo(bytes("1"));
+    assertThat(catalog.cancel(USER, "q").getState()).isEqualTo(QueryEntry.State.DONE);
+    assertThat(catalog.pin(query("q", "doc"), LEASE).getAnswer()).isEqualTo(bytes("1"));
+  }
+
+  @Test
+  void usersDoNotShareIds() {
+    catalog.pin(query("q", "doc"), LEASE);
+    assertThat(catalog.query("bob", "q")).isEmpty();
+    assertRefused("NO_SUCH_QUERY", () -> catalog.cancel("bob", "q"));
+    QueryEntry bobs = query("q", "doc").toBuilder().setUser("bob").setText("1").build();
+    assertThat(catalog.pin(bobs, LEASE).getPins()).isEqualTo(1);
+    assertThat(catalog.recentQueries("bob")).extracting(QueryEntry::getText).containsExactly("1");
+  }
+
+  @Test
+  void aCancelledQueryTakesNoAnswer() {
+    catalog.pin(query("q", "doc"), LEASE);
+    catalog.cancel(USER, "q");
+    QueryEntry entry = catalog.record(USER, "q", bytes("1"), LEASE);
+    assertThat(entry.getState()).isEqualTo(QueryEntry.State.CANCELLED);
+    assertThat(entry.getAnswer().isEmpty()).isTrue();
+  }
+
+  @Test
+  void anAnswerExpiresButItsIdIsNeverFree() {
+    catalog.pin(query("q", "doc"), LEASE);
+    catalog.record(USER, "q", bytes("1"), Duration.ofDays(1));
+    now += Duration.ofDays(3650).toMillis();
+    QueryEntry entry = catalog.pin(query("q", "doc"), LEASE);
+    assertThat(entry.getState()).isEqualTo(QueryEntry.State.EXPIRED);
+    assertThat(entry.getSerializedSize()).isLessThan(64);
+    assertThat(catalog.record(USER, "q", bytes("2"), LEASE)).isEqualTo(entry);
+    assertRefused("QUERY_ID_CONFLICT", () -> catalog.pin(query("q", "other"), LEASE));
+    assertThat(catalog.recentQueries(USER)).isEmpty();
+  }
+
+  @Test
+  void aRemovedVersionStaysUntilItsLastQueryEndsOrLosesItsLease() {
+    catalog.pin(query("finishes", "doc"), LEASE);
+    catalog.pin(query("stalls", "doc"), LEASE);
+    catalog.removeDocument("doc");
+    assertRefused("NO_SUCH_DOCUMENT", () -> catalog.pin(query("late", "doc"), LEASE));
+    now += LEASE.toMillis() - 1;
+    catalog.pin(query("stalls", "doc"), LEASE);
+    catalog.record(USER, "finishes", bytes("1"), LEASE);
+    now += LEASE.toMillis() - 1;
+    assertThat(state()).isEqualTo(Upload.State.REMOVED);
+    now += 1;
+    assertThat(state()).isEqualTo(Upload.State.DELETED);
+    assertThat(catalog.pin(query("stalls", "doc"), LEASE).getState())
+        .isEqualTo(QueryEntry.State.EXPIRED);
+  }
+
+  @Test
+  void historyIsNewestFirstAndBounded() {
+    for (int query = 0; query < 60; query++) {
+      now++;
+      catalog.pin(query("q" + query, "doc"), LEASE);
+    }
+    List<QueryEntry> recent = catalog.recentQueries(USER);
+    assertThat(recent).hasSize(Catalog.RECENT_QUERIES);
+    assertThat(recent.getFirst().getId()).isEqualTo("q59");
+  }
+
+  @Test
+  void anAnswerPastTheLimitIsRefused() {
+    catalog.pin(query("q", "doc"), LEASE);
+    ByteString large = ByteString.copyFrom(new byte[Catalog.MAX_ANSWER_BYTES + 1]);
+    assertRefused("TOO_LARGE", () -> catalog.record(USER, "q", large, LEASE));
+  }
+
+  private Upload.State state() {
+    return catalog.upload(version.getUploadId()).orElseThrow().getState();
+  }
+}
