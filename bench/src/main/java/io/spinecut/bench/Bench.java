@@ -1,5 +1,6 @@
 package io.spinecut.bench;
 
+import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
@@ -22,6 +23,7 @@ public final class Bench {
     CommandLine root =
         new CommandLine(new StandardRun(terminal))
             .addSubcommand("ingest", new IngestSpeedCommand(terminal))
+            .addSubcommand("catalog", new CatalogCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));

@@ -30,6 +30,7 @@ public final class Commands {
           "workers",
           "token",
           "drain",
+          "catalog",
           "completion");
 
   private Commands() {}
@@ -77,6 +78,7 @@ public final class Commands {
       case "node" -> new NodeCommand(terminal);
       case "workers" -> new WorkersCommand(terminal);
       case "token" -> TokenCommands.create(terminal);
+      case "catalog" -> CatalogCommands.create(terminal);
       case "drain" -> new DrainCommand(terminal);
       case "completion" -> new CompletionCommand(terminal);
       default -> throw new IllegalArgumentException(name);
