@@ -63,12 +63,13 @@ final class Counting {
         }
         links.set(i, new Fork(branches, true));
       }
-      spread = after(spread, links.get(i));
-      if (spread == null) {
+      Spread next = after(spread, links.get(i));
+      if (next == null) {
         Route whole = new Route(links);
         Route rewritten = ++rewrites > MAX_REWRITES ? null : rewrite(whole.upTo(i), links.get(i));
         return rewritten == null ? null : disambiguate(rewritten.then(whole.from(i + 1)));
       }
+      spread = next;
     }
     return new Route(List.copyOf(links));
   }
@@ -128,11 +129,43 @@ final class Counting {
     if (barriers != null) {
       return before.then(new Descend(barriers, next.is(DESCENDANT_OR_SELF)));
     }
-    if (!(before.links().get(at) instanceof Move move)) {
+    Reach reach =
+        switch (before.links().get(at)) {
+          case Move move -> move.reach();
+          case Descend descend -> descend.orSelf() ? DESCENDANT_OR_SELF : DESCENDANT;
+          default -> null;
+        };
+    if (reach == null) {
       return null;
     }
-    Route pair = pair(move.reach(), kept, next);
-    return pair == null ? null : before.upTo(at).then(pair);
+    Route start = before.upTo(at);
+    if ((reach == FOLLOWING || reach == PRECEDING) && !next.is(FOLLOWING, PRECEDING)) {
+      return start
+          .then(Route.move(ANCESTOR_OR_SELF))
+          .then(Route.move(reach == FOLLOWING ? FOLLOWING_SIBLING : PRECEDING_SIBLING))
+          .then(Route.move(DESCENDANT_OR_SELF))
+          .keep(kept)
+          .then(next);
+    }
+    Route pair = pair(reach, kept, next);
+    if (pair != null
+        && pair.links().size() == 1
+        && pair.links().getFirst() instanceof Fork fork
+        && before.links().get(at).is(CHILD, DESCENDANT, DESCENDANT_OR_SELF)
+        && liesApart(start)) {
+      // One branch stays inside the subtrees of rows that lie apart, and the other outside them
+      // all.
+      return either(start.then(fork.branches().getFirst()), start.then(fork.branches().getLast()));
+    }
+    return pair == null ? null : start.then(pair);
+  }
+
+  private static boolean liesApart(Route route) {
+    Spread spread = Spread.ONE;
+    for (Link link : route.links()) {
+      spread = spread == null ? null : after(spread, link);
+    }
+    return spread == Spread.APART;
   }
 
   /**
@@ -157,7 +190,12 @@ final class Counting {
     Route ifAny = Route.SELF.keep(there.exists());
     boolean climbs = next.is(ANCESTOR, ANCESTOR_OR_SELF);
     if (next.is(PRECEDING)) {
-      return Route.SELF.then(new Pick(there, true)).then(next);
+      return widest(there, true, next);
+    }
+    if (next.is(FOLLOWING)
+        && List.of(DESCENDANT, DESCENDANT_OR_SELF, FOLLOWING, PRECEDING).contains(first)) {
+      // The row that ends first is the first with none of the others inside it.
+      return widest(there.keep(DESCENDANT.gather(Gathers.ANY, kept).not()), false, next);
     }
     return switch (first) {
       case CHILD -> {
@@ -169,7 +207,7 @@ final class Counting {
         }
         yield isSideways(next)
             ? Route.move(CHILD).keep(second.forward(kept))
-            : next.is(FOLLOWING) ? Route.SELF.then(new Pick(there, false)).then(next) : null;
+            : next.is(FOLLOWING) ? widest(there, false, next) : null;
       }
       case DESCENDANT -> {
         Mask targets = second.forward(kept);

@@ -64,10 +64,10 @@ final class Flwors {
             () ->
                 switch (clause) {
                   case Clause.For(_, String name, Expr source) ->
-                      Sequences.map(
+                      Sequences.bind(
                           context,
                           translator.translate(context, source),
-                          (inner, item, _) -> nest(bind(inner, name, item), rest, result));
+                          (inner, item) -> nest(bind(inner, name, item), rest, result));
                   case Clause.Let(_, String name, Expr value) ->
                       nest(bind(context, name, translator.translate(context, value)), rest, result);
                   case Clause.Where(_, Expr condition) -> {

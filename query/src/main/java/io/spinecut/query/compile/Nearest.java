@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Link.Pick;
@@ -13,34 +14,43 @@ import io.spinecut.query.operator.Strings;
 import io.spinecut.query.operator.Totals;
 import io.spinecut.query.plan.Operator;
 
-/** Gathers the first or the last node in document order, with the string and number it carries. */
-record Nearest(boolean last) implements Gather<Operator<Picks>> {
+/** Carries one node's string or number to other rows, by gathering nodes in document order. */
+abstract class Nearest implements Gather<Operator<Picks>> {
+  private final boolean last;
+
+  private Nearest(boolean last) {
+    this.last = last;
+  }
+
   /** The string on the target of a route that has at most one. */
   static Operator<Texts> text(Route route, Operator<Texts> text) {
-    Operator<Picks> candidates = Picking.candidates(Logic.TRUE, text, Arithmetic.NONE);
-    return Picking.text(route.backward(new Nearest(false), candidates));
+    return Picking.text(
+        route.backward(new OnlyText(), candidates(Mask.ALL, text, Arithmetic.NONE)));
   }
 
   /** The number on the row that each row picks. */
   static Amounts number(Pick pick, Amounts values) {
-    Operator<Picks> candidates = Picking.candidates(Logic.TRUE, Strings.EMPTY, values.operator());
-    Operator<Picks> picks = pick.among().backward(new Nearest(pick.last()), candidates);
-    return Amounts.of(Picking.number(Logic.TRUE, picks));
+    return Amounts.of(Picking.number(Logic.TRUE, follow(pick, Strings.EMPTY, values.operator())));
+  }
+
+  private static Operator<Picks> follow(Pick pick, Operator<Texts> text, Operator<Numbers> number) {
+    return pick.among().backward(new InOrder(pick.last()), candidates(Mask.ALL, text, number));
+  }
+
+  /** Only nodes can be picked: a fragment and the hole have the position of another row. */
+  private static Operator<Picks> candidates(
+      Mask rows, Operator<Texts> text, Operator<Numbers> number) {
+    return Picking.candidates(Mask.of(Labels.NODES).and(rows).operator(), text, number);
   }
 
   @Override
   public Operator<Picks> nothing() {
-    return Picking.candidates(Logic.FALSE, Strings.EMPTY, Arithmetic.NONE);
+    return candidates(Mask.NONE, Strings.EMPTY, Arithmetic.NONE);
   }
 
   @Override
   public Operator<Picks> keep(Mask rows, Operator<Picks> values) {
     return Picking.where(rows.operator(), values);
-  }
-
-  @Override
-  public Operator<Picks> join(Operator<Picks> left, Operator<Picks> right) {
-    return PickChoice.of(last, left, right);
   }
 
   @Override
@@ -53,13 +63,43 @@ record Nearest(boolean last) implements Gather<Operator<Picks>> {
     return last ? Totals.last(values) : Totals.first(values);
   }
 
-  /** Each row stands as a candidate itself, carrying the string that has reached it, if any has. */
-  @Override
-  public Operator<Picks> picked(Pick pick, Operator<Picks> values) {
-    Operator<Picks> candidates =
-        Picking.candidates(Logic.TRUE, Picking.text(values), Arithmetic.NONE);
-    return keep(
-        Gathers.ANY.picked(pick, Mask.of(Picking.valid(values))),
-        pick.among().backward(new Nearest(pick.last()), candidates));
+  /** Finds the first or last target of a route that has no picks of its own. */
+  private static final class InOrder extends Nearest {
+    InOrder(boolean last) {
+      super(last);
+    }
+
+    @Override
+    public Operator<Picks> join(Operator<Picks> left, Operator<Picks> right) {
+      return PickChoice.of(super.last, left, right);
+    }
+
+    @Override
+    public Operator<Picks> picked(Pick pick, Operator<Picks> values) {
+      throw new IllegalStateException("a pick inside a pick");
+    }
+  }
+
+  /** With one target order doesn't matter, so a row on the way can stand in for it. */
+  private static final class OnlyText extends Nearest {
+    OnlyText() {
+      super(false);
+    }
+
+    @Override
+    public Operator<Picks> join(Operator<Picks> left, Operator<Picks> right) {
+      Operator<long[]> fromLeft = Picking.valid(left);
+      return candidates(
+          Mask.of(Logic.or(fromLeft, Picking.valid(right))),
+          Strings.choose(fromLeft, Picking.text(left), Picking.text(right)),
+          Arithmetic.NONE);
+    }
+
+    @Override
+    public Operator<Picks> picked(Pick pick, Operator<Picks> values) {
+      return keep(
+          Gathers.ANY.picked(pick, Mask.of(Picking.valid(values))),
+          follow(pick, Picking.text(values), Arithmetic.NONE));
+    }
   }
 }

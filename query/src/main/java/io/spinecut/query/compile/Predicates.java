@@ -61,7 +61,7 @@ final class Predicates {
 
   /** The items in a range of positions. */
   static Value select(Context context, Value value, PositionRange range, boolean reverse) {
-    if (Sequences.isAtMostOne(value) && !(value instanceof Nodes)) {
+    if (range.isEmpty() || (Sequences.isAtMostOne(value) && !(value instanceof Nodes))) {
       return value.where(Mask.of(range.low() == 1 && !range.isEmpty()));
     }
     return switch (value) {
@@ -86,6 +86,15 @@ final class Predicates {
           found = found.or(Sequences.exists(context, item));
         }
         yield new Items(List.copyOf(firsts), true);
+      }
+      case Items(List<Value> items, _) when items.stream().allMatch(Sequences::isAtMostOne) -> {
+        List<Value> kept = new ArrayList<>();
+        Amounts position = Amounts.ONE;
+        for (Value item : range.fromEnd() ? items.reversed() : items) {
+          kept.add(item.where(range.holds(position)));
+          position = position.plus(Sequences.count(context, item));
+        }
+        yield new Items(List.copyOf(range.fromEnd() ? kept.reversed() : kept), range.isSingle());
       }
       case Table table -> Tables.window(context, table, range);
       default ->

@@ -89,6 +89,21 @@ final class Sequences {
     return new Items(List.copyOf(results), all.exclusive());
   }
 
+  /**
+   * The results for each item bound to a variable. At most one node stays where it is, so that the
+   * body can still see the row in hand.
+   */
+  static Value bind(Context context, Value value, BiFunction<Context, Value, Value> body) {
+    if (value instanceof Nodes nodes
+        && nodes.route().isFunctional()
+        && !nodes.isConstant()
+        && !nodes.route().isDownByLevels()) {
+      Mask present = nodes.route().exists();
+      return body.apply(context.where(present), nodes).where(present);
+    }
+    return map(context, value, (inner, item, _) -> body.apply(inner, item));
+  }
+
   /** One value on the rows of the mask, and another elsewhere. */
   static Value choose(Mask condition, Value chosen, Value others) {
     if (chosen instanceof Atom first

@@ -119,19 +119,15 @@ final class Translator {
   }
 
   private Value quantify(Context context, Expr.Quantified quantified) {
-    Mask witnessed =
-        Sequences.total(
+    Value witnesses =
+        Sequences.bind(
             context,
             translate(context, quantified.source()),
-            Gathers.ANY,
             (inner, item) -> {
-              Mask present = Sequences.presence(item);
-              Mask holds =
-                  test(
-                      inner.where(present).with(quantified.variable(), item),
-                      quantified.condition());
-              return present.and(quantified.every() ? holds.not() : holds);
+              Mask holds = test(inner.with(quantified.variable(), item), quantified.condition());
+              return Truth.of(Mask.ALL).where(quantified.every() ? holds.not() : holds);
             });
+    Mask witnessed = Sequences.exists(context, witnesses);
     return Truth.of(quantified.every() ? witnessed.not() : witnessed);
   }
 
