@@ -49,6 +49,10 @@ public final class ApiServer implements AutoCloseable {
 
   private static final String AUDIT_FIELDS = "spinecut.audit";
   private static final String BEARER = "Bearer ";
+
+  /** The largest buffer that Jetty pools. Uploads need a large one. */
+  private static final int INPUT_BUFFER_BYTES = 64 << 10;
+
   private static final long IDLE_MILLIS = 120_000;
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
 
@@ -123,6 +127,7 @@ public final class ApiServer implements AutoCloseable {
 
   private ServerConnector connector(Server server, HttpConfiguration http) {
     http.setSendServerVersion(false);
+    http.setInputBufferSize(INPUT_BUFFER_BYTES);
     SslContextFactory.Server tls = null;
     if (listener.key() != null) {
       tls = new SslContextFactory.Server();

@@ -67,7 +67,7 @@ final class Coordinator {
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
     if (config.warmup()) {
-      Warmup.run(identity);
+      parts.add(Warmup.start(identity));
     }
 
     AuditLog audit = parts.add(new AuditLog(config.dir().resolve("audit"), InstantSource.system()));

@@ -19,6 +19,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,30 +42,49 @@ final class Warmup {
           "for $n in //a[@w > %d] group by $k := $n/@k return [$k, count($n)]",
           "//c[@w = %d]");
 
-  private static final Duration LONGEST = Duration.ofSeconds(2);
-  private static final int MOST_ROUNDS = 40;
+  private static final Duration LONGEST = Duration.ofSeconds(20);
+  private static final int ROUNDS = 40;
   private static final int ELEMENTS = 40_000;
   private static final int CHUNK_BYTES = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
   private Warmup() {}
 
-  /** A failure costs only speed, so it is logged and the node starts all the same. */
-  static void run(NodeIdentity identity) {
+  /**
+   * Returns after one round, which loads the classes. The other rounds, which are for the JIT, go
+   * on in the background until they are done or the result is closed. A failure costs only speed,
+   * so it is logged and the node starts all the same.
+   */
+  static AutoCloseable start(NodeIdentity identity) {
+    CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+    AtomicBoolean closed = new AtomicBoolean();
     long start = System.nanoTime();
-    try {
-      int rounds = exercise(identity, start + LONGEST.toNanos());
-      LOG.atInfo()
-          .addKeyValue("rounds", rounds)
-          .addKeyValue("millis", (System.nanoTime() - start) / 1_000_000)
-          .log("warmed up");
-    } catch (RuntimeException e) {
-      LOG.warn("the warm-up failed", e);
-    }
+    IntPredicate goOn =
+        rounds -> {
+          loaded.complete(true);
+          return rounds < ROUNDS && !closed.get() && System.nanoTime() - start < LONGEST.toNanos();
+        };
+    Runnable warm =
+        () -> {
+          try {
+            int rounds = exercise(identity, goOn);
+            LOG.atInfo()
+                .addKeyValue("rounds", rounds)
+                .addKeyValue("millis", (System.nanoTime() - start) / 1_000_000)
+                .log("warmed up");
+          } catch (RuntimeException e) {
+            LOG.warn("the warm-up failed", e);
+          } finally {
+            loaded.complete(true);
+          }
+        };
+    Thread.ofPlatform().daemon().name("warm-up").start(warm);
+    loaded.join();
+    return () -> closed.set(true);
   }
 
-  /** Runs every query at least once, and returns how many times. */
-  static int exercise(NodeIdentity identity, long deadlineNanos) {
+  /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
+  static int exercise(NodeIdentity identity, IntPredicate goOn) {
     IngestOptions options = IngestOptions.of(Format.XML).withChunkBytes(CHUNK_BYTES).withThreads(1);
     TaskRunner runner = new TaskRunner();
     try (LocalDocument document = LocalIngest.inMemory(sample(), options);
@@ -86,7 +108,7 @@ final class Warmup {
               Query.parse(template.formatted(900 - 23 * round))
                   .run(document.manifest(), Page.FIRST, dispatcher.executor("warm-up", new Here()));
         }
-      } while (++round < MOST_ROUNDS && System.nanoTime() - deadlineNanos < 0);
+      } while (goOn.test(++round));
       return round;
     }
   }

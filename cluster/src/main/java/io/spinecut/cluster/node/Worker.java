@@ -31,7 +31,7 @@ final class Worker {
     WorkerStorage storage = parts.add(WorkerStorage.start(config.dir().resolve("data"), transfers));
     WorkerStore store = storage.store();
     if (config.warmup()) {
-      Warmup.run(identity);
+      parts.add(Warmup.start(identity));
     }
     Presence presence =
         new Presence(

@@ -1,7 +1,10 @@
 package io.spinecut.cluster.queries;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
@@ -52,6 +55,8 @@ public final class QueryService implements AutoCloseable {
   private final Observer observer;
   private final Admission admission;
   private final ConcurrentHashMap<Key, Execution> executions = new ConcurrentHashMap<>();
+  private final Cache<String, Version> latestSeen =
+      Caffeine.newBuilder().maximumSize(1_000).build();
 
   /** Solving a skeleton is computation, which would hold up the virtual threads that serve HTTP. */
   private final ExecutorService drivers =
@@ -83,7 +88,7 @@ public final class QueryService implements AutoCloseable {
     Execution known = executions.get(key);
     return known != null && asksTheSame(known.entry, asked)
         ? await(known, wait)
-        : start(key, request.text(), () -> catalog.pin(asked, LEASE), request.timeout(), wait);
+        : start(key, asked, () -> catalog.pin(asked, LEASE), request.timeout(), wait);
   }
 
   /** The query's state, adopting it if it is not running here. */
@@ -100,7 +105,7 @@ public final class QueryService implements AutoCloseable {
                 new SpinecutException(
                     Kind.NOT_FOUND, "NO_SUCH_QUERY", "you have no query '" + id + "'"));
     return entry.getState() == QueryEntry.State.RUNNING
-        ? start(key, entry.getText(), () -> catalog.pin(entry, LEASE), DEFAULT_TIMEOUT, wait)
+        ? start(key, entry, () -> catalog.pin(entry, LEASE), DEFAULT_TIMEOUT, wait)
         : Outcomes.shown(entry);
   }
 
@@ -118,7 +123,7 @@ public final class QueryService implements AutoCloseable {
         || page.equals(Outcomes.firstPage(entry))) {
       return state;
     }
-    return start(key, entry.getText(), () -> hold(entry), DEFAULT_TIMEOUT, wait);
+    return start(key, entry, () -> hold(entry), DEFAULT_TIMEOUT, wait);
   }
 
   /** Returns the entry as it then is: a query that has an answer keeps it. */
@@ -140,50 +145,88 @@ public final class QueryService implements AutoCloseable {
   }
 
   private QueryState start(
-      Key key, String text, Supplier<QueryEntry> pin, Duration timeout, Duration wait) {
+      Key key, QueryEntry asked, Supplier<QueryEntry> pin, Duration timeout, Duration wait) {
     long startNanos = System.nanoTime();
-    Query query = Query.parse(text);
+    Query query = Query.parse(asked.getText());
+    Page page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
     Admission.Ticket ticket = admission.enter(key.user());
+    boolean queued = !ticket.turn.isDone();
+    Evaluation evaluation = null;
     boolean started = false;
     Execution execution;
     try {
+      // The pin is a round of consensus, which the workers need not wait for. Their work is used
+      // only if the pin then names the version that they read.
+      Version guess = queued ? null : likelyVersion(asked);
+      if (guess != null) {
+        evaluation = new Evaluation(key.label(), query, page, guess);
+        evaluation.start(evaluator, drivers);
+      }
       QueryEntry entry = pin.get();
       if (key.laterPage() == null && entry.getState() != QueryEntry.State.RUNNING) {
         return Outcomes.shown(entry);
       }
-      Page page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(entry);
-      Execution fresh = new Execution(key, entry, query, page, ticket, timeout, startNanos);
+      if (!asked.hasVersion() && asked.getRequestedVersion() == Catalog.LATEST) {
+        latestSeen.put(entry.getDocument(), entry.getVersion());
+      }
+      if (evaluation == null || !evaluation.reads(entry.getVersion())) {
+        stop(evaluation);
+        evaluation = new Evaluation(key.label(), query, page, entry.getVersion());
+      }
+      Execution fresh = new Execution(key, entry, evaluation, ticket, timeout, startNanos);
       Execution rival = executions.putIfAbsent(key, fresh);
       execution = rival != null ? rival : fresh;
       if (rival == null) {
-        long queuedSince = System.nanoTime();
-        var _ =
-            ticket.turn.whenCompleteAsync(
-                (_, refusal) -> drive(fresh, refusal, System.nanoTime() - queuedSince), drivers);
+        var _ = ticket.turn.whenComplete((_, refusal) -> drive(fresh, refusal, queued));
         started = true;
       }
     } finally {
       if (!started) {
+        stop(evaluation);
         admission.leave(ticket);
       }
     }
     return await(execution, wait);
   }
 
-  private void drive(Execution execution, @Nullable Throwable refusal, long queuedNanos) {
-    end(
-        execution,
-        () -> {
-          if (refusal != null) {
-            throw RpcErrors.fromStatus(refusal);
-          }
-          QueryOutcome outcome = execution.evaluate(evaluator, queuedNanos);
-          Key key = execution.key;
-          return key.laterPage() != null
-              ? Outcomes.shown(execution.entry, outcome)
-              : Outcomes.shown(
-                  catalog.record(key.user(), key.id(), Outcomes.encode(outcome), KEEP_ANSWER));
-        });
+  private @Nullable Version likelyVersion(QueryEntry asked) {
+    Version latest = asked.hasVersion() ? null : latestSeen.getIfPresent(asked.getDocument());
+    long wanted = asked.getRequestedVersion();
+    return latest != null && (wanted == Catalog.LATEST || wanted == latest.getNumber())
+        ? latest
+        : null;
+  }
+
+  private static void stop(@Nullable Evaluation evaluation) {
+    if (evaluation != null) {
+      evaluation.stop();
+    }
+  }
+
+  /** Runs when the query's turn comes, and doesn't block. */
+  private void drive(Execution execution, @Nullable Throwable refusal, boolean queued) {
+    if (refusal != null) {
+      fail(execution, RpcErrors.fromStatus(refusal));
+      return;
+    }
+    long queuedNanos = queued ? System.nanoTime() - execution.startNanos : 0;
+    execution.evaluation.start(evaluator, drivers);
+    Thread.ofVirtual()
+        .name("query")
+        .start(() -> end(execution, () -> record(execution, queuedNanos)));
+  }
+
+  private QueryState.Done record(Execution execution, long queuedNanos) {
+    QueryOutcome outcome =
+        execution.evaluation.join().toBuilder()
+            .setNanos(System.nanoTime() - execution.startNanos)
+            .setQueuedNanos(queuedNanos)
+            .build();
+    Key key = execution.key;
+    return key.laterPage() != null
+        ? Outcomes.shown(execution.entry, outcome)
+        : Outcomes.shown(
+            catalog.record(key.user(), key.id(), Outcomes.encode(outcome), KEEP_ANSWER));
   }
 
   /** Ends the attempt with what {@code ending} returns or throws, unless it has ended already. */
@@ -195,8 +238,6 @@ public final class QueryService implements AutoCloseable {
     SpinecutException error = null;
     try {
       done = ending.get();
-    } catch (OutOfMemoryError e) {
-      error = new SpinecutException(Kind.OVERLOADED, "COORDINATOR_OUT_OF_MEMORY", e.toString());
     } catch (RuntimeException | Error e) {
       error = RpcErrors.fromStatus(e);
     }
@@ -211,7 +252,7 @@ public final class QueryService implements AutoCloseable {
             ? execution.result.complete(done)
             : execution.result.completeExceptionally(error);
     if (first) {
-      execution.stopTasks();
+      execution.evaluation.stop();
       report(execution, done, error);
     }
   }
@@ -223,7 +264,7 @@ public final class QueryService implements AutoCloseable {
     observer.ended(code, nanos, done == null ? null : done.outcome());
     boolean bug = error != null && error.kind() == Kind.INTERNAL;
     (bug ? LOG.atError().setCause(error) : LOG.atInfo())
-        .addKeyValue("query", execution.key.user() + "/" + execution.key.id())
+        .addKeyValue("query", execution.key.label())
         .addKeyValue("document", execution.entry.getDocument())
         .addKeyValue("version", execution.entry.getVersion().getNumber())
         .addKeyValue("outcome", code)

@@ -8,15 +8,19 @@ import org.jspecify.annotations.Nullable;
  * Which task a worker starts next. It has no thread or clock, and its caller makes one call at a
  * time.
  *
- * <p>Calls are served by their query's start plus a multiple of the work they have left. So equal
- * queries finish in order instead of all late, a short one overtakes a long one, and a long one's
- * turn always comes. A new call runs one task at once, to learn what its tasks cost.
+ * <p>Calls are served in the order of their queries' starts. Every worker sees the same order, so
+ * equal queries finish one after another instead of all late. There are three exceptions. A new
+ * call runs one task at once, to learn what its tasks cost. A call with next to nothing left goes
+ * first. And a call with much work left counts as having started later, in proportion, so that
+ * short queries overtake it and yet its turn always comes.
  *
  * <p>A task can't be preempted. So while every thread is held by a long task, one more may run the
  * tasks of calls that aren't known to be long.
  */
 final class TaskQueue<C> {
   static final long LONG_TASK_NANOS = 20_000_000;
+  private static final long LITTLE_WORK_NANOS = 5_000_000;
+  private static final long MUCH_WORK_NANOS = 200_000_000;
   private static final int WEIGHT_OF_WORK = 10;
 
   /** One call's tasks, which start in order. */
@@ -103,11 +107,10 @@ final class TaskQueue<C> {
   }
 
   private double rank(Entry<C> entry, long now) {
-    if (entry.started == 0) {
-      return Double.NEGATIVE_INFINITY;
-    }
     double work = (double) entry.taskNanos(now) * (entry.tasks - entry.started) / threads;
-    return (entry.sinceNanos - now) + WEIGHT_OF_WORK * work;
+    return work <= LITTLE_WORK_NANOS
+        ? Double.NEGATIVE_INFINITY
+        : (entry.sinceNanos - now) + WEIGHT_OF_WORK * Math.max(0, work - MUCH_WORK_NANOS);
   }
 
   private boolean isHeldByLongTasks(long now) {

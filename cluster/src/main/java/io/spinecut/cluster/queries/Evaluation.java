@@ -1,0 +1,112 @@
+package io.spinecut.cluster.queries;
+
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.scheduler.ClusterExecutor;
+import io.spinecut.cluster.scheduler.Failures;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Computes one page of one query on one version. It knows nothing of the ledger. */
+final class Evaluation {
+  private final String label;
+  private final Query query;
+  private final Page page;
+  private final Version version;
+  private final AtomicBoolean started = new AtomicBoolean();
+  private final CompletableFuture<QueryOutcome> outcome = new CompletableFuture<>();
+  private volatile @Nullable ClusterExecutor executor;
+
+  Evaluation(String label, Query query, Page page, Version version) {
+    this.label = label;
+    this.query = query;
+    this.page = page;
+    this.version = version;
+  }
+
+  boolean reads(Version other) {
+    return version.getUploadId().equals(other.getUploadId());
+  }
+
+  /** Does nothing the second time. */
+  void start(Evaluator evaluator, Executor threads) {
+    if (started.getAndSet(true) || outcome.isDone()) {
+      return;
+    }
+    try {
+      threads.execute(() -> run(evaluator));
+    } catch (RejectedExecutionException e) {
+      outcome.completeExceptionally(QueryService.shuttingDown());
+    }
+  }
+
+  /**
+   * An error is part of the outcome only if the version and the text decide it. Any other is
+   * thrown, so that it is never recorded.
+   */
+  QueryOutcome join() {
+    return outcome.join();
+  }
+
+  /** Cancels the tasks, unless they have all ended. */
+  void stop() {
+    if (!outcome.isDone()) {
+      outcome.completeExceptionally(stopped());
+      ClusterExecutor running = executor;
+      if (running != null) {
+        running.stop(stopped());
+      }
+    }
+  }
+
+  List<SuperstepStats> timeline() {
+    ClusterExecutor running = executor;
+    return running == null ? List.of() : running.timeline();
+  }
+
+  private void run(Evaluator evaluator) {
+    try {
+      Evaluator.Opened opened = evaluator.open(label, version);
+      executor = opened.executor();
+      if (!outcome.isDone()) {
+        outcome.complete(evaluate(opened));
+      }
+    } catch (OutOfMemoryError e) {
+      outcome.completeExceptionally(
+          new SpinecutException(Kind.OVERLOADED, "COORDINATOR_OUT_OF_MEMORY", e.toString()));
+    } catch (RuntimeException | Error e) {
+      outcome.completeExceptionally(e);
+    }
+  }
+
+  private QueryOutcome evaluate(Evaluator.Opened opened) {
+    QueryOutcome.Builder built = QueryOutcome.newBuilder();
+    try {
+      Query.Result result = query.run(opened.layout(), page, opened.executor());
+      built
+          .setAnswer(AnswerJson.encode(result.answer()))
+          .setType(AnswerJson.type(result.answer()))
+          .addAllHints(result.hints())
+          .setSupersteps(result.supersteps());
+    } catch (SpinecutException e) {
+      if (e.kind() != Kind.INVALID) {
+        throw e;
+      }
+      built.setFailure(Failures.encode(e));
+    }
+    return built.addAllTimeline(opened.executor().timeline()).build();
+  }
+
+  private static SpinecutException stopped() {
+    return SpinecutException.unavailable("QUERY_STOPPED", "this attempt at the query has ended");
+  }
+}

@@ -1,0 +1,186 @@
+package io.spinecut.cluster.scheduler;
+
+import static io.spinecut.cluster.scheduler.SimulatedCluster.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.scheduler.SimulatedCluster.Document;
+import io.spinecut.cluster.scheduler.SimulatedCluster.SimulatedQuery;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.query.Superstep;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Single scenarios. Every time here is on the simulated clock. */
+class SchedulerTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 8, 1, HedgePolicy.DEFAULT);
+  private final Document document = cluster.document(128, 3 * MILLIS);
+
+  /** The wait if the work were shared out perfectly. */
+  private final double idealMillis = Arrays.stream(document.costs()).sum() / 8e6;
+
+  private SuperstepStats stats(SimulatedQuery query, int index) {
+    return cluster.scheduler.stats(query.runs.get(index));
+  }
+
+  private static int tasksOf(SuperstepStats stats, String worker) {
+    return stats.getWorkersList().stream()
+        .filter(each -> each.getId().equals(worker))
+        .mapToInt(SuperstepStats.Worker::getTasks)
+        .sum();
+  }
+
+  @Test
+  void workersFinishTogetherAndKeepTheirChunksInLaterSupersteps() {
+    SimulatedQuery query = cluster.submit(0, document, 2);
+    cluster.runToEnd();
+    assertThat(query.waitMillis()).isLessThan(2 * 1.12 * idealMillis);
+    assertThat(query.runs).allMatch(run -> run.firstCalls == 8 && run.hedged + run.retried == 0);
+    for (int slot = 0; slot < 128; slot++) {
+      assertThat(query.runs.get(1).slots[slot].chosen)
+          .isEqualTo(query.runs.get(0).slots[slot].chosen);
+    }
+  }
+
+  @Test
+  void aWorkerKilledInSuperstep3CostsOnlyItsOwnTasks() {
+    SimulatedQuery query = cluster.submit(0, document, 2);
+    query.onSuperstep =
+        run -> {
+          if (run.superstep.number() == 3) {
+            cluster.at(cluster.now + 5 * MILLIS, cluster.worker(2)::kill);
+          }
+        };
+    SimulatedQuery next = cluster.submit(500 * MILLIS, document, 1);
+    cluster.runToEnd();
+    assertThat(stats(query, 0).getRetriedTasks()).isZero();
+    assertThat(stats(query, 1).getRetriedTasks())
+        .isPositive()
+        .isEqualTo(tasksOf(stats(query, 1), "w2"));
+    assertThat(stats(query, 1).getHedgedTasks()).isZero();
+    assertThat(query.waitMillis()).isLessThan(2.6 * idealMillis);
+    assertThat(tasksOf(stats(next, 0), "w2")).isZero();
+  }
+
+  @Test
+  void aPausedWorkerIsHedgedAvoidedAndUsedAgainOnceItAnswers() {
+    cluster.worker(2).pausedUntil = 2_000 * MILLIS;
+    cluster.heartbeatsUntil(3_000 * MILLIS);
+    SimulatedQuery hit = cluster.submit(0, document, 1);
+    SimulatedQuery next = cluster.submit(500 * MILLIS, document, 1);
+    SimulatedQuery later = cluster.submit(2_500 * MILLIS, document, 1);
+    cluster.runToEnd();
+    assertThat(hit.waitMillis()).isLessThan(idealMillis + 100);
+    assertThat(stats(hit, 0).getHedgedTasks()).isEqualTo(tasksOf(stats(hit, 0), "w2"));
+    assertThat(tasksOf(stats(next, 0), "w2")).isZero();
+    assertThat(tasksOf(stats(later, 0), "w2")).isPositive();
+  }
+
+  @Test
+  void aLoneTaskOnAPausedWorkerIsHedged() {
+    Document tiny = cluster.document(1, MILLIS);
+    cluster.worker(tiny.holders(0).getFirst().worker()).pausedUntil = 60_000 * MILLIS;
+    SimulatedQuery query = cluster.submit(0, tiny, 1);
+    cluster.runToEnd();
+    assertThat(query.waitMillis()).isBetween(100.0, 120.0);
+  }
+
+  @Test
+  void aLongTaskIsNotTakenForADeadWorker() {
+    SimulatedQuery query = cluster.submit(0, cluster.document(1, 30_000 * MILLIS), 1);
+    cluster.runToEnd();
+    assertThat(query.failed()).isFalse();
+  }
+
+  @Test
+  void aSlowMachineGetsLess() {
+    cluster.worker(0).slowness = 2;
+    for (int i = 0; i < 20; i++) {
+      cluster.submit(i * 250L * MILLIS, document, 1);
+    }
+    cluster.runToEnd();
+    SimulatedQuery last = cluster.queries.getLast();
+    assertThat(tasksOf(stats(last, 0), "w0")).isBetween(6, 11);
+    assertThat(last.waitMillis()).isLessThan(1.15 * idealMillis * 8 / 7.5);
+  }
+
+  @Test
+  void aPauseOfTheCoordinatorItselfCausesNoHedges() {
+    SimulatedQuery query = cluster.submit(0, document, 1);
+    cluster.at(10 * MILLIS, () -> cluster.pauseCoordinator(10_000 * MILLIS));
+    cluster.runToEnd();
+    assertThat(query.failed()).isFalse();
+    assertThat(stats(query, 0).getHedgedTasks()).isZero();
+  }
+
+  @Test
+  void hedgesStayWithinTheirBudgetUnderOverload() {
+    for (int i = 0; i < 400; i++) {
+      cluster.submit(i * 30L * MILLIS, document, 1);
+    }
+    cluster.worker(0).slowness = 3;
+    cluster.runToEnd();
+    int hedges = cluster.queries.stream().mapToInt(query -> query.runs.getFirst().hedged).sum();
+    double faded = 2 * 128 * (1 + cluster.now / HedgeBudget.FADE_NANOS);
+    assertThat((double) hedges).isPositive().isLessThan(0.1 * cluster.firstAttempts + faded);
+    assertThat(cluster.queries).noneMatch(SimulatedQuery::failed);
+  }
+
+  @Test
+  void aShortQueryOvertakesALongOne() {
+    SimulatedQuery slow = cluster.submit(0, cluster.document(128, 300 * MILLIS), 1);
+    SimulatedQuery quick = cluster.submit(700 * MILLIS, document, 1);
+    cluster.runToEnd();
+    assertThat(quick.waitMillis()).isLessThan(2 * idealMillis);
+    assertThat(slow.waitMillis()).isGreaterThan(4_000);
+  }
+
+  @Test
+  void equalQueriesFinishInOrderRatherThanAllLate() {
+    for (int i = 0; i < 5; i++) {
+      cluster.submit(i * 5L * MILLIS, document, 1);
+    }
+    cluster.runToEnd();
+    double mean = cluster.queries.stream().mapToDouble(SimulatedQuery::waitMillis).sum() / 5;
+    assertThat(mean).isLessThan(3.8 * idealMillis);
+  }
+
+  @Test
+  void aThousandWorkersGetOneCallEach() {
+    SimulatedCluster large = new SimulatedCluster(1, 1_000, 1, HedgePolicy.DEFAULT);
+    SimulatedQuery query = large.submit(0, large.document(16_000, 3 * MILLIS), 1);
+    large.runToEnd();
+    assertThat(query.runs.getFirst().firstCalls).isEqualTo(1_000);
+    assertThat(query.waitMillis()).isLessThan(1.2 * 16 * 3);
+  }
+
+  @Test
+  void theFirstTasksErrorIsReportedWhicheverArrivesFirst() {
+    List<Call> calls = new ArrayList<>();
+    Network network =
+        new Network() {
+          @Override
+          public void send(Call call) {
+            calls.add(call);
+          }
+
+          @Override
+          public void cancel(Call call) {}
+        };
+    Scheduler scheduler = new Scheduler(() -> 0, network, HedgePolicy.DEFAULT);
+    List<Superstep.Task> tasks =
+        List.of(new Superstep.Task(0, new byte[0]), new Superstep.Task(1, new byte[0]));
+    SuperstepRun run =
+        scheduler.start(new Job("q", document, 0), new Superstep(1, new byte[0], tasks));
+    for (Call call : calls.reversed()) {
+      for (int slot : call.tasks()) {
+        var error = SpinecutException.invalid("LIMIT", "task " + slot);
+        scheduler.received(call, List.of(new Outcome.Failed(slot, error)));
+      }
+    }
+    assertThat(calls).hasSize(2);
+    assertThat(run.result().exceptionNow()).hasMessage("task 0");
+  }
+}

@@ -1,0 +1,420 @@
+package io.spinecut.cluster.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.query.Superstep;
+import io.spinecut.tree.SpinecutException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The real {@link Scheduler} and {@link TaskQueue} on a simulated clock, network and workers,
+ * driven by one seed. The invariants about single calls are checked here, as the calls are made.
+ */
+final class SimulatedCluster implements Network {
+  static final long MILLIS = 1_000_000;
+
+  private record Event(long time, long order, Runnable action) {}
+
+  private record Attempt(SuperstepRun run, int slot, String worker) {}
+
+  final Random random;
+  final Scheduler scheduler;
+  final Map<String, Worker> workers = new LinkedHashMap<>();
+  final List<SimulatedQuery> queries = new ArrayList<>();
+  long now;
+
+  /** The chance that a batch arrives twice. */
+  double duplicates;
+
+  /** Results that reached the scheduler after another copy's, or twice. */
+  int surplusResults;
+
+  long firstAttempts;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
+  private final Map<Call, Served> served = new HashMap<>();
+  private final Set<Attempt> attempts = new HashSet<>();
+  private final Set<Attempt> delivered = new HashSet<>();
+  private long order;
+  private long coordinatorPausedUntil;
+  private boolean ticking;
+
+  SimulatedCluster(long seed, int workerCount, int threads, HedgePolicy policy) {
+    random = new Random(seed);
+    scheduler = new Scheduler(() -> now, this, policy);
+    for (int i = 0; i < workerCount; i++) {
+      workers.put("w" + i, new Worker("w" + i, threads));
+    }
+  }
+
+  Worker worker(int index) {
+    return worker("w" + index);
+  }
+
+  Worker worker(String id) {
+    return java.util.Objects.requireNonNull(workers.get(id));
+  }
+
+  void at(long time, Runnable action) {
+    events.add(new Event(Math.max(time, now), order++, action));
+  }
+
+  void runToEnd() {
+    for (Event event = events.poll(); event != null; event = events.poll()) {
+      now = event.time();
+      assertThat(now).as("EveryQueryEnds").isLessThan(3_600_000 * MILLIS);
+      event.action().run();
+    }
+  }
+
+  void pauseCoordinator(long nanos) {
+    coordinatorPausedUntil = Math.max(coordinatorPausedUntil, now + nanos);
+  }
+
+  /** Pings every worker four times a second, as a coordinator does. */
+  void heartbeatsUntil(long end) {
+    for (long time = 0; time < end; time += 250 * MILLIS) {
+      at(
+          time,
+          () ->
+              workers.forEach((id, worker) -> {
+                if (worker.dead || worker.pausedUntil <= now && worker.cutUntil <= now) {
+                  scheduler.setReachable(id, !worker.dead);
+                }
+              }));
+    }
+  }
+
+  /** A document whose chunks each have three copies, drawn at random. */
+  Document document(int chunks, long taskNanos) {
+    List<List<Locations.Holder>> holders = new ArrayList<>();
+    List<Worker> all = new ArrayList<>(workers.values());
+    long[] costs = new long[chunks];
+    for (int chunk = 0; chunk < chunks; chunk++) {
+      Collections.shuffle(all, random);
+      holders.add(all.stream().limit(3).map(w -> new Locations.Holder(w.id, w.threads)).toList());
+      costs[chunk] = (long) (taskNanos * (0.5 + random.nextDouble()));
+    }
+    return new Document(holders, costs);
+  }
+
+  /** A chunk's cost is its time in nanoseconds on a worker of ordinary speed. */
+  record Document(List<List<Holder>> copies, long[] costs) implements Locations {
+    @Override
+    public String upload() {
+      return "upload";
+    }
+
+    @Override
+    public int checksum(int chunk) {
+      return 0;
+    }
+
+    @Override
+    public long cost(int chunk) {
+      return costs[chunk];
+    }
+
+    @Override
+    public List<Holder> holders(int chunk) {
+      return copies.get(chunk);
+    }
+  }
+
+  SimulatedQuery submit(long time, Document document, int supersteps) {
+    SimulatedQuery query = new SimulatedQuery("q" + queries.size(), document, supersteps, time);
+    queries.add(query);
+    at(time, () -> onCoordinator(query::startSuperstep));
+    return query;
+  }
+
+  /** What a task returns, wherever it runs. */
+  static byte[] output(String query, int superstep, int chunk) {
+    return ByteBuffer.allocate(12).putInt(query.hashCode()).putInt(superstep).putInt(chunk).array();
+  }
+
+  /** A query of a fixed number of supersteps over every chunk. */
+  final class SimulatedQuery {
+    final String id;
+    final Document document;
+    final int supersteps;
+    final long submitted;
+    final List<SuperstepRun> runs = new ArrayList<>();
+    long ended = -1;
+    Consumer<SuperstepRun> onSuperstep = _ -> {};
+    private final Job job;
+
+    SimulatedQuery(String id, Document document, int supersteps, long submitted) {
+      this.id = id;
+      this.document = document;
+      this.supersteps = supersteps;
+      this.submitted = submitted;
+      this.job = new Job(id, document, submitted);
+    }
+
+    double waitMillis() {
+      return (ended - submitted) / 1e6;
+    }
+
+    boolean failed() {
+      return runs.getLast().result().isCompletedExceptionally();
+    }
+
+    private void startSuperstep() {
+      List<Superstep.Task> tasks =
+          IntStream.range(0, document.costs().length)
+              .mapToObj(chunk -> new Superstep.Task(chunk, new byte[0]))
+              .toList();
+      SuperstepRun run =
+          scheduler.start(job, new Superstep(2 * runs.size() + 1, new byte[0], tasks));
+      runs.add(run);
+      onSuperstep.accept(run);
+      var _ =
+          run.result()
+              .whenComplete((_, failure) -> {
+                if (failure != null || runs.size() == supersteps) {
+                  ended = now;
+                } else {
+                  at(now + MILLIS / 10, () -> onCoordinator(this::startSuperstep));
+                }
+              });
+      if (!ticking) {
+        ticking = true;
+        tick();
+      }
+    }
+  }
+
+  private void tick() {
+    at(
+        now + Scheduler.TICK_NANOS,
+        () ->
+            onCoordinator(() -> {
+              scheduler.tick();
+              ticking = !scheduler.isIdle();
+              if (ticking) {
+                tick();
+              }
+            }));
+  }
+
+  private void onCoordinator(Runnable action) {
+    if (now < coordinatorPausedUntil) {
+      at(coordinatorPausedUntil, () -> onCoordinator(action));
+    } else {
+      action.run();
+    }
+  }
+
+  private long latency() {
+    return MILLIS / 10 + random.nextLong(MILLIS / 5);
+  }
+
+  @Override
+  public void send(Call call) {
+    assertThat(call.run.result()).as("NothingIsSentAfterTheEnd").isNotDone();
+    for (int slot : call.tasks()) {
+      if (!attempts.add(new Attempt(call.run, slot, call.worker()))) {
+        throw new AssertionError("OneAttemptOnEachCopy");
+      }
+      int chunk = call.superstep().tasks().get(slot).chunk();
+      if (call.job().locations().holders(chunk).stream()
+          .noneMatch(holder -> holder.worker().equals(call.worker()))) {
+        throw new AssertionError("TasksGoOnlyToCopies");
+      }
+    }
+    firstAttempts += call.first ? call.tasks().length : 0;
+    Served serving = new Served(call, worker(call.worker()));
+    served.put(call, serving);
+    serving.toWorker(() -> serving.worker.accept(serving));
+  }
+
+  @Override
+  public void cancel(Call call) {
+    Served serving = java.util.Objects.requireNonNull(served.get(call));
+    assertThat(serving.cancelled).as("CancelledOnce").isFalse();
+    serving.cancelled = true;
+    serving.toWorker(serving::finish);
+  }
+
+  /** Whether each call has been cancelled, has broken, or has had all of its results read. */
+  boolean everyCallIsAccountedFor() {
+    return served.values().stream()
+        .allMatch(each -> each.cancelled || each.broken || each.read >= each.tasks.length);
+  }
+
+  private final class Served {
+    final Call call;
+    final Worker worker;
+    final int[] tasks;
+    final List<Outcome> batch = new ArrayList<>();
+    Runnable dequeue = () -> {};
+    boolean cancelled;
+    boolean broken;
+    boolean over;
+    int ended;
+    int read;
+
+    /** When the latest message in each direction arrives: a connection keeps them in order. */
+    private long outbound;
+
+    private long inbound;
+
+    Served(Call call, Worker worker) {
+      this.call = call;
+      this.worker = worker;
+      this.tasks = call.tasks();
+    }
+
+    void toWorker(Runnable action) {
+      outbound = Math.max(outbound, Math.max(now, worker.cutUntil) + latency());
+      at(outbound, () -> worker.whenAwake(action));
+    }
+
+    void toCoordinator(Runnable action) {
+      inbound = Math.max(inbound, Math.max(now, worker.cutUntil) + latency());
+      at(inbound, () -> onCoordinator(action));
+    }
+
+    void sendBatch() {
+      List<Outcome> outcomes = List.copyOf(batch);
+      batch.clear();
+      for (int times = random.nextDouble() < duplicates ? 2 : 1; times > 0; times--) {
+        toCoordinator(() -> {
+          read += outcomes.size();
+          for (Outcome outcome : outcomes) {
+            boolean isOutput = outcome instanceof Outcome.Output;
+            if (isOutput && !delivered.add(new Attempt(call.run, outcome.slot(), ""))) {
+              surplusResults++;
+            }
+          }
+          scheduler.received(call, outcomes);
+        });
+      }
+    }
+
+    void keepSending() {
+      at(
+          now + TaskService.BATCH_NANOS,
+          () ->
+              worker.whenAwake(() -> {
+                if (!over) {
+                  sendBatch();
+                  keepSending();
+                }
+              }));
+    }
+
+    void finish() {
+      over = true;
+      dequeue.run();
+      worker.calls.remove(this);
+    }
+
+    void breakOff() {
+      finish();
+      toCoordinator(() -> {
+        broken = true;
+        scheduler.ended(call, SpinecutException.unavailable("NODE_UNREACHABLE", "reset"));
+      });
+    }
+  }
+
+  /** A worker and its faults. */
+  final class Worker {
+    final String id;
+    final int threads;
+    final Set<Integer> corruptChunks = new HashSet<>();
+    double slowness = 1;
+    boolean dead;
+    long pausedUntil;
+
+    /** Until then it runs, but what it sends and is sent is held up. */
+    long cutUntil;
+
+    long busyNanos;
+    private final List<Served> calls = new ArrayList<>();
+    private final TaskQueue<Served> queue;
+
+    Worker(String id, int threads) {
+      this.id = id;
+      this.threads = threads;
+      this.queue = new TaskQueue<>(threads);
+    }
+
+    void kill() {
+      dead = true;
+      List.copyOf(calls).forEach(Served::breakOff);
+    }
+
+    private void whenAwake(Runnable action) {
+      if (now < pausedUntil) {
+        at(pausedUntil, () -> whenAwake(action));
+      } else {
+        action.run();
+      }
+    }
+
+    private void accept(Served serving) {
+      if (dead) {
+        serving.breakOff();
+      } else if (!serving.over) {
+        var entry = queue.add(serving, serving.tasks.length, serving.call.job().startNanos());
+        serving.dequeue = () -> queue.remove(entry);
+        calls.add(serving);
+        serving.keepSending();
+        startTasks();
+      }
+    }
+
+    private void startTasks() {
+      for (var turn = queue.next(now); turn != null; turn = queue.next(now)) {
+        TaskQueue.Turn<Served> started = turn;
+        Served serving = turn.entry().call;
+        int slot = serving.tasks[turn.task()];
+        long cost = serving.call.job().locations().cost(slot);
+        long nanos = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
+        busyNanos += nanos;
+        at(now + nanos, () -> whenAwake(() -> endTask(started, slot, nanos)));
+      }
+    }
+
+    private void endTask(TaskQueue.Turn<Served> turn, int slot, long nanos) {
+      queue.ended(turn, now);
+      Served serving = turn.entry().call;
+      if (!serving.over) {
+        Call call = serving.call;
+        boolean corrupt = corruptChunks.contains(slot);
+        serving.batch.add(
+            corrupt
+                ? new Outcome.Failed(
+                    slot,
+                    new SpinecutException(
+                        SpinecutException.Kind.CORRUPT, "CORRUPT", "bad checksum"))
+                : new Outcome.Output(
+                    slot, output(call.job().queryId(), call.superstep().number(), slot), nanos));
+        if (++serving.ended == serving.tasks.length) {
+          serving.finish();
+        }
+        if (serving.over || corrupt) {
+          serving.sendBatch();
+        }
+      }
+      startTasks();
+    }
+  }
+}
