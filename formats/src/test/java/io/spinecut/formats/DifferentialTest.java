@@ -40,7 +40,7 @@ class DifferentialTest {
   @EnumSource
   void damagedSamplesHaveOneOutcome(Format format) {
     var random = new Random(format.ordinal());
-    List<String> samples = Samples.of(format).stream().filter(text -> !text.isEmpty()).toList();
+    List<String> samples = Samples.of(format);
     for (int i = 0; i < MUTATIONS; i++) {
       byte[] source = samples.get(random.nextInt(samples.size())).getBytes(UTF_8);
       for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {

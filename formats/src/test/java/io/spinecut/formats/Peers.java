@@ -82,7 +82,7 @@ final class Peers {
   private static String jackson(byte[] source, boolean lines) throws IOException {
     String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(source)).toString();
     text = text.startsWith("\ufeff") ? text.substring(1) : text;
-    if (!lines) {
+    if (!lines || source.length == 0) {
       return jackson(text, "json");
     }
     var nodes = new StringBuilder("(json:array");

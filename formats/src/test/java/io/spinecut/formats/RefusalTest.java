@@ -38,7 +38,8 @@ class RefusalTest {
           JSON  | {"a":[1]                  | TRUNCATED Line 1, byte 8       | still open: 1
           JSON  | {}~{}                     | MALFORMED_JSON Line 2, byte 3  | --format jsonl
           JSONL | {}~{"a":[1,~{}            | MALFORMED_JSON Line 2, byte 11 | ends inside a value
-          JSONL | {},~{}                    | MALFORMED_JSON Line 1, byte 2  | end of the line
+          JSONL | {},~{}                    | MALFORMED_JSON Line 1, byte 2  | a line feed
+          JSONL | ``                        | TRUNCATED Line 1, byte 0       | without a value
           """)
   void namesThePlaceAndTheCause(Format format, String source, String start, String cause) {
     assertThat(Cuts.everywhere(source.replace('~', '\n'), format))

@@ -31,7 +31,7 @@ final class Samples {
               + "[\"\\\\\\\\\",{\"x\":[1,2,{\"y\":\"]\"}]}],{\"z\":[[],[[]]]}]");
 
   static final List<String> JSONL =
-      List.of("", "1\n2", "{\"a\":[1,{\"b\":2}]}\r\n\n  [\"x\",[]] \n\"s\"\nnull\n{\"a\":{}}\n");
+      List.of("\n", "1\n2", "{\"a\":[1,{\"b\":2}]}\r\n\n  [\"x\",[]] \n\"s\"\nnull\n{\"a\":{}}\n");
 
   private Samples() {}
 

@@ -107,7 +107,8 @@ public final class JsonTokenizer extends Tokenizer {
       }
     }
     if (slice.isLast()) {
-      if (depth() != 0 || (state == AT_TOP && !lines)) {
+      // An empty file is more likely a failed export than JSON Lines with no lines.
+      if (depth() != 0 || (state == AT_TOP && !lines) || slice.to().offset() == 0) {
         String cause = depth() == 0 ? "without a value" : "with brackets still open: " + depth();
         throw new Malformed(end, "TRUNCATED", "the input ends " + cause);
       }
@@ -131,7 +132,8 @@ public final class JsonTokenizer extends Tokenizer {
     }
     if (state != AT_TOP) {
       String hint = "; if the file has one value on each line, give --format jsonl";
-      Malformed failure = expected(in, at, lines ? "the end of the line" : "the end of the input");
+      Malformed failure =
+          expected(in, at, lines ? "a line feed after the value" : "the end of the input");
       throw lines ? failure : new Malformed(at, SYNTAX, failure.reason() + hint);
     }
     return lines ? value(ITEM, 0, 1, at) : value(ROOT, 0, 4, at);
@@ -166,7 +168,7 @@ public final class JsonTokenizer extends Tokenizer {
 
   private int item(int at) {
     if (typeOf(in[at]) == JsonType.NONE) {
-      throw expected(in, at, "a quoted key or a value");
+      throw notAValue(at, "a quoted key or a value");
     }
     require(JsonType.ARRAY, at);
     return value(ITEM, 0, 1, at);
@@ -209,7 +211,7 @@ public final class JsonTokenizer extends Tokenizer {
     byte first = in[at];
     JsonType type = typeOf(first);
     if (type == JsonType.NONE) {
-      throw expected(in, at, "a value");
+      throw notAValue(at, "a value");
     }
     sink.openElement(name, nameStart, nameEnd, type);
     if ((first | 0x20) == '{') {
@@ -239,6 +241,18 @@ public final class JsonTokenizer extends Tokenizer {
     sink.closeNode();
     state = AFTER_VALUE;
     return next;
+  }
+
+  private Malformed notAValue(int at, String wanted) {
+    String hint =
+        switch (in[at]) {
+          case '/', '#' -> "; JSON has no comments";
+          case 'N', 'I' -> "; JSON has no NaN, Infinity or None";
+          case '\'' -> "; JSON strings take double quotes";
+          case ']', '}' -> "; a value is missing, or the last comma is one too many";
+          default -> "";
+        };
+    return new Malformed(at, SYNTAX, expected(in, at, wanted).reason() + hint);
   }
 
   private static JsonType typeOf(byte first) {

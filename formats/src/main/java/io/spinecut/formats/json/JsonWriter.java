@@ -39,6 +39,7 @@ public final class JsonWriter implements DocumentVisitor {
   private long depth;
   private boolean inObject;
   private boolean afterValue;
+  private boolean wroteLine;
 
   public JsonWriter(Output out, boolean lines) {
     this.out = out;
@@ -89,6 +90,9 @@ public final class JsonWriter implements DocumentVisitor {
 
   @Override
   public void close(Label label) {
+    if (label.kind() == NodeKind.DOCUMENT && !wroteLine) {
+      out.write('\n');
+    }
     if (label.kind() != NodeKind.ELEMENT || (lines && depth == 1)) {
       return;
     }
@@ -103,6 +107,7 @@ public final class JsonWriter implements DocumentVisitor {
     afterValue = depth > (lines ? 1 : 0);
     if (!afterValue) {
       out.write('\n');
+      wroteLine = true;
     }
   }
 
