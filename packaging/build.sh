@@ -63,7 +63,8 @@ run_maven() {
   touch "$root/target/build.started"
   build=$(sources_checksum)
   lib=$dist/$build
-  if ! (cd "$root" && JAVA_HOME=$jdk mvn -B -q -T1C -Dquick -DskipTests -Ddist package) \
+  if ! JAVA_HOME=$jdk MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
+    mvn -f "$root/pom.xml" -B -q -T2 -Dquick -Dmaven.test.skip -Ddist package \
     </dev/null >"$log" 2>&1; then
     grep -a ERROR "$log" | head -n 30 >&2 || true
     echo "spinecut: the build failed; see $log. SPINECUT_NO_BUILD=1 runs the last good one." >&2

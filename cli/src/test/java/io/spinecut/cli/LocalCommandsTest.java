@@ -1,0 +1,99 @@
+package io.spinecut.cli;
+
+import static io.spinecut.cli.Execution.TRY_AGAIN;
+import static io.spinecut.cli.Execution.USAGE;
+import static io.spinecut.cli.Execution.WRONG_INPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that need no cluster, and the exit statuses. */
+class LocalCommandsTest {
+  @TempDir Path folder;
+
+  private Shell shell() {
+    return new Shell(Map.of("SPINECUT_DIR", folder.resolve("cluster").toString()), "");
+  }
+
+  @Test
+  void everyCommandHasHelpWithAnExample() {
+    List<String> commands =
+        shell().output("--help").lines()
+            .dropWhile(line -> !line.equals("Commands:"))
+            .skip(1)
+            .takeWhile(line -> !line.isEmpty())
+            .filter(line -> !line.startsWith("   "))
+            .map(line -> line.strip().split(" ")[0])
+            .filter(name -> !name.equals("bench"))
+            .toList();
+    assertThat(commands).contains("demo", "query", "completion");
+    for (String command : commands) {
+      assertThat(shell().output(command, "--help")).containsSubsequence("Examples:", command);
+    }
+    assertThat(shell().output("completion")).contains("--chunk-size", "caterpillar");
+  }
+
+  @Test
+  void evaluatesAGeneratedDocumentHoweverItIsCut() {
+    String chain = shell().output("generate", "--shape", "chain", "--items", "5000");
+    for (String size : List.of("100", "1MiB")) {
+      assertThat(shell().withInput(chain).output("eval", "-", "count(//*)", "--chunk-size", size))
+          .isEqualTo("5000\n");
+    }
+  }
+
+  @Test
+  void takesTheFormatFromTheNameAndTheQueryFromStandardInput() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.json"), "{\"é\": [0.1, 0.2]}");
+    assertThat(shell().withInput("sum(//é/_)").output("eval", file.toString(), "-"))
+        .isEqualTo("0.3\n");
+  }
+
+  @Test
+  void printsEveryRowOfALongAnswerOrThoseAskedFor() {
+    List<String> numbers = IntStream.range(0, 25_000).mapToObj(Integer::toString).toList();
+    Shell shell = shell().withInput("<r><n>" + String.join("</n><n>", numbers) + "</n></r>");
+    assertThat(shell.output("eval", "-", "//n/string()").lines().toList()).isEqualTo(numbers);
+    assertThat(shell.output("eval", "-", "//n/string()", "--offset", "9999", "--limit", "2"))
+        .isEqualTo("9999\n10000\n");
+  }
+
+  @Test
+  void wrongInputIsStatusOne() {
+    assertThat(shell().withInput("<a><b></a>").error(WRONG_INPUT, "eval", "-", "count(//a)"))
+        .contains("MISMATCHED_TAG");
+    assertThat(shell().error(WRONG_INPUT, "explain", "count(//a[")).contains("^");
+    assertThat(shell().error(WRONG_INPUT, "eval", folder.resolve("absent").toString(), "1"))
+        .contains("no such file");
+  }
+
+  @Test
+  void wrongUsageIsStatusTwo() {
+    assertThat(shell().error(USAGE)).contains("--help");
+    assertThat(shell().error(USAGE, "qeury")).contains("query");
+    assertThat(shell().error(USAGE, "generate", "--shape", "ring", "--size", "1")).contains("chain");
+    assertThat(shell().error(USAGE, "up", "--workers", "2")).contains("3 workers");
+    assertThat(shell().error(USAGE, "ls")).contains("spinecut up");
+  }
+
+  @Test
+  void aClusterOutOfReachIsStatusSeventyFive() throws IOException {
+    try (Socket reserved = new Socket()) {
+      reserved.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      String url = "http://127.0.0.1:" + reserved.getLocalPort();
+      var environment =
+          Map.of("SPINECUT_URL", url, "SPINECUT_TOKEN", "any", "SPINECUT_RETRY_SECONDS", "0");
+      assertThat(new Shell(environment, "").error(TRY_AGAIN, "query", "d", "1")).contains(url);
+    }
+  }
+}
