@@ -66,7 +66,7 @@ run_maven() {
   if ! JAVA_HOME=$jdk MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
     mvn -f "$root/pom.xml" -B -q -T2 -Dquick -Dmaven.test.skip -Ddist package \
     </dev/null >"$log" 2>&1; then
-    grep -a ERROR "$log" | head -n 30 >&2 || true
+    grep -a ERROR "$log" | head -n 10 >&2 || true
     echo "spinecut: the build failed; see $log. SPINECUT_NO_BUILD=1 runs the last good one." >&2
     exit 70
   fi

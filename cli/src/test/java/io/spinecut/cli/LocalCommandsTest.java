@@ -28,7 +28,9 @@ class LocalCommandsTest {
   @Test
   void everyCommandHasHelpWithAnExample() {
     List<String> commands =
-        shell().output("--help").lines()
+        shell()
+            .output("--help")
+            .lines()
             .dropWhile(line -> !line.equals("Commands:"))
             .skip(1)
             .takeWhile(line -> !line.isEmpty())
@@ -81,7 +83,8 @@ class LocalCommandsTest {
   void wrongUsageIsStatusTwo() {
     assertThat(shell().error(USAGE)).contains("--help");
     assertThat(shell().error(USAGE, "qeury")).contains("query");
-    assertThat(shell().error(USAGE, "generate", "--shape", "ring", "--size", "1")).contains("chain");
+    assertThat(shell().error(USAGE, "generate", "--shape", "ring", "--size", "1"))
+        .contains("chain");
     assertThat(shell().error(USAGE, "up", "--workers", "2")).contains("3 workers");
     assertThat(shell().error(USAGE, "ls")).contains("spinecut up");
   }

@@ -22,6 +22,7 @@ public final class Commands {
           "export",
           "ls",
           "rm",
+          "keep",
           "status",
           "generate",
           "bench",
@@ -30,6 +31,7 @@ public final class Commands {
           "workers",
           "token",
           "drain",
+          "forget",
           "catalog",
           "completion");
 
@@ -71,6 +73,8 @@ public final class Commands {
       case "export" -> new ExportCommand(terminal);
       case "ls" -> new ListCommand(terminal);
       case "rm" -> new RemoveCommand(terminal);
+      case "keep" -> new KeepCommand(terminal);
+      case "forget" -> new ForgetCommand(terminal);
       case "status" -> new StatusCommand(terminal);
       case "generate" -> new GenerateCommand(terminal);
       case "bench" -> new BenchEntry();

@@ -5,9 +5,8 @@ import io.spinecut.cli.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +16,9 @@ import picocli.CommandLine.Parameters;
     description = "Show a document's names, counts, value ranges and depth.",
     footer = "  spinecut describe forum")
 final class DescribeCommand extends ClientCommand {
+  private static final int DEPTH_ROWS = 12;
+  private static final int BAR_WIDTH = 40;
+
   @Parameters(paramLabel = "NAME", description = "The document.")
   String document;
 
@@ -49,16 +51,54 @@ final class DescribeCommand extends ClientCommand {
                 ByteSize.format(facts.count("storedBytes")),
                 facts.text("nodes"),
                 facts.text("depth")));
-    printNames(facts.objects("names"));
+    printNames(facts);
+    terminal.println("");
+    printDepths(facts.objects("depths"));
   }
 
-  private void printNames(List<JsonObject> names) throws IOException {
-    Set<String> columns = new LinkedHashSet<>();
-    names.forEach(name -> columns.addAll(name.members().keySet()));
-    TextTable table = new TextTable(List.copyOf(columns));
-    for (JsonObject name : names) {
-      table.add(columns.stream().map(column -> name.optionalText(column).orElse("")).toList());
+  private void printNames(JsonObject facts) throws IOException {
+    var table = new TextTable("name", "count", "numbers", "minimum", "maximum", "JSON types");
+    for (JsonObject name : facts.objects("names")) {
+      table.row(
+          step(name),
+          name.text("count") + (name.flag("complete") ? "" : "+"),
+          name.count("numbers") == 0 ? "" : name.text("numbers"),
+          name.optionalText("minimum").orElse(""),
+          name.optionalText("maximum").orElse(""),
+          String.join(" ", name.texts("types").stream().filter(t -> !t.equals("none")).toList()));
     }
     table.print(terminal);
+    if (facts.count("unlistedNodes") > 0) {
+      terminal.println("and " + facts.count("unlistedNodes") + " nodes with rarer names");
+    }
+  }
+
+  /** As a query would name it. */
+  private static String step(JsonObject name) {
+    return switch (name.text("kind")) {
+      case "element" -> name.text("name");
+      case "attribute" -> "@" + name.text("name");
+      case "document" -> "/";
+      default -> name.text("kind").replace('_', '-') + "(" + name.text("name") + ")";
+    };
+  }
+
+  /** A histogram, with neighbouring bands joined so that it fits a screen. */
+  private void printDepths(List<JsonObject> bands) throws IOException {
+    int joined = Math.max(1, Math.ceilDiv(bands.size(), DEPTH_ROWS));
+    List<List<JsonObject>> rows = bands.stream().gather(Gatherers.windowFixed(joined)).toList();
+    long most = rows.stream().mapToLong(DescribeCommand::elements).reduce(1, Math::max);
+    var table = new TextTable("depth", "elements", "");
+    for (List<JsonObject> row : rows) {
+      long from = row.getFirst().number("from");
+      long to = row.getLast().number("to");
+      String bar = "#".repeat((int) Math.ceilDiv(elements(row) * BAR_WIDTH, most));
+      table.row(from == to ? "" + from : from + "-" + to, elements(row), bar);
+    }
+    table.print(terminal);
+  }
+
+  private static long elements(List<JsonObject> bands) {
+    return bands.stream().mapToLong(band -> band.number("elements")).sum();
   }
 }

@@ -11,7 +11,9 @@ import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     description = "Write a synthetic document to standard output.",
@@ -24,11 +26,23 @@ final class GenerateCommand extends BaseCommand {
       names = "--shape",
       required = true,
       paramLabel = "SHAPE",
+      converter = ShapeName.class,
       description = "One of ${COMPLETION-CANDIDATES}.")
   Shape shape;
 
   @ArgGroup(multiplicity = "1")
   Extent extent;
+
+  static final class ShapeName implements ITypeConverter<Shape> {
+    @Override
+    public Shape convert(String name) {
+      try {
+        return Shape.named(name);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
 
   static final class Extent {
     @Option(

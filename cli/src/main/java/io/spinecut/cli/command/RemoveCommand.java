@@ -1,8 +1,11 @@
 package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
+import io.spinecut.client.Request;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(description = "Remove a document with all its versions.", footer = "  spinecut rm forum")
@@ -10,12 +13,19 @@ final class RemoveCommand extends ClientCommand {
   @Parameters(paramLabel = "NAME", description = "The document.")
   String document;
 
+  @Option(names = "--version", paramLabel = "N", description = "Remove only this version.")
+  @Nullable Long version;
+
   RemoveCommand(Terminal terminal) {
     super(terminal);
   }
 
   @Override
   protected void run() throws IOException {
-    client().remove(document);
+    if (version == null) {
+      client().remove(document);
+    } else {
+      client().call(new Request("DELETE", "documents", document).parameter("version", version));
+    }
   }
 }

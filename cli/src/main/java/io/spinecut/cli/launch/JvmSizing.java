@@ -16,7 +16,7 @@ public record JvmSizing(
     int cores, long memoryBytes, long workerHeapBytes, List<String> extraFlags) {
   public static final long DEFAULT_WORKER_HEAP_BYTES = 256L << 20;
 
-  private static final List<String> COMMON =
+  static final List<String> COMMON =
       List.of(
           "--add-modules=jdk.incubator.vector",
           "--enable-native-access=ALL-UNNAMED",

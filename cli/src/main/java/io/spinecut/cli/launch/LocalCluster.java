@@ -84,7 +84,7 @@ public final class LocalCluster {
     }
   }
 
-  private void writeClusterFile() throws IOException {
+  void writeClusterFile() throws IOException {
     String token = Files.readString(secrets().resolve(ClusterSecrets.ADMIN_TOKEN)).strip();
     List<String> urls = coordinators().stream().map(LocalCluster::url).toList();
     ClusterFile.write(group.dir(), urls, token, group.nodes());
@@ -103,7 +103,7 @@ public final class LocalCluster {
     return group.dir().resolve("secrets");
   }
 
-  private void define() throws IOException {
+  void define() throws IOException {
     Ports ports = new Ports();
     Path bootstrapped = group.dir().resolve("config/bootstrapped");
     boolean isNew = !Files.exists(bootstrapped);
@@ -172,20 +172,25 @@ public final class LocalCluster {
 
   /** Returns once every coordinator answers, and each of them sees every node up. */
   public void awaitReady() throws IOException, InterruptedException {
-    List<NodeProcess> nodes = group.nodes();
+    awaitReady(group.nodes());
+  }
+
+  /** Gives up if one of the watched processes ends. */
+  void awaitReady(List<NodeProcess> watched) throws IOException, InterruptedException {
     String token = clientSettings().token();
     for (NodeProcess coordinator : coordinators()) {
       var settings = ClientSettings.of(List.of(url(coordinator)), token);
-      awaitReady(new SpinecutClient(settings.withPatience(Duration.ZERO)), nodes);
+      awaitReady(new SpinecutClient(settings.withPatience(Duration.ZERO)), watched);
     }
   }
 
-  private void awaitReady(SpinecutClient client, List<NodeProcess> nodes)
+  private void awaitReady(SpinecutClient client, List<NodeProcess> watched)
       throws IOException, InterruptedException {
+    List<NodeProcess> nodes = group.nodes();
     int fewestMissing = Integer.MAX_VALUE;
     long progressNanos = System.nanoTime();
     while (true) {
-      NodeGroup.requireRunning(nodes);
+      NodeGroup.requireRunning(watched);
       String trouble;
       try {
         Set<String> missing = missing(client.status(), nodes);
@@ -204,7 +209,7 @@ public final class LocalCluster {
         throw SpinecutException.unavailable(
             "NOT_READY", trouble + "; the logs are in " + group.dir().resolve("logs"));
       }
-      Thread.sleep(100);
+      Thread.sleep(200);
     }
   }
 

@@ -78,11 +78,6 @@ public final class NodeGroup {
     return Files.exists(configFile(id));
   }
 
-  /** Takes a node out of the group. Its data and its log stay. */
-  public void forget(String id) throws IOException {
-    Files.delete(configFile(id));
-  }
-
   public NodeProcess node(String id) {
     return new NodeProcess(
         configFile(id), dir.resolve("run/" + id + ".pid"), dir.resolve("logs/" + id + ".log"));
@@ -115,10 +110,13 @@ public final class NodeGroup {
   public List<NodeProcess> start(List<NodeProcess> nodes, JvmSizing sizing, boolean detached)
       throws IOException, InterruptedException {
     int workers = nodes(Role.WORKER).size();
+    List<String> archive = ClassArchive.flags(nodes.size());
     List<NodeProcess> started = new ArrayList<>();
     for (NodeProcess node : nodes) {
       if (!node.isRunning()) {
-        node.start(sizing.flags(node.role(), workers), detached);
+        List<String> flags = new ArrayList<>(archive);
+        flags.addAll(sizing.flags(node.role(), workers));
+        node.start(flags, detached);
         started.add(node);
       }
     }

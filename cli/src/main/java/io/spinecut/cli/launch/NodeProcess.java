@@ -83,7 +83,7 @@ public final class NodeProcess {
     if (detached) {
       command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(java());
     command.add(mark());
     command.addAll(flags);
     command.addAll(List.of("-cp", classPath(), Main.class.getName()));
@@ -108,7 +108,11 @@ public final class NodeProcess {
     return process.info().command().orElse("").endsWith("/java") && isMarked(process);
   }
 
-  private static String classPath() {
+  static String java() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  static String classPath() {
     List<String> entries = new ArrayList<>();
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator)) {
       entries.add(Path.of(entry).toAbsolutePath().toString());

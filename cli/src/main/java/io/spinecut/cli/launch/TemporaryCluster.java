@@ -44,6 +44,14 @@ public final class TemporaryCluster implements AutoCloseable {
     destroy();
   }
 
+  static void deleteTree(Path dir) throws IOException {
+    try (var files = Files.walk(dir)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
   private synchronized void destroy() {
     Path dir = cluster.group().dir();
     if (!Files.exists(dir)) {
@@ -51,11 +59,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     try {
       cluster.group().kill();
-      try (var files = Files.walk(dir)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      deleteTree(dir);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -1,0 +1,51 @@
+package io.spinecut.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.launch.ClusterPlan;
+import io.spinecut.cli.launch.TemporaryCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+  @TempDir Path folder;
+
+  private static List<String> bench(Path dir, String line) {
+    List<String> arguments = new ArrayList<>(List.of(line.split(" ")));
+    arguments.addAll(List.of("--dir", dir.toString(), "--seed", "1", "--size", "300KB"));
+    var out = new ByteArrayOutputStream();
+    var terminal = new Terminal(InputStream.nullInputStream(), out, System.err, Map.of(), false);
+    assertThat(Bench.run(terminal, arguments.toArray(String[]::new))).isZero();
+    return out.toString(UTF_8).lines().toList();
+  }
+
+  @Test
+  @Timeout(600)
+  void measuresARunningClusterThroughAFaultAndLeavesItAsItWas()
+      throws IOException, InterruptedException {
+    try (var temporary = TemporaryCluster.start(folder, ClusterPlan.ofWorkers(4).withoutWarmup())) {
+      Path dir = temporary.cluster().group().dir();
+      bench(dir, "shapes --shapes chain --ingest-only");
+      List<String> shapes = bench(dir, "shapes --shapes balanced,chain --runs 1 --warmups 0");
+      assertThat(shapes).anyMatch(line -> line.startsWith("worst deep ÷ balanced, Q1 to Q4"));
+      assertThat(shapes.getLast()).matches("slowest median: [0-9.]+ ms");
+
+      List<String> busy = bench(dir, "busy-hour --seconds 4 --fault kill-worker --fault-seconds 2");
+      assertThat(busy).anyMatch(line -> line.startsWith("kill-worker (w"));
+      assertThat(busy.getLast()).matches("busy-hour p99: [0-9.]+ ms");
+      assertThat(temporary.cluster().client().documents())
+          .singleElement()
+          .matches(kept -> kept.document().startsWith("bench-chain"));
+    }
+  }
+}

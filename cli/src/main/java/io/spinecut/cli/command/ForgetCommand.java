@@ -1,0 +1,24 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.Terminal;
+import io.spinecut.client.Request;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Strike a worker or coordinator that is gone for good off the cluster's list.",
+    footer = "  spinecut forget w7")
+final class ForgetCommand extends ClientCommand {
+  @Parameters(paramLabel = "NODE", description = "Its ID, as 'status' shows it.")
+  String node;
+
+  ForgetCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    client().call(new Request("DELETE", "admin", "nodes", node));
+  }
+}

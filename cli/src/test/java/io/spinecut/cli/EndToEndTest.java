@@ -1,0 +1,147 @@
+package io.spinecut.cli;
+
+import static io.spinecut.cli.Execution.TRY_AGAIN;
+import static io.spinecut.cli.Execution.WRONG_INPUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cli.launch.ClusterFile;
+import io.spinecut.cli.launch.NodeGroup;
+import io.spinecut.client.JsonObject;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Workload;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main job through the command line, on a cluster of real processes. */
+@Timeout(600)
+class EndToEndTest {
+  @TempDir static Path folder;
+
+  private static Path dir() {
+    return folder.resolve("a cluster");
+  }
+
+  private static Shell shell() {
+    return new Shell(Map.of("SPINECUT_DIR", dir().toString()), "");
+  }
+
+  private static List<Long> pids() throws IOException {
+    return JsonObject.parse(Files.readAllBytes(ClusterFile.in(dir()))).objects("nodes").stream()
+        .map(node -> node.number("pid"))
+        .toList();
+  }
+
+  @BeforeAll
+  static void up() {
+    shell().output("up", "--workers", "3", "--port", "0", "--no-warmup");
+  }
+
+  @AfterAll
+  static void killAll() throws IOException, InterruptedException {
+    new NodeGroup(dir()).kill();
+  }
+
+  @Test
+  void documentsAndAnswersSurviveKillingEveryProcess() throws IOException, InterruptedException {
+    var deep = new SyntheticDocument(Shape.CATERPILLAR, Notation.XML, 300_000, 0, 7);
+    Path file = Files.write(folder.resolve("deep.xml"), deep.toBytes());
+    shell().output("ingest", "deep", file.toString());
+    Workload workload = Workload.of(deep);
+    askOneOfEach(workload, 0);
+    shell().withInput("<r><a/></r>").output("ingest", "changing", "-");
+    assertThat(shell().output("query", "changing", "count(//a)", "--id", "kept")).isEqualTo("1\n");
+    shell().withInput("<r><a/><a/></r>").output("ingest", "changing", "-");
+
+    List<Long> before = pids();
+    new NodeGroup(dir()).kill();
+    shell().output("up");
+
+    assertThat(pids()).hasSize(8).doesNotContainAnyElementsOf(before);
+    askOneOfEach(workload, 1);
+    assertThat(shell().output("query", "changing", "count(//a)", "--id", "kept")).isEqualTo("1\n");
+    assertThat(shell().output("query", "changing", "count(//a)")).isEqualTo("2\n");
+  }
+
+  private static void askOneOfEach(Workload workload, int variant) {
+    for (QueryClass queryClass : workload.classes()) {
+      CheckedQuery query = workload.query(queryClass, variant);
+      assertThat(shell().output("query", "deep", query.text())).isEqualTo(query.expected() + "\n");
+    }
+  }
+
+  @Test
+  void upRestartsOnlyWhatIsDownAndDownKeepsTheData() throws IOException, InterruptedException {
+    shell().withInput("[1, 2]").output("ingest", "list", "-", "--format", "json");
+    List<Long> before = pids();
+    new NodeGroup(dir()).node("w3").kill();
+    assertThat(shell().output("query", "list", "sum(//_)")).isEqualTo("3\n");
+    shell().output("up");
+    assertThat(pids()).startsWith(before.subList(0, 7).toArray(Long[]::new)).isNotEqualTo(before);
+    assertThat(Files.getPosixFilePermissions(ClusterFile.in(dir())))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+    assertThat(shell().run("down").err()).contains("Stopped 8");
+    assertThat(shell().error(TRY_AGAIN, "ls")).contains("is down");
+    shell().output("up");
+    assertThat(shell().output("export", "list").strip()).isEqualTo("[1,2]");
+  }
+
+  @Test
+  void malformedInputChangesNothing() {
+    shell().withInput("<r>1</r>").output("ingest", "sound", "-");
+    String early = "<r><a></b>" + "<c/>".repeat(5_000_000) + "</r>";
+    assertThat(shell().withInput(early).error(WRONG_INPUT, "ingest", "sound", "-"))
+        .contains("MISMATCHED_TAG");
+    shell().withInput("<r><a>").error(WRONG_INPUT, "ingest", "sound", "-");
+    assertThat(shell().output("query", "sound", "sum(/r)")).isEqualTo("1\n");
+    assertThat(shell().error(WRONG_INPUT, "query", "sound", "count(//a[")).contains("^");
+  }
+
+  @Test
+  void anUploadIdMakesOneVersionAndRemovalEndsIt() throws IOException {
+    Shell shell = shell().withInput("<r><post/></r>");
+    String first = shell.output("ingest", "once", "-", "--id", "upload-1", "--json");
+    String second = shell.output("ingest", "once", "-", "--id", "upload-1", "--json");
+    assertThat(JsonObject.parse(second.getBytes(UTF_8)).number("version"))
+        .isEqualTo(JsonObject.parse(first.getBytes(UTF_8)).number("version"));
+    assertThat(shell.output("describe", "once")).contains("post");
+    assertThat(shell.output("ls")).contains("once");
+    shell.output("rm", "once");
+    assertThat(shell.error(WRONG_INPUT, "query", "once", "1")).contains("NO_SUCH_DOCUMENT");
+  }
+
+  @Test
+  void aLongAnswerComesInPages() {
+    List<String> numbers = IntStream.range(0, 25_000).mapToObj(Integer::toString).toList();
+    Shell shell = shell().withInput("<r><n>" + String.join("</n><n>", numbers) + "</n></r>");
+    shell.output("ingest", "rows", "-");
+    assertThat(shell.output("query", "rows", "//n/string()").lines().toList()).isEqualTo(numbers);
+    assertThat(shell.output("query", "rows", "//n/string()", "--offset", "9999", "--limit", "2"))
+        .isEqualTo("9999\n10000\n");
+  }
+
+  @Test
+  void aReadTokenReadsButCannotWrite() {
+    String token = shell().output("token", "create", "ada").strip();
+    Shell ada =
+        new Shell(Map.of("SPINECUT_DIR", dir().toString(), "SPINECUT_TOKEN", token), "<r/>");
+    assertThat(ada.output("status")).contains("w1");
+    assertThat(ada.error(WRONG_INPUT, "ingest", "hers", "-")).contains("write");
+    assertThat(shell().output("token", "ls")).contains("ada").doesNotContain(token);
+  }
+}
