@@ -25,6 +25,10 @@ final class VectorPlaneKernels implements PlaneKernels {
   private static final VectorSpecies<Short> FEW_SHORTS =
       VectorSpecies.of(short.class, VectorShape.forBitSize(SHAPE.vectorBitSize() / 4));
 
+  private static final ShortVector LANE_BITS =
+      ShortVector.broadcast(SHORTS, (short) 1)
+          .lanewise(VectorOperators.LSHL, ShortVector.zero(SHORTS).addIndex(1));
+
   /** How many words are unpacked to shorts before those are widened, so that they stay in cache. */
   private static final int STRIPE_WORDS = 16;
 
@@ -110,13 +114,19 @@ final class VectorPlaneKernels implements PlaneKernels {
       for (int bit = bits - 1; bit >= 0; bit--) {
         int at = start + bit * stride + (i >>> 3);
         long plane = SHORTS.length() == 32 ? Bytes.getLong(bytes, at) : Bytes.getInt(bytes, at);
-        first = first.add(first).add(one, VectorMask.fromLong(SHORTS, plane));
-        second =
-            second.add(second).add(one, VectorMask.fromLong(SHORTS, plane >>> SHORTS.length()));
+        first = first.add(first).add(one, lanes(plane));
+        second = second.add(second).add(one, lanes(plane >>> SHORTS.length()));
       }
       first.intoArray(into, i);
       second.intoArray(into, i + SHORTS.length());
     }
+  }
+
+  /** Without mask registers, testing each lane's own bit is quicker than converting the word. */
+  private static VectorMask<Short> lanes(long bits) {
+    return SHORTS.length() == 32
+        ? VectorMask.fromLong(SHORTS, bits)
+        : ShortVector.broadcast(SHORTS, (short) bits).and(LANE_BITS).eq(LANE_BITS);
   }
 
   private static void widen(short[] stripe, int values, long base, long[] into, int at) {
