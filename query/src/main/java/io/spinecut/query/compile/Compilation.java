@@ -175,6 +175,14 @@ final class Compilation {
     return start.replaceAll("\\p{Cc}", " ") + (start.length() < text.length() ? "..." : "");
   }
 
+  /** Translates something whose errors are checked elsewhere. */
+  <T> T withoutChecks(Supplier<T> part) {
+    int before = checks.size();
+    T translated = part.get();
+    checks.subList(before, checks.size()).clear();
+    return translated;
+  }
+
   List<Output.Check> checks() {
     return List.copyOf(checks);
   }
