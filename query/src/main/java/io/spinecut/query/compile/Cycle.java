@@ -160,7 +160,7 @@ final class Cycle {
   /** Gathers a value of each of some nodes, which lie a fixed number of levels below the row. */
   <T> T over(Site site, Nodes nodes, Gathering<T> gathering, Function<Site, T> each) {
     Route route = nodes.route();
-    if (route.equals(Route.NOWHERE)) {
+    if (route.absolute() instanceof Link.Jump jump && jump.rows().isNone()) {
       return gathering.where(Mask.NONE, each.apply(site.in(site.context.where(Mask.NONE))));
     }
     if (nodes.attribute() != null || !route.isDownByLevels()) {
@@ -169,7 +169,7 @@ final class Cycle {
               + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
     }
     Context inner = site.context.enter(nodes);
-    T value = each.apply(site.in(inner.withItem(nodes.self(), Predicates.place(route, false))));
+    T value = each.apply(site.in(inner.withItem(nodes.each(), Predicates.place(route, false))));
     Mask kept = Mask.ALL;
     boolean last = true;
     for (Link link : route.links().reversed()) {
@@ -212,6 +212,6 @@ final class Cycle {
   <T> T bind(Site site, String name, Expr source, Gathering<T> gathering, Function<Site, T> body) {
     Nodes nodes = nodes(site, source);
     return over(
-        site, nodes, gathering, _ -> body.apply(site.in(site.context.enter(nodes)).with(name, nodes.self())));
+        site, nodes, gathering, _ -> body.apply(site.in(site.context.enter(nodes)).with(name, nodes.each())));
   }
 }

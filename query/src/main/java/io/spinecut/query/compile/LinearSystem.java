@@ -244,7 +244,7 @@ final class LinearSystem {
   private Amounts add(Amounts left, Amounts right) {
     return left.valid().and(right.valid()).isNone()
         ? left.orElse(right)
-        : (maxPlus ? Gather.MAXIMUM : Gather.SUM).join(left, right);
+        : (maxPlus ? Gathers.MAXIMUM : Gathers.SUM).join(left, right);
   }
 
   private static void requireDisjoint(List<Mask> uses) {
