@@ -2,6 +2,7 @@ package io.spinecut.bench;
 
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
+import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
@@ -25,6 +26,7 @@ public final class Bench {
             .addSubcommand("ingest", new IngestSpeedCommand(terminal))
             .addSubcommand("catalog", new CatalogCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
+            .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));
     return Execution.run(root, terminal, arguments);

@@ -20,7 +20,8 @@ final class Automaton {
   }
 
   /** The rows on which each formula holds. */
-  static List<Mask> solve(Compilation compilation, IntFunction<Formula> functions, List<Formula> formulas) {
+  static List<Mask> solve(
+      Compilation compilation, IntFunction<Formula> functions, List<Formula> formulas) {
     return new Automaton(compilation, functions).solve(formulas);
   }
 
@@ -33,7 +34,8 @@ final class Automaton {
     for (int state = 0; state < 1 << totals.size(); state++) {
       int bits = state;
       for (Formula.Some total : totals) {
-        Mask body = evaluate(total.body(), some -> Mask.of((bits >>> totals.indexOf(some) & 1) != 0));
+        Mask body =
+            evaluate(total.body(), some -> Mask.of((bits >>> totals.indexOf(some) & 1) != 0));
         terms.add(total.children().and(body).operator());
       }
     }
@@ -49,7 +51,9 @@ final class Automaton {
     }
     if (totals.size() > StateFold.MAX_TOTALS) {
       throw Refusal.tooComplex(
-          "a Boolean recursion may ask at most " + StateFold.MAX_TOTALS + " different questions about a node's"
+          "a Boolean recursion may ask at most "
+              + StateFold.MAX_TOTALS
+              + " different questions about a node's"
               + " children, counting one for each step of a path");
     }
     return Mask.NONE;
@@ -60,7 +64,8 @@ final class Automaton {
     return switch (formula) {
       case Formula.Known(Mask rows) -> rows;
       case Formula.Not(Formula operand) -> evaluate(operand, totals).not();
-      case Formula.And(Formula left, Formula right) -> evaluate(left, totals).and(evaluate(right, totals));
+      case Formula.And(Formula left, Formula right) ->
+          evaluate(left, totals).and(evaluate(right, totals));
       case Formula.Some some -> totals.apply(some);
       case Formula.Call(int function) ->
           Folds.unfold(unfolding, function, () -> evaluate(functions.apply(function), totals));

@@ -85,7 +85,8 @@ final class Cycle {
   int indexOf(Expr expr) {
     for (int index = 0; expr instanceof Expr.Call call && index < functions.size(); index++) {
       FunctionDeclaration function = functions.get(index);
-      if (function.name().equals(call.name()) && function.parameters().size() == call.arguments().size()) {
+      if (function.name().equals(call.name())
+          && function.parameters().size() == call.arguments().size()) {
         return index;
       }
     }
@@ -97,7 +98,8 @@ final class Cycle {
         expr,
         inner ->
             indexOf(inner) >= 0
-                || inner instanceof Expr.Variable variable && site.deferred.containsKey(variable.name()));
+                || inner instanceof Expr.Variable variable
+                    && site.deferred.containsKey(variable.name()));
   }
 
   <T> T at(Site site, Expr expr, Supplier<T> part) {
@@ -133,7 +135,8 @@ final class Cycle {
     if (deferred == null || deferred.site.context.focus() != site.context.focus()) {
       throw refusal("a node's recursive result can't be handed back down to its children");
     }
-    return reader.apply(deferred.site.in(deferred.site.context.where(site.context.live())), deferred.value);
+    return reader.apply(
+        deferred.site.in(deferred.site.context.where(site.context.live())), deferred.value);
   }
 
   /** The node that a recursive call is about, having checked its other arguments. */
@@ -141,7 +144,8 @@ final class Cycle {
     List<String> parameters = functions.get(indexOf(call)).parameters();
     for (int at = 1; at < parameters.size(); at++) {
       Context.Binding passed =
-          call.arguments().get(at) instanceof Expr.Variable(_, String name) && !site.deferred.containsKey(name)
+          call.arguments().get(at) instanceof Expr.Variable(_, String name)
+                  && !site.deferred.containsKey(name)
               ? site.context.variables().get(name)
               : null;
       if (passed == null || passed.value() != constants.get(parameters.get(at))) {
@@ -160,16 +164,17 @@ final class Cycle {
   /** Gathers a value of each of some nodes, which lie a fixed number of levels below the row. */
   <T> T over(Site site, Nodes nodes, Gathering<T> gathering, Function<Site, T> each) {
     Route route = nodes.route();
-    if (route.absolute() instanceof Link.Jump jump && jump.rows().isNone()) {
-      return gathering.where(Mask.NONE, each.apply(site.in(site.context.where(Mask.NONE))));
-    }
-    if (nodes.attribute() != null || !route.isDownByLevels()) {
+    boolean nowhere = route.absolute() instanceof Link.Jump jump && jump.rows().isNone();
+    if (!nowhere && (nodes.attribute() != null || !route.isDownByLevels())) {
       throw refusal(
           "a recursive call has to be about the node's children, or nodes a fixed number of child"
               + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
     }
     Context inner = site.context.enter(nodes);
     T value = each.apply(site.in(inner.withItem(nodes.each(), Predicates.place(route, false))));
+    if (nowhere) {
+      return gathering.where(Mask.NONE, value);
+    }
     Mask kept = Mask.ALL;
     boolean last = true;
     for (Link link : route.links().reversed()) {
@@ -190,7 +195,8 @@ final class Cycle {
     if (clauses.isEmpty()) {
       return result.apply(site);
     }
-    Function<Site, T> rest = inner -> flwor(inner, clauses.subList(1, clauses.size()), gathering, result);
+    Function<Site, T> rest =
+        inner -> flwor(inner, clauses.subList(1, clauses.size()), gathering, result);
     return switch (clauses.getFirst()) {
       case Clause.For(_, String name, Expr source) -> bind(site, name, source, gathering, rest);
       case Clause.Let(_, String name, Expr value) when recurses(site, value) -> {
@@ -198,7 +204,8 @@ final class Cycle {
         more.put(name, new Deferred(site, value));
         yield rest.apply(new Site(site.context, more));
       }
-      case Clause.Let(_, String name, Expr value) -> rest.apply(site.with(name, translate(site, value)));
+      case Clause.Let(_, String name, Expr value) ->
+          rest.apply(site.with(name, translate(site, value)));
       case Clause.Where(_, Expr condition) -> {
         Mask kept = test(site, condition);
         yield gathering.where(kept, rest.apply(site.in(site.context.where(kept))));
@@ -212,6 +219,9 @@ final class Cycle {
   <T> T bind(Site site, String name, Expr source, Gathering<T> gathering, Function<Site, T> body) {
     Nodes nodes = nodes(site, source);
     return over(
-        site, nodes, gathering, _ -> body.apply(site.in(site.context.enter(nodes)).with(name, nodes.each())));
+        site,
+        nodes,
+        gathering,
+        _ -> body.apply(site.in(site.context.enter(nodes)).with(name, nodes.each())));
   }
 }

@@ -54,7 +54,10 @@ final class Folds {
     Atom there = compilation.withoutChecks(() -> onEveryNode(function));
     Mask starts = context.enter(node).live();
     Context reached = rows(starts.or(cycle.entered().and(starts.scan(Axis.ANCESTOR))));
-    var _ = givesBooleans ? bodies(reached, new Formulas(cycle)::body) : bodies(reached, new Terms(cycle)::body);
+    var _ =
+        givesBooleans
+            ? bodies(reached, new Formulas(cycle)::body)
+            : bodies(reached, new Terms(cycle)::body);
     if (node.route().links().isEmpty()) {
       return there;
     }
@@ -78,7 +81,9 @@ final class Folds {
   }
 
   private <T> List<T> bodies(Context rows, BiFunction<Context, Integer, T> reader) {
-    return IntStream.range(0, cycle.functions().size()).mapToObj(index -> reader.apply(rows, index)).toList();
+    return IntStream.range(0, cycle.functions().size())
+        .mapToObj(index -> reader.apply(rows, index))
+        .toList();
   }
 
   private Atom truth(List<Formula> functions, Formula formula) {
@@ -89,7 +94,9 @@ final class Folds {
     return Atom.Numeric.of(LinearSystem.solve(compilation, functions, term));
   }
 
-  /** Writes out a call on the row itself, given the functions that are already being written out. */
+  /**
+   * Writes out a call on the row itself, given the functions that are already being written out.
+   */
   static <T> T unfold(List<Integer> unfolding, int function, Supplier<T> body) {
     if (unfolding.contains(function)) {
       throw Cycle.refusal(

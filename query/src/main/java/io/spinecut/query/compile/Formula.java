@@ -29,7 +29,9 @@ sealed interface Formula {
     if (left instanceof Known(Mask rows) && (rows.isAll() || rows.isNone())) {
       return rows.isAll() ? right : left;
     }
-    return right instanceof Known && !(left instanceof Known) ? and(right, left) : new And(left, right);
+    return right instanceof Known && !(left instanceof Known)
+        ? and(right, left)
+        : new And(left, right);
   }
 
   static Formula or(Formula left, Formula right) {

@@ -54,7 +54,8 @@ final class Formulas {
       return FALSE;
     }
     forNoNode = true;
-    Formula formula = result(cycle.start(rows, function, new Nodes(Route.NOWHERE, null)), bodyOf(function));
+    Formula formula =
+        result(cycle.start(rows, function, new Nodes(Route.NOWHERE, null)), bodyOf(function));
     forNoNode = false;
     return formula;
   }
@@ -70,7 +71,8 @@ final class Formulas {
         expr,
         () -> {
           if (!cycle.recurses(site, expr)) {
-            if (cycle.translate(site, expr) instanceof Atom atom && atom.here() instanceof Atom.Truth truth) {
+            if (cycle.translate(site, expr) instanceof Atom atom
+                && atom.here() instanceof Atom.Truth truth) {
               return new Formula.Known(truth.value());
             }
             throw Cycle.refusal(
@@ -95,7 +97,8 @@ final class Formulas {
 
   private Formula recursive(Site site, Expr expr, boolean exact) {
     return switch (expr) {
-      case Expr.Variable(_, String name) -> cycle.recall(site, name, (there, value) -> read(there, value, exact));
+      case Expr.Variable(_, String name) ->
+          cycle.recall(site, name, (there, value) -> read(there, value, exact));
       case Expr.And(_, Expr left, Expr right) -> {
         Formula first = truth(site, left);
         yield Formula.and(first, truth(given(site, first), right));
@@ -112,12 +115,15 @@ final class Formulas {
             read(given(site, Formula.not(condition)), otherwise, exact));
       }
       case Expr.Quantified(_, boolean every, String name, Expr source, Expr condition) ->
-          flip(every, cycle.bind(site, name, source, ANY, inner -> flip(every, truth(inner, condition))));
+          flip(
+              every,
+              cycle.bind(site, name, source, ANY, inner -> flip(every, truth(inner, condition))));
       case Expr.Comparison(_, Expr.Relation relation, _, Expr left, Expr right)
           when relation == Expr.Relation.EQUAL || relation == Expr.Relation.NOT_EQUAL -> {
         Formula second = result(site, right);
         yield flip(
-            relation == Expr.Relation.NOT_EQUAL, Formula.choice(result(site, left), second, Formula.not(second)));
+            relation == Expr.Relation.NOT_EQUAL,
+            Formula.choice(result(site, left), second, Formula.not(second)));
       }
       case Expr.Call call when cycle.indexOf(call) >= 0 -> call(site, call);
       case Expr.Call(_, String name, List<Expr> arguments)
@@ -137,10 +143,15 @@ final class Formulas {
 
   /** Whether a path whose last predicate recurses has a node, as in {@code $n/*[local:f(.)]}. */
   private Formula exists(Site site, Expr expr) {
-    if (expr instanceof Expr.Path(int position, Expr left, Expr.Step step) && !step.predicates().isEmpty()) {
+    if (expr instanceof Expr.Path(int position, Expr left, Expr.Step step)
+        && !step.predicates().isEmpty()) {
       List<Expr> predicates = step.predicates();
       Expr rest =
-          new Expr.Step(step.position(), step.axis(), step.test(), predicates.subList(0, predicates.size() - 1));
+          new Expr.Step(
+              step.position(),
+              step.axis(),
+              step.test(),
+              predicates.subList(0, predicates.size() - 1));
       Nodes nodes = cycle.nodes(site, new Expr.Path(position, left, rest));
       return cycle.over(site, nodes, ANY, inner -> result(inner, predicates.getLast()));
     }
@@ -155,7 +166,9 @@ final class Formulas {
   }
 
   private static Site given(Site site, Formula condition) {
-    return condition instanceof Formula.Known(Mask rows) ? site.in(site.context().where(rows)) : site;
+    return condition instanceof Formula.Known(Mask rows)
+        ? site.in(site.context().where(rows))
+        : site;
   }
 
   private static Formula flip(boolean negate, Formula formula) {

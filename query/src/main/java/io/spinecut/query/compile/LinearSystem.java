@@ -1,6 +1,5 @@
 package io.spinecut.query.compile;
 
-import java.util.Comparator;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.compile.Term.Kind;
 import io.spinecut.query.fold.LinearFold;
@@ -8,6 +7,7 @@ import io.spinecut.query.fold.Semiring;
 import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.plan.Operator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,17 +15,19 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Writes recursive terms as linear forms in their totals over children, or refuses them. A form maps
- * a total's index, or {@link #CONSTANT}, to its coefficient, which is the semiring's zero where it
- * isn't valid. Every form is made for a sign, by which the term is multiplied: negating a minimum
- * makes it a maximum, so max-plus serves for both.
+ * Writes recursive terms as linear forms in their totals over children, or refuses them. A form
+ * maps a total's index, or {@link #CONSTANT}, to its coefficient, which is the semiring's zero
+ * where it isn't valid. Every form is made for a sign, by which the term is multiplied: negating a
+ * minimum makes it a maximum, so max-plus serves for both.
  */
 final class LinearSystem {
   private static final int CONSTANT = -1;
 
   private record Signed(Term.Over over, int sign) {}
 
-  /** A total over children. It has several parts if it is the sum of sums over different children. */
+  /**
+   * A total over children. It has several parts if it is the sum of sums over different children.
+   */
   private record Total(List<Signed> parts) {
     boolean isSum() {
       return parts.getFirst().over.kind() == Kind.SUM;
@@ -77,14 +79,17 @@ final class LinearSystem {
 
   /** The value of one term, given those of the functions that it may call. */
   static Amounts solve(Compilation compilation, List<Term> functions, Term term) {
-    boolean maxPlus = Stream.concat(functions.stream(), Stream.of(term)).anyMatch(LinearSystem::hasExtreme);
+    boolean maxPlus =
+        Stream.concat(functions.stream(), Stream.of(term)).anyMatch(LinearSystem::hasExtreme);
     try {
       return new LinearSystem(compilation, functions, maxPlus).solve(term, 1);
     } catch (Refusal asMaximum) {
       try {
         return new LinearSystem(compilation, functions, maxPlus).solve(term, -1);
       } catch (Refusal asMinimum) {
-        throw asMaximum.getMessage() instanceof String why && why.startsWith("max and min") ? asMinimum : asMaximum;
+        throw asMaximum.getMessage() instanceof String why && why.startsWith("max and min")
+            ? asMinimum
+            : asMaximum;
       }
     }
   }
@@ -116,7 +121,9 @@ final class LinearSystem {
       }
       if (terms.size() > LinearFold.MAX_TOTALS) {
         throw Refusal.tooComplex(
-            "a recursion may have at most " + LinearFold.MAX_TOTALS + " totals over a node's children,"
+            "a recursion may have at most "
+                + LinearFold.MAX_TOTALS
+                + " totals over a node's children,"
                 + " counting one for each step of a path");
       }
     }
@@ -128,18 +135,26 @@ final class LinearSystem {
       rows.add(
           new LinearFold.Total(
               maxPlus && totals.get(index).isSum(),
-              Stream.concat(Stream.of(CONSTANT), order.stream()).map(it -> form.get(it).operator()).toList()));
+              Stream.concat(Stream.of(CONSTANT), order.stream())
+                  .map(it -> form.get(it).operator())
+                  .toList()));
       if (!maxPlus) {
         requireDisjoint(terms.values().stream().map(user -> user.get(index).valid()).toList());
       }
     }
-    List<Operator<Numbers>> solved = LinearFold.solve(maxPlus ? Semiring.MAX_PLUS : Semiring.PLUS_TIMES, rows);
+    List<Operator<Numbers>> solved =
+        LinearFold.solve(maxPlus ? Semiring.MAX_PLUS : Semiring.PLUS_TIMES, rows);
     Amounts value = wanted.get(CONSTANT);
     for (int at = 0; at < order.size(); at++) {
       Amounts coefficient = wanted.get(order.get(at));
       Amounts total =
-          totals.get(order.get(at)).isSum() ? Amounts.everywhere(solved.get(at)) : Amounts.of(solved.get(at));
-      value = add(value, maxPlus ? plus(coefficient, total) : coefficient.both(Arithmetic::multiply, total));
+          totals.get(order.get(at)).isSum()
+              ? Amounts.everywhere(solved.get(at))
+              : Amounts.of(solved.get(at));
+      value =
+          add(
+              value,
+              maxPlus ? plus(coefficient, total) : coefficient.both(Arithmetic::multiply, total));
     }
     return signed(maxPlus ? value : value.orZero().where(presence.of(term)), sign);
   }
@@ -156,7 +171,8 @@ final class LinearSystem {
       case Term.Plus(Term left, Term right) -> calls(left) + "+" + calls(right);
       case Term.Choice(_, Term left, Term right) -> calls(left) + "?" + calls(right);
       case Term.Combined(Kind kind, Term left, Term right) -> calls(left) + kind + calls(right);
-      case Term.Over(Kind kind, Mask children, Term body) -> kind + "/" + children.labels() + calls(body);
+      case Term.Over(Kind kind, Mask children, Term body) ->
+          kind + "/" + children.labels() + calls(body);
       case Term.Negated(Term operand) -> "-" + calls(operand);
       case Term.Only(Term.Over over) -> calls(over);
     };
@@ -184,7 +200,8 @@ final class LinearSystem {
     compilation.spend();
     return switch (term) {
       case Term.Known(Amounts amounts) -> Form.of(CONSTANT, signed(amounts, sign));
-      case Term.Call(int function) -> Folds.unfold(unfolding, function, () -> form(functions.get(function), sign));
+      case Term.Call(int function) ->
+          Folds.unfold(unfolding, function, () -> form(functions.get(function), sign));
       case Term.Negated(Term operand) -> form(operand, -sign);
       case Term.Choice(Mask condition, Term chosen, Term others) ->
           add(form(chosen, sign).where(condition), form(others, sign).where(condition.not()));
@@ -194,13 +211,16 @@ final class LinearSystem {
               : add(form(left, sign), form(right, sign)).where(presence.of(term));
       case Term.Combined(Kind kind, Term left, Term right) when kind == Kind.SUM ->
           maxPlus
-              ? multiply(orZero(form(left, sign), presence.of(left)), orZero(form(right, sign), presence.of(right)))
+              ? multiply(
+                  orZero(form(left, sign), presence.of(left)),
+                  orZero(form(right, sign), presence.of(right)))
               : add(form(left, sign), form(right, sign));
       case Term.Combined(Kind kind, Term left, Term right) -> {
         requireMaximum(kind, sign);
         yield add(form(left, sign), form(right, sign));
       }
-      case Term.Only(Term.Over over) -> maxPlus ? form(over, sign).where(presence.of(term)) : form(over, sign);
+      case Term.Only(Term.Over over) ->
+          maxPlus ? form(over, sign).where(presence.of(term)) : form(over, sign);
       case Term.Over over -> {
         if (over.kind() != Kind.SUM) {
           requireMaximum(over.kind(), sign);
@@ -231,13 +251,12 @@ final class LinearSystem {
   /** The semiring's sum of two forms. */
   private Form add(Form left, Form right) {
     Form sum = new Form(new TreeMap<>(left.coefficients));
-    right.coefficients.forEach(
-        (index, coefficient) -> {
-          if (!maxPlus && index != CONSTANT) {
-            requireDisjoint(List.of(left.get(index).valid(), coefficient.valid()));
-          }
-          sum.coefficients.merge(index, coefficient, this::add);
-        });
+    right.coefficients.forEach((index, coefficient) -> {
+      if (!maxPlus && index != CONSTANT) {
+        requireDisjoint(List.of(left.get(index).valid(), coefficient.valid()));
+      }
+      sum.coefficients.merge(index, coefficient, this::add);
+    });
     return sum;
   }
 

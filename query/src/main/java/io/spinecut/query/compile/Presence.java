@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Where terms are present. A sum skips an absent term, which no linear function of its value can do,
- * so presence is settled first: from the row alone if it can be, and else by a Boolean recursion.
+ * Where terms are present. A sum skips an absent term, which no linear function of its value can
+ * do, so presence is settled first: from the row alone if it can be, and else by a Boolean
+ * recursion.
  */
 final class Presence {
   private final Compilation compilation;
@@ -24,7 +25,9 @@ final class Presence {
     Mask rows = known.get(term);
     if (rows == null) {
       List<Formula> formulas = List.of(formula(term, true));
-      rows = Automaton.solve(compilation, function -> formula(functions.get(function), true), formulas).getFirst();
+      rows =
+          Automaton.solve(compilation, function -> formula(functions.get(function), true), formulas)
+              .getFirst();
       known.put(term, rows);
     }
     return rows;
@@ -39,15 +42,18 @@ final class Presence {
           unfold
               ? Folds.unfold(unfolding, function, () -> formula(functions.get(function), true))
               : new Formula.Call(function);
-      case Term.Plus(Term left, Term right) -> Formula.and(formula(left, unfold), formula(right, unfold));
+      case Term.Plus(Term left, Term right) ->
+          Formula.and(formula(left, unfold), formula(right, unfold));
       case Term.Negated(Term operand) -> formula(operand, unfold);
       case Term.Combined(Term.Kind kind, Term left, Term right) ->
           kind == Term.Kind.SUM
               ? new Formula.Known(Mask.ALL)
               : Formula.or(formula(left, unfold), formula(right, unfold));
       case Term.Choice(Mask condition, Term chosen, Term others) ->
-          Formula.choice(new Formula.Known(condition), formula(chosen, unfold), formula(others, unfold));
-      case Term.Over over -> over.kind() == Term.Kind.SUM ? new Formula.Known(Mask.ALL) : some(over);
+          Formula.choice(
+              new Formula.Known(condition), formula(chosen, unfold), formula(others, unfold));
+      case Term.Over over ->
+          over.kind() == Term.Kind.SUM ? new Formula.Known(Mask.ALL) : some(over);
       case Term.Only(Term.Over over) -> some(over);
     };
   }

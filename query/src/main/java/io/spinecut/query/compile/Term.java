@@ -15,8 +15,8 @@ sealed interface Term {
   }
 
   record Known(Amounts amounts) implements Term {
- static final Term ABSENT = new Known(Amounts.NONE);
-}
+    static final Term ABSENT = new Known(Amounts.NONE);
+  }
 
   /** A function of the cycle, on the same row. */
   record Call(int function) implements Term {}

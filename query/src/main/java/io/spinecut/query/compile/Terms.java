@@ -1,6 +1,5 @@
 package io.spinecut.query.compile;
 
-import java.util.function.BiFunction;
 import io.spinecut.query.compile.Cycle.Site;
 import io.spinecut.query.compile.Term.Kind;
 import io.spinecut.query.compile.Value.Nodes;
@@ -8,6 +7,7 @@ import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Reads the bodies of recursive functions that give numbers. */
@@ -31,7 +31,8 @@ final class Terms {
       return Term.Known.ABSENT;
     }
     forNoNode = true;
-    Term term = number(cycle.start(rows, function, new Nodes(Route.NOWHERE, null)), bodyOf(function));
+    Term term =
+        number(cycle.start(rows, function, new Nodes(Route.NOWHERE, null)), bodyOf(function));
     forNoNode = false;
     return term;
   }
@@ -42,12 +43,15 @@ final class Terms {
 
   /** An expression that stands where at most one number may. */
   private Term number(Site site, Expr expr) {
-    return cycle.at(site, expr, () -> cycle.recurses(site, expr) ? recursive(site, expr) : known(site, expr));
+    return cycle.at(
+        site, expr, () -> cycle.recurses(site, expr) ? recursive(site, expr) : known(site, expr));
   }
 
   private Term known(Site site, Expr expr) {
     Context context = site.context();
-    Atom atom = Atoms.apply(context, Sequences.single(context, cycle.translate(site, expr)), Terms::checked);
+    Atom atom =
+        Atoms.apply(
+            context, Sequences.single(context, cycle.translate(site, expr)), Terms::checked);
     return new Term.Known(((Atom.Numeric) atom.here()).amounts());
   }
 
@@ -67,7 +71,8 @@ final class Terms {
       case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
           switch (operator) {
             case ADD -> new Term.Plus(number(site, left), number(site, right));
-            case SUBTRACT -> new Term.Plus(number(site, left), new Term.Negated(number(site, right)));
+            case SUBTRACT ->
+                new Term.Plus(number(site, left), new Term.Negated(number(site, right)));
             default ->
                 throw Cycle.refusal(
                     "a recursive result can't be multiplied or divided inside its own recursion: on a"
@@ -103,7 +108,9 @@ final class Terms {
   }
 
   private static Term choice(Mask condition, Term chosen, Term others) {
-    return condition.isAll() ? chosen : condition.isNone() ? others : new Term.Choice(condition, chosen, others);
+    return condition.isAll()
+        ? chosen
+        : condition.isNone() ? others : new Term.Choice(condition, chosen, others);
   }
 
   private Term call(Site site, Expr.Call call) {
@@ -153,7 +160,8 @@ final class Terms {
                       .map(item -> items(site, item, kind))
                       .reduce((left, right) -> new Term.Combined(kind, left, right))
                       .orElseThrow();
-              case Expr.If choice -> choose(site, choice, (inner, branch) -> items(inner, branch, kind));
+              case Expr.If choice ->
+                  choose(site, choice, (inner, branch) -> items(inner, branch, kind));
               case Expr.Path(_, Expr left, Expr right) -> each(site, left, right, kind);
               case Expr.SimpleMap(_, Expr left, Expr right) -> each(site, left, right, kind);
               case Expr.Flwor(_, List<Clause> clauses, Expr result) ->
@@ -163,7 +171,8 @@ final class Terms {
   }
 
   private Term each(Site site, Expr nodes, Expr body, Kind kind) {
-    return cycle.over(site, cycle.nodes(site, nodes), gathering(kind), inner -> items(inner, body, kind));
+    return cycle.over(
+        site, cycle.nodes(site, nodes), gathering(kind), inner -> items(inner, body, kind));
   }
 
   private static Cycle.Gathering<Term> gathering(Kind kind) {

@@ -15,13 +15,11 @@ import java.util.List;
 final class Translator {
   private final Program program;
   private final CallGraph calls;
-  private final Folds folds;
   private final Paths paths = new Paths(this);
 
   Translator(Program program) {
     this.program = program;
     this.calls = new CallGraph(program);
-    this.folds = new Folds(calls);
   }
 
   Value translate(Context context, Expr expr) {
@@ -140,7 +138,7 @@ final class Translator {
     }
     List<Value> arguments = translateAll(context, call.arguments());
     if (calls.isRecursive(function)) {
-      return folds.call(context, function, arguments);
+      return Folds.call(this, context, calls.cycleOf(function), function, arguments);
     }
     Context inner = context.forFunction();
     for (int i = 0; i < arguments.size(); i++) {

@@ -13,6 +13,7 @@ import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.tree.Piece;
+import io.spinecut.tree.Profile;
 import io.spinecut.tree.Skeleton;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +29,8 @@ import org.junit.jupiter.api.Test;
 /** The laws of {@link Homomorphism}, for every implementation, on the summaries of real tiles. */
 class HomomorphismLawsTest {
   private static final List<String> AXES =
-      List.of("parent", "child", "ancestor", "descendant", "preceding-sibling", "following-sibling");
+      List.of(
+          "parent", "child", "ancestor", "descendant", "preceding-sibling", "following-sibling");
 
   private static final List<String> OTHERS =
       List.of(
@@ -54,24 +56,30 @@ class HomomorphismLawsTest {
     return Stream.concat(
         OTHERS.stream(),
         AXES.stream()
-            .flatMap(
-                axis ->
-                    Stream.of(
-                            "count(//*[%s::a])",
-                            "sum(//*/sum(%s::*/@w))",
-                            "sum(//*/max(%s::*/@w))",
-                            "sum(//*/min(%s::*/@w))",
-                            "count(//*[@w = %s::*[1]/@w])",
-                            "count(//*[@w = %s::*[last()]/@w])")
-                        .map(query -> query.formatted(axis))));
+            .flatMap(axis ->
+                Stream.of(
+                        "count(//*[%s::a])",
+                        "sum(//*/sum(%s::*/@w))",
+                        "sum(//*/max(%s::*/@w))",
+                        "sum(//*/min(%s::*/@w))",
+                        "count(//*[@w = %s::*[1]/@w])",
+                        "count(//*[@w = %s::*[last()]/@w])")
+                    .map(query -> query.formatted(axis))));
   }
 
   @Test
   void everyHomomorphismObeysThem() throws IOException {
     Set<String> checked = new HashSet<>();
-    LocalDocument document = LocalIngest.inMemory(document(), IngestOptions.of(Format.XML).withTileRows(3));
+    LocalDocument document =
+        LocalIngest.inMemory(document(), IngestOptions.of(Format.XML).withTileRows(3));
     assertThat(document.manifest().skeleton().size()).isEqualTo(1);
-    queries().forEach(query -> check(query, document.chunks().getFirst().piece(0), checked));
+    queries()
+        .forEach(query ->
+            check(
+                query,
+                document.manifest().profile(),
+                document.chunks().getFirst().piece(0),
+                checked));
 
     try (Stream<Path> sources = Files.walk(Path.of("src/main/java"))) {
       for (Path source : sources.filter(Files::isRegularFile).toList()) {
@@ -97,12 +105,13 @@ class HomomorphismLawsTest {
     return xml.append("</r>").toString();
   }
 
-  private void check(String query, Piece piece, Set<String> checked) {
-    Plan plan = new Plan(Compiler.of(query).compile(), Page.FIRST);
+  private void check(String query, Profile profile, Piece piece, Set<String> checked) {
+    Plan plan = new Plan(Compiler.of(query).compile(profile), Page.FIRST);
     Graph graph = plan.graph();
     Pass pass = new Pass(new int[0], new int[0], new int[0], new int[0], Guesses.none(graph));
     Skeleton skeleton = piece.skeleton();
-    TileFrame frame = new TileFrame(plan, pass, new Object[0], new Scratch(), piece, new Origin(0, 0, 0));
+    TileFrame frame =
+        new TileFrame(plan, pass, new Object[0], new Scratch(), piece, new Origin(0, 0, 0));
     for (int id = 0; id < graph.size(); id++) {
       if (graph.isScan(id)) {
         Homomorphism<Object, ?> scan = graph.scan(id);
@@ -114,7 +123,8 @@ class HomomorphismLawsTest {
           summaries[part] = scan.summarize(frame);
           (frame.tile().hole() < 0 ? forests : contexts).add(summaries[part]);
         }
-        frame.learn(id, Solver.solve(skeleton, scan, summaries, new Boundary<>(scan.hole(), scan.empty())));
+        frame.learn(
+            id, Solver.solve(skeleton, scan, summaries, new Boundary<>(scan.hole(), scan.empty())));
         for (int trial = 0; trial < 100; trial++) {
           checkLaws(query, scan, forests, contexts);
         }
@@ -125,7 +135,8 @@ class HomomorphismLawsTest {
     }
   }
 
-  private void checkLaws(String query, Homomorphism<Object, ?> h, List<Object> forests, List<Object> contexts) {
+  private void checkLaws(
+      String query, Homomorphism<Object, ?> h, List<Object> forests, List<Object> contexts) {
     Object f = any(forests);
     Object g = any(forests);
     Object c = any(contexts);

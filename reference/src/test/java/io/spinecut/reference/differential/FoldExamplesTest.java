@@ -39,11 +39,13 @@ class FoldExamplesTest {
     var _ = Query.parse(query);
     for (String shape : SHAPES) {
       String document =
-          new String(new SyntheticDocument(Shape.named(shape), notation, 90, 0, 5).toBytes(), UTF_8);
+          new String(
+              new SyntheticDocument(Shape.named(shape), notation, 90, 0, 5).toBytes(), UTF_8);
       // Weights past a long take the path that has no generated kernel.
       String wide = document.replaceAll("(w=\"|\"w\":)(-?[1-9][0-9]*)", "$1$2123456789012345678.5");
       for (String text : List.of(document, wide)) {
-        Trial.Verdict verdict = Trial.of(text, notation, IntStream.of(40, 150, 400, 700)).judge(query);
+        Trial.Verdict verdict =
+            Trial.of(text, notation, IntStream.of(40, 150, 400, 700)).judge(query);
         assertThat(verdict.name()).as("%s: %s", shape, verdict.detail()).startsWith(Trial.EQUAL);
       }
     }
@@ -65,7 +67,8 @@ class FoldExamplesTest {
           abs(sum($n/*/local:f(.)))                              | can only go through
           """)
   void refusesWithTheReason(String body, String reason) {
-    assertThatThrownBy(() -> Query.parse("declare function local:f($n) { " + body + " }; local:f(/*)"))
+    assertThatThrownBy(
+            () -> Query.parse("declare function local:f($n) { " + body + " }; local:f(/*)"))
         .isInstanceOfSatisfying(
             SpinecutException.class, refusal -> assertThat(refusal.code()).isEqualTo("NOT_A_FOLD"))
         .hasMessageContaining(reason);

@@ -1,0 +1,136 @@
+package io.spinecut.bench.engine;
+
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.Answer;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.query.TaskRunner;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Workload;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code spinecut bench matrix}. */
+@Command(
+    description = "Time every query class on every shape and format, on one core with no cluster.",
+    footer = "  spinecut bench matrix --formats json --shapes balanced,chain --queries Q3,Q6")
+public final class MatrixCommand extends BaseCommand {
+  private final TaskRunner runner = new TaskRunner();
+
+  @Option(names = "--megabytes", paramLabel = "N", description = "Of each document. Default: 256.")
+  private int megabytes = 256;
+
+  @Option(names = "--shapes", split = ",", paramLabel = "SHAPE", description = "Default: all.")
+  private List<String> shapes = Arrays.stream(Shape.values()).map(Shape::toString).toList();
+
+  @Option(
+      names = "--formats",
+      split = ",",
+      paramLabel = "FORMAT",
+      description = "Default: xml,json.")
+  private List<Notation> notations = List.of(Notation.XML, Notation.JSON);
+
+  @Option(names = "--queries", split = ",", paramLabel = "CLASS", description = "Default: all.")
+  private List<QueryClass> classes = List.of(QueryClass.values());
+
+  @Option(names = "--runs", paramLabel = "N", description = "Queries a cell. Default: 9.")
+  private int runs = 9;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+  private long seed = System.nanoTime();
+
+  public MatrixCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    terminal.println(
+        "Median milliseconds a GB of source, and supersteps. Every answer is checked.");
+    terminal.println(
+        " ".repeat(17) + classes.stream().map("%11.10s"::formatted).collect(Collectors.joining()));
+    for (Notation notation : notations) {
+      for (String shape : shapes) {
+        measure(
+            SyntheticDocument.ofSize(
+                Shape.named(shape), notation, megabytes * 1_000_000L, 0, seed));
+      }
+    }
+  }
+
+  private void measure(SyntheticDocument source) throws IOException {
+    Workload workload = Workload.of(source);
+    IngestOptions options = IngestOptions.of(Format.parse(source.notation().toString()));
+    StringBuilder line =
+        new StringBuilder("%-12s%-5s".formatted(source.shape(), source.notation()));
+    try (InputStream bytes = source.open();
+        LocalDocument document = LocalIngest.onDisk(bytes, options)) {
+      for (QueryClass queryClass : classes) {
+        line.append(
+            workload.classes().contains(queryClass)
+                ? cell(document, workload, queryClass)
+                : " ".repeat(11));
+      }
+    }
+    terminal.println(line.toString().stripTrailing());
+  }
+
+  private String cell(LocalDocument document, Workload workload, QueryClass queryClass) {
+    SuperstepExecutor oneCore =
+        superstep ->
+            superstep.tasks().stream()
+                .map(task ->
+                    runner.run(
+                        superstep.shared(),
+                        document.chunks().get(task.chunk()),
+                        task.input(),
+                        () -> false))
+                .toList();
+    double[] millis = new double[runs];
+    int supersteps = 0;
+    for (int run = 0; run < runs; run++) {
+      CheckedQuery query = workload.query(queryClass, run);
+      long start = System.nanoTime();
+      Query.Result result =
+          Query.parse(query.text())
+              .run(document.manifest(), new Page(0, CheckedQuery.ROWS), oneCore);
+      millis[run] = (System.nanoTime() - start) / 1e6;
+      supersteps = result.supersteps();
+      if (!text(result.answer()).equals(query.expected())) {
+        throw new IllegalStateException(
+            query.text() + " gave " + result.answer() + ", not " + query.expected());
+      }
+    }
+    Arrays.sort(millis);
+    return String.format(
+        Locale.ROOT, "%8.1f/%-2d", millis[runs / 2] * 1000 / megabytes, supersteps);
+  }
+
+  private static String text(Answer answer) {
+    return switch (answer) {
+      case Answer.Scalar scalar -> scalar.value().text();
+      case Answer.Table table ->
+          table.rows().stream().map(MatrixCommand::text).collect(Collectors.joining("\n"));
+    };
+  }
+
+  private static String text(List<Answer.Cell> row) {
+    return row.stream().map(cell -> ((Answer.Atom) cell).text()).collect(Collectors.joining("\t"));
+  }
+}

@@ -1,0 +1,2 @@
+/** Measures the engine alone, with no cluster around it. */
+package io.spinecut.bench.engine;
