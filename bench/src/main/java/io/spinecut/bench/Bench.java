@@ -1,8 +1,8 @@
 package io.spinecut.bench;
 
 import io.spinecut.bench.catalog.CatalogCommand;
-import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.engine.MatrixCommand;
+import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
