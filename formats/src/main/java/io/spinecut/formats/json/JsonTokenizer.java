@@ -213,8 +213,8 @@ public final class JsonTokenizer extends Tokenizer {
     if (type == JsonType.NONE) {
       throw notAValue(at, "a value");
     }
-    sink.openElement(name, nameStart, nameEnd, type);
     if ((first | 0x20) == '{') {
+      sink.openElement(name, nameStart, nameEnd, type);
       container = type;
       opened++;
       state = AFTER_OPEN;
@@ -226,6 +226,7 @@ public final class JsonTokenizer extends Tokenizer {
     if (first == '"') {
       stop = JsonScalars.plainEnd(in, ++start);
       if (in[stop] != '"' || stop >= end) {
+        sink.openElement(name, nameStart, nameEnd, type);
         return restOfString(start);
       }
       next = stop + 1;
@@ -237,8 +238,7 @@ public final class JsonTokenizer extends Tokenizer {
           JsonScalars.literalEnd(in, at, first == 't' ? "true" : first == 'f' ? "false" : "null");
       stop = first == 'n' ? start : next;
     }
-    sink.text(in, start, stop);
-    sink.closeNode();
+    sink.leafElement(name, nameStart, nameEnd, type, in, start, stop);
     state = AFTER_VALUE;
     return next;
   }
