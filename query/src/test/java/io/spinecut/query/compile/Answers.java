@@ -15,7 +15,7 @@ final class Answers {
 
   /**
    * A scalar as it prints; a table with "; " between rows, ", " between cells and a node as its
-   * name, '#' and position; an error as '!' and its code.
+   * name, '#' and position; an error as "error" and its code.
    */
   static String of(String query, LocalDocument document) {
     try {
@@ -27,7 +27,7 @@ final class Answers {
                 .collect(joining("; "));
       };
     } catch (SpinecutException e) {
-      return "!" + e.code();
+      return "error " + e.code();
     }
   }
 

@@ -36,7 +36,7 @@ class CorpusTest {
         String query = fields[1].translateEscapes();
         String expected = fields[2].translateEscapes();
         String actual = Answers.of(query, document);
-        if (query.startsWith("avg(") && !actual.startsWith("!")) {
+        if (query.startsWith("avg(") && !actual.startsWith("error")) {
           double ratio = Double.parseDouble(actual) / Double.parseDouble(expected);
           softly.assertThat(ratio).as(query).isBetween(1 - 1e-12, 1 + 1e-12);
         } else {
