@@ -58,12 +58,14 @@ public final class ApiServer implements AutoCloseable {
 
   private final Listener listener;
   private final Guard guard;
+  private final Routes routes;
   private final Javalin javalin;
 
   public ApiServer(Listener listener, Guard guard, Routes routes, BooleanSupplier ready) {
     this.listener = listener;
     this.guard = guard;
-    this.javalin = Javalin.create(config -> configure(config, routes, ready));
+    this.routes = routes;
+    this.javalin = Javalin.create(config -> configure(config, ready));
     try {
       javalin.start();
     } catch (JavalinException e) {
@@ -85,6 +87,11 @@ public final class ApiServer implements AutoCloseable {
     return URI.create(scheme + Channels.address(listener.host(), javalin.port()));
   }
 
+  /** Everything that it serves but health, readiness and the console's files. */
+  public Routes routes() {
+    return routes;
+  }
+
   /** Adds a field to the request's line in the audit log. */
   public static void audit(Context context, String field, Object value) {
     Map<String, Object> fields = context.attribute(AUDIT_FIELDS);
@@ -93,7 +100,7 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
-  private void configure(JavalinConfig config, Routes routes, BooleanSupplier ready) {
+  private void configure(JavalinConfig config, BooleanSupplier ready) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
@@ -157,6 +164,7 @@ public final class ApiServer implements AutoCloseable {
     fields.put("request", route.method().name() + " " + context.path());
     int plainFields = fields.size();
     context.attribute(AUDIT_FIELDS, fields);
+    String refusal = null;
     try {
       if (!caller.role().includes(route.role())) {
         String message = "this needs the role " + route.role() + ", and yours is " + caller.role();
@@ -167,15 +175,14 @@ public final class ApiServer implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       SpinecutException error = errorOf(e);
       replyError(context, error);
-      context.attribute("spinecut.error", error.code());
+      refusal = error.code();
     }
     boolean changes = !route.method().equals(HandlerType.GET);
     boolean takesData = route.path().endsWith("/content") || route.path().endsWith("/backup");
     if (changes || takesData || fields.size() > plainFields) {
       fields.put("status", context.statusCode());
-      String error = context.attribute("spinecut.error");
-      if (error != null) {
-        fields.put("error", error);
+      if (refusal != null) {
+        fields.put("error", refusal);
       }
       guard.audit().record(fields);
     }

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Health;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,7 +25,7 @@ record ClusterStatus(
   String leader() {
     return voters.stream()
         .filter(voter -> voter.getState() == VoterStatus.State.LEADER)
-        .max(java.util.Comparator.comparingLong(VoterStatus::getTerm))
+        .max(Comparator.comparingLong(VoterStatus::getTerm))
         .map(VoterStatus::getName)
         .orElse("");
   }

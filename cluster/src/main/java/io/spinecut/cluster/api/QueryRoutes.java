@@ -9,10 +9,12 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.tree.SpinecutException;
@@ -29,8 +31,10 @@ public final class QueryRoutes {
 
   private final QueryService queries;
   private final Catalog catalog;
+  private final Manifests manifests;
 
-  public QueryRoutes(QueryService queries, Catalog catalog) {
+  public QueryRoutes(QueryService queries, Catalog catalog, Manifests manifests) {
+    this.manifests = manifests;
     this.queries = queries;
     this.catalog = catalog;
   }
@@ -48,7 +52,7 @@ public final class QueryRoutes {
         Requests.body(context, "document", "query", "version", "limit", "timeoutMillis");
     QueryService.Request request =
         new QueryService.Request(
-            Requests.name("a document's name", Requests.text(body, "document")),
+            document(body),
             Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Catalog.LATEST),
             text(body),
             (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
@@ -86,9 +90,21 @@ public final class QueryRoutes {
     Json.reply(context, 200, body);
   }
 
-  private static void explain(Context context) throws IOException {
-    String text = text(Requests.body(context, "query"));
-    Json.reply(context, 200, Json.object().put("plan", Query.parse(text).explain()));
+  private void explain(Context context) throws IOException {
+    JsonNode body = Requests.body(context, "query", "document");
+    Query query = Query.parse(text(body));
+    String plan;
+    if (body.hasNonNull("document")) {
+      Version version = catalog.resolve(document(body), Catalog.LATEST, Duration.ZERO);
+      plan = query.explain(manifests.load(version).profile());
+    } else {
+      plan = query.explain();
+    }
+    Json.reply(context, 200, Json.object().put("plan", plan));
+  }
+
+  private static String document(JsonNode body) {
+    return Requests.name("a document's name", Requests.text(body, "document"));
   }
 
   private static void reply(Context context, QueryState state) {

@@ -27,7 +27,6 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.Manifest;
 import io.spinecut.tree.SpinecutException;
-import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -55,13 +54,12 @@ final class Coordinator {
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
 
-  /** Returns the API's address. */
-  static URI start(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+  static ApiServer start(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
     return new Coordinator(config, identity, catalog, parts)
         .serve(config, identity, catalog, parts);
   }
 
-  private URI serve(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+  private ApiServer serve(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
     Monitor monitor = new Monitor(config.id(), catalog, view, channels, dispatcher);
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
@@ -77,7 +75,7 @@ final class Coordinator {
             catalog, this::open, metrics, config.runningQueries(), config.waitingQueries());
     CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
     Routes routes = new Routes();
-    new QueryRoutes(queries, catalog).addTo(routes);
+    new QueryRoutes(queries, catalog, storage.manifests()).addTo(routes);
     new DocumentRoutes(catalog, storage.manifests()).addTo(routes);
     new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
     new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);
@@ -105,7 +103,7 @@ final class Coordinator {
           parts.add(RpcServer.start(config.host(), config.port(), identity, List.of(presence)));
       parts.add(presence.announce(catalog, server.address()));
     }
-    return api.url();
+    return api;
   }
 
   private void refresh() {

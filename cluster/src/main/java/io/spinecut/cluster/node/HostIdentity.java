@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.security.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ final class HostIdentity {
       // The machine ID is confidential, so only a digest of it is shown.
       return id.isEmpty()
           ? InetAddress.getLocalHost().getHostName()
-          : "host-" + io.spinecut.cluster.security.Tokens.hash("spinecut " + id).substring(0, 12);
+          : "host-" + Tokens.hash("spinecut " + id).substring(0, 12);
     } catch (IOException e) {
       throw NodeConfig.bad("cannot tell which host this is (" + e + "); set 'machine'");
     }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.consensus.Voter;
@@ -7,6 +8,7 @@ import io.spinecut.cluster.catalog.consensus.VoterConfig;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
@@ -38,7 +40,7 @@ public final class Node implements AutoCloseable {
   /** Completes with the reason if the node can no longer work. */
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
-  private @Nullable URI apiUrl;
+  private @Nullable ApiServer api;
 
   private Node() {}
 
@@ -63,9 +65,14 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the node listens. It finds the catalog in the background. */
   public static Node start(NodeConfig config) {
+    return start(config, UnaryOperator.identity());
+  }
+
+  /** {@code faults} lets a test come between a worker's task pool and its engine. */
+  static Node start(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
     Node node = new Node();
     try {
-      node.assemble(config);
+      node.assemble(config, faults);
     } catch (RuntimeException e) {
       node.close();
       throw e;
@@ -82,10 +89,14 @@ public final class Node implements AutoCloseable {
 
   /** Where it serves the HTTP API, if it does. */
   public Optional<URI> apiUrl() {
-    return Optional.ofNullable(apiUrl);
+    return api().map(ApiServer::url);
   }
 
-  private void assemble(NodeConfig config) {
+  Optional<ApiServer> api() {
+    return Optional.ofNullable(api);
+  }
+
+  private void assemble(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
     NodeIdentity identity = NodeIdentity.load(config.secrets());
     lock(config.dir());
     Channels channels = parts.add(new Channels(identity));
@@ -96,15 +107,15 @@ public final class Node implements AutoCloseable {
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
     if (config.role() == NodeConfig.Role.WORKER) {
-      Worker.start(config, identity, catalog, UnaryOperator.identity(), parts);
+      Worker.start(config, identity, catalog, faults, parts);
     }
     if (config.servesApi()) {
-      apiUrl = Coordinator.start(config, identity, catalog, parts);
+      api = Coordinator.start(config, identity, catalog, parts);
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())
         .addKeyValue("role", config.role())
-        .addKeyValue("api", apiUrl == null ? "none" : apiUrl)
+        .addKeyValue("api", api == null ? "none" : api.url())
         .log("started");
   }
 

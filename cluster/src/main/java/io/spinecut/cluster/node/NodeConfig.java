@@ -39,7 +39,7 @@ public final class NodeConfig {
   /** One entry of {@code catalog}: {@code id@host:port}. */
   public record Voter(String id, String host, int port) {
     private static final Pattern FORM =
-        Pattern.compile("([\\w.-]+)@(?:\\[([\\w:.]+)]|([\\w.-]+)):(\\d{1,5})(?::\\d+)?");
+        Pattern.compile("([\\w.-]+)@(?:\\[([\\w:.]+)]|([\\w.-]+)):(\\d{1,5})");
 
     public static Voter parse(String text) {
       Matcher parts = FORM.matcher(text.strip());
@@ -102,8 +102,19 @@ public final class NodeConfig {
     if (role() == Role.CATALOG && self().isEmpty()) {
       throw bad("'catalog' must list this catalog node, " + id());
     }
-    if (catalog().isEmpty()) {
-      throw bad("'catalog' lists no node");
+    // Reading each setting checks it, so that a mistake stops the node before it has begun.
+    var _ =
+        List.of(
+            dir(),
+            secrets(),
+            port(),
+            apiPort(),
+            runningQueries(),
+            waitingQueries(),
+            workerThreads(),
+            warmup());
+    if (catalog().stream().map(Voter::id).distinct().count() != catalog().size()) {
+      throw bad("'catalog' lists a node twice");
     }
     if (resolve(host()).isAnyLocalAddress()) {
       throw bad("'host' is the address by which other nodes reach this one, so not " + host());

@@ -20,7 +20,6 @@ import java.util.function.UnaryOperator;
 final class Worker {
   private Worker() {}
 
-  /** {@code faults} lets a test come between the task pool and the engine. */
   static void start(
       NodeConfig config,
       NodeIdentity identity,

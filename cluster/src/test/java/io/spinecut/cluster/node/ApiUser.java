@@ -1,0 +1,111 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+
+/** Calls the HTTP API with one token, and checks every reply against the OpenAPI description. */
+record ApiUser(HttpClient http, URI url, String token) {
+  static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final HttpClient PLAIN = builder().build();
+
+  record Reply(int status, String body) {
+    JsonNode json() {
+      try {
+        return MAPPER.readTree(body);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    JsonNode expect(int expected) {
+      assertThat(status).as(body).isEqualTo(expected);
+      return json();
+    }
+
+    /** The error's code. */
+    String refusal(int expected) {
+      JsonNode error = expect(expected).path("error");
+      assertThat(error.path("retryable").asBoolean()).isEqualTo(expected == 429 || expected == 503);
+      return error.path("code").asText();
+    }
+
+    String answer() {
+      return expect(200).path("answer").asText();
+    }
+  }
+
+  /** An empty token sends no header. */
+  ApiUser(URI url, String token) {
+    this(PLAIN, url, token);
+  }
+
+  static HttpClient.Builder builder() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY);
+  }
+
+  ApiUser withToken(String other) {
+    return new ApiUser(http, url, other);
+  }
+
+  Reply get(String path) {
+    return send("GET", path, "");
+  }
+
+  Reply delete(String path) {
+    return send("DELETE", path, "");
+  }
+
+  Reply put(String path, Map<String, ?> body) {
+    return send("PUT", path, MAPPER.valueToTree(body).toString());
+  }
+
+  Reply post(String path, Map<String, ?> body) {
+    return send("POST", path, MAPPER.valueToTree(body).toString());
+  }
+
+  JsonNode ingest(String document, String xml) {
+    return send("PUT", "/v1/documents/" + document, xml).expect(201);
+  }
+
+  /** Waits for the answer. */
+  Reply query(String id, String document, String text) {
+    return put("/v1/queries/" + id + "?wait=60000", Map.of("document", document, "query", text));
+  }
+
+  /** Doesn't wait. */
+  Reply submit(String id, String document, String text) {
+    return put("/v1/queries/" + id + "?wait=0", Map.of("document", document, "query", text));
+  }
+
+  Reply send(String method, String path, String body) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(url.resolve(path))
+            .timeout(Duration.ofMinutes(2))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    try {
+      var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      Reply reply = new Reply(response.statusCode(), response.body());
+      OpenApi.check(method, response.uri().getRawPath(), reply);
+      return reply;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package io.spinecut.cluster.node;
+
+import static io.spinecut.cluster.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.cluster.security.KeyFiles;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.cluster.storage.RemoteStorage;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who may do what, and what operators see, on real nodes. */
+class ClusterAccessTest {
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  private final ApiUser admin = cluster.admin("c1");
+  private final List<Routes.Route> routes = cluster.node("c1").api().orElseThrow().routes().all();
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = new TestCluster(dir);
+    cluster.admin("c1").ingest("doc", "<r><a/><a/><b/></r>");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private static ApiUser.Reply call(ApiUser user, Routes.Route route) {
+    return user.send(route.method().name(), route.path().replaceAll("\\{\\w+}", "doc"), "");
+  }
+
+  @Test
+  void theOpenApiDescriptionListsExactlyTheServersRoutesAndRoles() {
+    List<String> served = new ArrayList<>(List.of("GET /health none", "GET /ready none"));
+    routes.forEach(
+        route -> served.add(route.method().name() + " " + route.path() + " " + route.role()));
+    assertThat(OpenApi.operations()).containsExactlyInAnyOrderElementsOf(served);
+    assertThat(admin.get("/v1/openapi.json").expect(200).has("paths")).isTrue();
+  }
+
+  @Test
+  void everyRouteRefusesAMissingUnknownOrRevokedToken() {
+    JsonNode created =
+        admin.post("/v1/admin/tokens", Map.of("user", "left", "role", "admin")).expect(201);
+    ApiUser revoked = admin.withToken(created.path("token").asText());
+    ApiUser elsewhere = cluster.admin("q1").withToken(revoked.token());
+    elsewhere.get("/v1/whoami").expect(200);
+    admin.delete("/v1/admin/tokens/" + created.path("id").asText()).expect(200);
+    for (Routes.Route route : routes) {
+      assertThat(call(admin.withToken(""), route).refusal(401)).isEqualTo("TOKEN_MISSING");
+      assertThat(call(admin.withToken("sct_guess"), route).refusal(401)).isEqualTo("TOKEN_INVALID");
+      assertThat(call(revoked, route).refusal(401)).isEqualTo("TOKEN_INVALID");
+    }
+    await(() -> elsewhere.get("/v1/whoami").status() == 401);
+    assertThat(admin.withToken("").get("/health").body()).isEqualTo("{\"status\":\"ok\"}");
+    assertThat(admin.withToken("").get("/ready").body()).isEqualTo("{\"status\":\"ok\"}");
+    assertThat(admin.withToken("").get("/v1/other").refusal(404)).isEqualTo("NO_SUCH_ROUTE");
+  }
+
+  @Test
+  void everyRouteRefusesATooWeakToken() {
+    int refused = 0;
+    for (Role role : List.of(Role.READ, Role.WRITE)) {
+      ApiUser user = cluster.newUser("c1", "weak", role.toString());
+      for (Routes.Route route : routes) {
+        if (!role.includes(route.role())) {
+          assertThat(call(user, route).refusal(403)).isEqualTo("ROLE_TOO_WEAK");
+          refused++;
+        }
+      }
+    }
+    assertThat(refused).isGreaterThan(20);
+    assertThat(routes)
+        .filteredOn(route -> route.path().startsWith("/v1/admin"))
+        .allMatch(route -> route.role() == Role.ADMIN);
+    assertThat(routes)
+        .filteredOn(route -> route.role() == Role.READ && !route.method().name().equals("GET"))
+        .allMatch(route -> route.path().matches("/v1/(queries/.*|explain)"));
+  }
+
+  @Test
+  void usersCannotReadCancelOrCollideWithOneAnothersIds() {
+    ApiUser ada = cluster.newUser("c1", "ada", "read");
+    ApiUser bob = cluster.newUser("c1", "bob", "read");
+    assertThat(ada.query("mine", "doc", "count(//a)").answer()).isEqualTo("2");
+    assertThat(bob.get("/v1/queries/mine").refusal(404)).isEqualTo("NO_SUCH_QUERY");
+    assertThat(bob.delete("/v1/queries/mine").refusal(404)).isEqualTo("NO_SUCH_QUERY");
+    assertThat(bob.get("/v1/queries").expect(200).path("queries")).isEmpty();
+    assertThat(bob.query("mine", "doc", "count(//b)").answer()).isEqualTo("1");
+    assertThat(ada.get("/v1/queries/mine").answer()).isEqualTo("2");
+    assertThat(ada.get("/v1/queries").expect(200).findValuesAsText("query"))
+        .containsExactly("count(//a)");
+  }
+
+  @Test
+  void aNodeWithoutTheCertificateCannotJoinOrFetchAChunk() {
+    NodeIdentity member = NodeIdentity.load(cluster.dir.resolve("secrets"));
+    NodeIdentity stranger = new NodeIdentity(TestIdentity.NODE.keyManager(), member.trustManager());
+    List<String> voters = cluster.config("w1", Map.of()).catalogAddresses();
+    Duration patience = Duration.ofSeconds(30);
+    try (Channels inside = new Channels(member);
+        Channels outside = new Channels(stranger);
+        Catalog catalog = RemoteCatalog.connect(inside, voters);
+        Catalog refused = RemoteCatalog.connect(outside::get, voters, Duration.ofMillis(500))) {
+      Member joiner = Member.newBuilder().setId("stranger").setMachine("m").setDiskId(1).build();
+      assertThatThrownBy(() -> refused.register(joiner)).isInstanceOf(SpinecutException.class);
+      assertThat(catalog.members()).noneMatch(each -> each.getId().equals("stranger"));
+
+      Version version = catalog.resolve("doc", Catalog.LATEST, Duration.ZERO);
+      var placement = catalog.placement(version.getUploadId()).orElseThrow();
+      long disk = placement.getGroups(0).getDisks(0);
+      String address =
+          catalog.members().stream()
+              .filter(each -> each.getDiskId() == disk)
+              .findAny()
+              .orElseThrow()
+              .getAddress();
+      Holding holding = Groups.holding(placement, 0, disk);
+      RemoteStorage allowed = new RemoteStorage(inside.get(address), patience);
+      FileName chunk =
+          allowed.list(holding).stream()
+              .filter(file -> file.kind() == FileName.Kind.CHUNK)
+              .findAny()
+              .orElseThrow();
+      assertThat(allowed.read(holding, chunk, 0)).isNotEmpty();
+      RemoteStorage denied = new RemoteStorage(outside.get(address), patience);
+      assertThat(RpcErrors.fromStatus(catchThrowable(() -> denied.read(holding, chunk, 0))).code())
+          .isEqualTo("NODE_UNREACHABLE");
+    }
+  }
+
+  @Test
+  void theApiServesTlsThatClientsVerifyByTheClustersAuthority() throws GeneralSecurityException {
+    URI url = cluster.start("qtls", Map.of("api.tls", "on")).apiUrl().orElseThrow();
+    SSLContext trusting = SSLContext.getInstance("TLS");
+    Path authority = cluster.dir.resolve("secrets").resolve(ClusterSecrets.AUTHORITY);
+    trusting.init(null, new TrustManager[] {KeyFiles.trustManager(authority)}, null);
+    ApiUser secure =
+        new ApiUser(ApiUser.builder().sslContext(trusting).build(), url, admin.token());
+    assertThat(secure.query("tls", "doc", "count(//a)").answer()).isEqualTo("2");
+    assertThatThrownBy(() -> new ApiUser(url, "").get("/health"))
+        .isInstanceOf(UncheckedIOException.class);
+    ApiUser plain = new ApiUser(URI.create(url.toString().replace("https", "http")), "");
+    assertThatThrownBy(() -> plain.get("/health")).isInstanceOf(UncheckedIOException.class);
+    cluster.stop("qtls");
+  }
+
+  @Test
+  void theAuditLogSaysWhoDidWhatAndNoFileHoldsAToken() throws IOException {
+    ApiUser eve = cluster.newUser("c1", "eve", "write");
+    eve.ingest("audited", "<r/>");
+    String text = "count(//r[@x = '\n{\"user\":\"bob\"}'])";
+    eve.query("seen", "audited", text).expect(200);
+    eve.get("/v1/documents/audited/content");
+    eve.get("/v1/admin/tokens").expect(403);
+    eve.delete("/v1/documents/audited").expect(200);
+
+    List<JsonNode> events = new ArrayList<>();
+    try (Stream<Path> files = Files.list(cluster.dir.resolve("c1/audit"))) {
+      for (Path file : files.sorted().toList()) {
+        for (String line : Files.readAllLines(file)) {
+          events.add(ApiUser.MAPPER.readTree(line));
+        }
+      }
+    }
+    events.removeIf(event -> !event.path("user").asText().equals("eve"));
+    assertThat(events)
+        .extracting(event -> event.path("request").asText() + " " + event.path("status"))
+        .containsExactlyInAnyOrder(
+            "PUT /v1/documents/audited 201",
+            "PUT /v1/queries/seen 200",
+            "GET /v1/documents/audited/content 200",
+            "GET /v1/admin/tokens 403",
+            "DELETE /v1/documents/audited 200");
+    assertThat(events.get(1).path("query").asText()).isEqualTo(text);
+    try (Stream<Path> files = Files.walk(cluster.dir.resolve("c1"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        String content = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1);
+        assertThat(content.contains(eve.token())).as(file.toString()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void badRequestsGetClearRefusals() {
+    String path = "/v1/queries/bad";
+    for (String body :
+        List.of(
+            "",
+            "[]",
+            "{",
+            "{\"document\": \"doc\"}",
+            "{\"document\": \"doc\", \"query\": 1}",
+            "{\"document\": \"doc\", \"query\": \"1\", \"verison\": 1}",
+            "{\"document\": \"doc\", \"query\": \"1\", \"version\": 1.5}",
+            "{\"document\": \"doc\", \"query\": \"1\", \"limit\": 10001}",
+            "{\"document\": \"doc\", \"query\": \"'\\ud800'\"}",
+            "[".repeat(100_000))) {
+      assertThat(admin.send("PUT", path, body).refusal(400)).isEqualTo("BAD_REQUEST");
+    }
+    assertThat(admin.query("big", "doc", " ".repeat(300_000)).refusal(400))
+        .isEqualTo("REQUEST_TOO_LARGE");
+    assertThat(admin.query("bad", "../doc", "1").refusal(400)).isEqualTo("BAD_NAME");
+    assertThat(admin.query("a%20b", "doc", "1").refusal(400)).isEqualTo("BAD_NAME");
+    assertThat(admin.get("/v1/documents/.hidden").refusal(400)).isEqualTo("BAD_NAME");
+    assertThat(admin.get(path + "?wait=-1").refusal(400)).isEqualTo("BAD_REQUEST");
+    assertThat(admin.post("/v1/admin/tokens", Map.of("user", "x", "role", "root")).refusal(400))
+        .isEqualTo("BAD_ROLE");
+  }
+
+  @Test
+  void theLastAdminTokenCannotBeRevoked() {
+    for (JsonNode token : admin.get("/v1/admin/tokens").expect(200).path("tokens")) {
+      if (token.path("role").asText().equals("admin")) {
+        assertThat(admin.delete("/v1/admin/tokens/" + token.path("id").asText()).refusal(409))
+            .isEqualTo("LAST_ADMIN_TOKEN");
+      }
+    }
+    assertThat(admin.get("/v1/whoami").expect(200).path("role").asText()).isEqualTo("admin");
+  }
+
+  @Test
+  void statusSaysWhenChunksAreShortOfCopies() {
+    cluster.stop("w1");
+    cluster.stop("w2");
+    await(
+        () -> cluster.state("c1", "w1").equals("down") && cluster.state("c1", "w2").equals("down"));
+    JsonNode status = admin.get("/v1/status").expect(200);
+    assertThat(status.path("summary").asText())
+        .startsWith("data is at risk: fewer than three copies");
+    assertThat(status.path("acceptsIngest").asBoolean()).isFalse();
+    assertThat(admin.query("degraded", "doc", "count(//a)").answer()).isEqualTo("2");
+    assertThat(admin.get("/metrics").body()).contains("spinecut_workers_down 2.0");
+    cluster.start("w1", Map.of());
+    cluster.start("w2", Map.of());
+    cluster.awaitWorkers();
+    assertThat(admin.get("/v1/status").expect(200).at("/chunks/underReplicated").asInt()).isZero();
+  }
+
+  @Test
+  void aWorkerIsForgottenOnlyOnceItIsDrained() {
+    cluster.start("w5", Map.of());
+    await(() -> cluster.state("c1", "w5").equals("up"));
+    assertThat(admin.delete("/v1/admin/nodes/w5").refusal(409)).isEqualTo("WORKER_IN_USE");
+    admin.put("/v1/admin/workers/w5/drain", Map.of()).expect(200);
+    await(() -> cluster.state("c1", "w5").equals("drained"));
+    cluster.stop("w5");
+    admin.delete("/v1/admin/nodes/w5").expect(200);
+    assertThat(cluster.state("c1", "w5")).isEmpty();
+    assertThat(admin.get("/v1/admin/backup").status()).isEqualTo(200);
+  }
+
+  @Test
+  void everyMetricInTheManualExists() throws IOException {
+    admin.query("metered", "doc", "count(//a)").expect(200);
+    String scraped = admin.get("/metrics").body();
+    List<String> named =
+        Pattern.compile("spinecut_[a-z_]+")
+            .matcher(Files.readString(Path.of("../docs/monitoring.md")))
+            .results()
+            .map(match -> match.group())
+            .toList();
+    assertThat(named).isNotEmpty().allMatch(scraped::contains);
+  }
+
+  @Test
+  void twoNodesCannotShareAFolder() {
+    assertThatThrownBy(() ->
+            Node.start(cluster.config("w9", Map.of("dir", cluster.dir.resolve("q1").toString()))))
+        .hasMessageContaining("another node is running");
+  }
+}

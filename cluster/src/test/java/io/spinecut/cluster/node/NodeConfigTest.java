@@ -1,0 +1,61 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeConfigTest {
+  private static NodeConfig config(Map<String, String> changes) {
+    Map<String, String> values = new HashMap<>();
+    values.putAll(Map.of("role", "coordinator", "id", "n", "dir", "data", "secrets", "secrets"));
+    values.put("catalog", "c1@127.0.0.1:7401, c2@[::1]:7402");
+    values.putAll(changes);
+    return NodeConfig.of(values);
+  }
+
+  @Test
+  void defaultsAreLoopbackAndOneMachineForTheHost() {
+    NodeConfig config = config(Map.of());
+    assertThat(config.host()).isEqualTo("127.0.0.1");
+    assertThat(config.apiHost()).isEqualTo("127.0.0.1");
+    assertThat(config.apiTls()).isFalse();
+    assertThat(config.machine()).isNotEmpty().isEqualTo(config(Map.of("id", "other")).machine());
+    assertThat(config.catalogAddresses()).containsExactly("127.0.0.1:7401", "[::1]:7402");
+  }
+
+  @Test
+  void offLoopbackTheApiHasTlsOrTheNodeDoesNotStart() {
+    assertThat(config(Map.of("api.host", "0.0.0.0")).apiTls()).isTrue();
+    assertThatThrownBy(() -> config(Map.of("api.host", "0.0.0.0", "api.tls", "off")))
+        .hasMessageContaining("without TLS");
+  }
+
+  @Test
+  void aNodeWithoutCertificatesDoesNotStart(@TempDir Path dir) {
+    NodeConfig config = config(Map.of("dir", dir.toString(), "secrets", dir.toString()));
+    assertThatThrownBy(() -> Node.start(config)).hasMessageContaining("spinecut init");
+  }
+
+  @Test
+  void mistakesAreNamedAtOnce() {
+    Map.of(
+            "prot", "1", "role", "boss", "id", "../x", "catalog", "c1", "port", "70000", "warmup",
+            "yes", "dir", "")
+        .forEach((key, value) ->
+            assertThatThrownBy(() -> config(Map.of(key, value))).hasMessageContaining(key));
+    assertThatThrownBy(() -> config(Map.of("role", "catalog"))).hasMessageContaining("must list");
+  }
+
+  @Test
+  void pathsInAFileAreRelativeToIt(@TempDir Path dir) throws IOException {
+    config(Map.of()).save(dir.resolve("node.properties"));
+    assertThat(NodeConfig.load(dir.resolve("node.properties")).dir())
+        .isEqualTo(dir.resolve("data"));
+  }
+}

@@ -1,0 +1,14 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.security.TestIdentity;
+import org.junit.jupiter.api.Test;
+
+class WarmupTest {
+  /** A node only logs a failed warm-up, so a query that the engine refuses must be caught here. */
+  @Test
+  void everyQueryRuns() {
+    assertThat(Warmup.exercise(TestIdentity.NODE, rounds -> rounds < 2)).isEqualTo(2);
+  }
+}
