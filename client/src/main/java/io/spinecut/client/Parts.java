@@ -13,6 +13,11 @@ public record Parts(int index, int uploaders, int connections) {
   public static final int MAX_UPLOADERS = 1_000;
   public static final int MAX_CONNECTIONS = 64;
 
+  /** One coordinator's splitter limits a connection, so a large source is worth several. */
+  public static int connectionsFor(long bytes) {
+    return Math.clamp(bytes >> 27, 1, 4);
+  }
+
   public Parts {
     if (index < 0 || index >= uploaders || uploaders > MAX_UPLOADERS) {
       throw new IllegalArgumentException("a part is K/N, with 1 <= K <= N <= " + MAX_UPLOADERS);

@@ -9,12 +9,13 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,23 +145,43 @@ final class Uploader {
     if (parts.equals(Parts.WHOLE) || !saved.splittable()) {
       return parts.index() == 0 ? advance(saved, new Range(0, END), sentBytes) : saved;
     }
-    List<CompletableFuture<SavedRanges>> connections =
-        IntStream.range(0, parts.connections()).mapToObj(index -> start(saved, index)).toList();
+    List<CompletableFuture<?>> connections = new ArrayList<>();
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    for (int index = 0; index < parts.connections(); index++) {
+      connections.add(start(saved, index, over));
+    }
+    var _ =
+        CompletableFuture.allOf(connections.toArray(CompletableFuture[]::new))
+            .thenRun(() -> over.complete(true));
     try {
-      CompletableFuture.allOf(connections.toArray(CompletableFuture[]::new)).join();
+      over.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     return status(saved);
   }
 
-  private CompletableFuture<SavedRanges> start(SavedRanges saved, int connection) {
+  /** A connection that fails, or learns that nothing more is needed, stops the others. */
+  private CompletableFuture<?> start(
+      SavedRanges saved, int connection, CompletableFuture<Boolean> over) {
     Range range = range(connection);
+    LongConsumer position =
+        at -> {
+          if (over.isDone()) {
+            throw new CancellationException();
+          }
+          report(connection, Math.min(at, range.end()) - range.start());
+        };
     return CompletableFuture.supplyAsync(
-        () ->
-            advance(
-                saved, range, at -> report(connection, Math.min(at, range.end()) - range.start())),
-        work -> Thread.ofPlatform().name("spinecut-upload").daemon().start(work));
+            () -> advance(saved, range, position),
+            work -> Thread.ofPlatform().name("spinecut-upload").daemon().start(work))
+        .whenComplete((after, failure) -> {
+          if (failure != null) {
+            over.completeExceptionally(failure);
+          } else if (!after.open()) {
+            over.complete(true);
+          }
+        });
   }
 
   private synchronized void report(int connection, long bytes) {

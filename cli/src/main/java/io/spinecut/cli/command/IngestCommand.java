@@ -60,8 +60,10 @@ final class IngestCommand extends ClientCommand {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "Send N ranges of the file at once, through the coordinators in turn.")
-  int connections = 1;
+      description =
+          "Send N ranges of the file at once, through the coordinators in turn."
+              + " Default: 1 to 4, by size.")
+  @Nullable Integer connections;
 
   @Option(names = "--json", description = "Print the API's reply.")
   boolean json;
@@ -74,14 +76,17 @@ final class IngestCommand extends ClientCommand {
   protected void run() throws IOException {
     Source source = SourceOptions.open(file, terminal);
     String uploadId = id != null ? id : Ids.next();
-    Parts parts = parts();
+    boolean unpacks = !source.repeatable() || UnpackedSource.isNeeded(source);
     long whole = source.size().orElse(0);
+    Parts parts = parts(unpacks ? 0 : whole);
     long size =
-        whole == 0 ? Meter.UNKNOWN : parts.start(connections, whole) - parts.start(0, whole);
+        whole == 0
+            ? Meter.UNKNOWN
+            : parts.start(parts.connections(), whole) - parts.start(0, whole);
     DocumentVersion saved;
     try (Meter meter = Meter.ofBytes(terminal)) {
       LongConsumer progress = sent -> meter.update(sent, size, "");
-      if (!source.repeatable() || UnpackedSource.isNeeded(source)) {
+      if (unpacks) {
         source = new UnpackedSource(source, progress);
         progress = _ -> {};
       }
@@ -100,7 +105,7 @@ final class IngestCommand extends ClientCommand {
     terminal.println(json ? saved.json().toString() : summary(saved));
   }
 
-  private Parts parts() {
+  private Parts parts(long bytes) {
     Matcher numbers = PART.matcher(part);
     if (!numbers.matches()) {
       throw new UsageException("--part is written K/N, such as 2/4");
@@ -110,7 +115,9 @@ final class IngestCommand extends ClientCommand {
       throw new UsageException("--part needs the same --id on every uploader");
     }
     try {
-      return new Parts(Integer.parseInt(numbers.group(1)) - 1, uploaders, connections);
+      int count =
+          connections != null ? connections : Parts.connectionsFor(bytes / Math.max(1, uploaders));
+      return new Parts(Integer.parseInt(numbers.group(1)) - 1, uploaders, count);
     } catch (IllegalArgumentException e) {
       throw new UsageException(String.valueOf(e.getMessage()));
     }

@@ -148,7 +148,10 @@ public final class ApiServer implements AutoCloseable {
       // There is one certificate, and it is for the client to match it with the host's name.
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
-    ServerConnector connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    HttpConnectionFactory connections = new HttpConnectionFactory(http);
+    // With the default of 8 KB, an upload spends much of its time in system calls.
+    connections.setInputBufferSize(64 << 10);
+    ServerConnector connector = new ServerConnector(server, tls, connections);
     connector.setHost(listener.host());
     connector.setPort(listener.port());
     connector.setIdleTimeout(IDLE_MILLIS);

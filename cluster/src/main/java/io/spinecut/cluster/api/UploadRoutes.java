@@ -54,7 +54,10 @@ public final class UploadRoutes {
 
   private void begin(Context context, Caller caller) {
     String document = Objects.requireNonNullElse(context.queryParam("document"), "");
-    Json.reply(context, 200, json(uploads.begin(request(context, caller, document, 0))));
+    UploadStatus status = uploads.begin(request(context, caller, document, 0));
+    ApiServer.audit(context, "document", document);
+    ApiServer.audit(context, "upload", status.upload());
+    Json.reply(context, 200, json(status));
   }
 
   private void status(Context context, Caller caller) {
@@ -148,6 +151,8 @@ public final class UploadRoutes {
   }
 
   private static void replySaved(Context context, Version version) {
+    ApiServer.audit(context, "document", version.getDocument());
+    ApiServer.audit(context, "version", version.getNumber());
     Json.reply(context, 201, json(version));
   }
 

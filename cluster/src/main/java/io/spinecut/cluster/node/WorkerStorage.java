@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 
 /** A worker's files, the services that reach them, and the scrub. */
@@ -49,13 +48,11 @@ public final class WorkerStorage implements AutoCloseable {
             TileLimits.DEFAULT);
     long memoryBytes = Runtime.getRuntime().maxMemory() / 3;
     services = List.of(new StorageEndpoint(files), new IngestEndpoint(ingest, memoryBytes));
-    // Workers that start together should not all scrub together.
-    Duration delay = Duration.ofMillis(random.nextLong(settings.scrubInterval().toMillis() + 1));
     scrub =
         new Chore(
             "scrub",
-            delay,
             settings.scrubInterval(),
+            settings::scrubRest,
             () -> files.scrub(settings.scrubBytesPerSecond()));
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.storage;
 
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,14 +14,23 @@ public final class Chore implements AutoCloseable {
 
   /** Runs the work after {@code delay}, and then with {@code interval} between runs. */
   public Chore(String name, Duration delay, Duration interval, Runnable work) {
-    thread = Thread.ofVirtual().name(name).unstarted(() -> repeat(name, delay, interval, work));
+    this(name, delay, _ -> interval, work);
+  }
+
+  /** The same, where {@code rest} gives the wait after a run from the time that the run took. */
+  public Chore(String name, Duration delay, UnaryOperator<Duration> rest, Runnable work) {
+    thread = Thread.ofVirtual().name(name).unstarted(() -> repeat(name, delay, rest, work));
     thread.start();
   }
 
-  private void repeat(String name, Duration delay, Duration interval, Runnable work) {
-    for (Duration wait = delay; !closed; wait = interval) {
+  private void repeat(String name, Duration delay, UnaryOperator<Duration> rest, Runnable work) {
+    long started = 0;
+    for (Duration wait = delay;
+        !closed;
+        wait = rest.apply(Duration.ofNanos(System.nanoTime() - started))) {
       try {
         Thread.sleep(wait);
+        started = System.nanoTime();
         work.run();
       } catch (InterruptedException e) {
         return;

@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param healInterval the time between two passes of the healer, when nothing has changed
  * @param repairDelay how long a dead worker has to come back before its copies are made anew
  * @param repairBytesPerSecond what one worker may receive in repair and rebalancing
- * @param scrubInterval the time between two readings of every file
+ * @param scrubInterval the least time between two readings of every file
  * @param scrubBytesPerSecond how fast a worker reads them
  * @param reserveBytes the free space that a worker leaves unused
  * @param uploadLease how long an interrupted upload with an ID can be resumed
@@ -35,12 +35,18 @@ public record StorageSettings(
         Duration.ofMillis(number("healIntervalMillis", 5_000)),
         Duration.ofMillis(number("repairDelayMillis", 20_000)),
         number("repairBytesPerSecond", 100 << 20),
-        Duration.ofMillis(number("scrubIntervalMillis", Duration.ofHours(6).toMillis())),
+        Duration.ofMillis(number("scrubIntervalMillis", 30_000)),
         number("scrubBytesPerSecond", 20 << 20),
         number("reserveBytes", 64 << 20),
         Duration.ofMillis(number("uploadLeaseMillis", Duration.ofHours(24).toMillis())),
         Duration.ofMillis(number("checkpointIntervalMillis", 2_000)),
         Math.clamp(number("maxSliceBytes", 64 << 20), 64, 1 << 30));
+  }
+
+  /** A small store is scrubbed often, a large one about a tenth of the time, and any one daily. */
+  public Duration scrubRest(Duration lastScrub) {
+    long millis = Math.min(10 * lastScrub.toMillis(), Duration.ofDays(1).toMillis());
+    return Duration.ofMillis(Math.max(scrubInterval.toMillis(), millis));
   }
 
   private static long number(String name, long fallback) {

@@ -65,6 +65,11 @@ public final class WorkerStore implements AutoCloseable {
 
   private volatile boolean failing;
 
+  /**
+   * The size of the largest file that didn't fit. Until one like it would, the disk counts as full.
+   */
+  private volatile long refusedBytes;
+
   /** Writes a file's content. */
   public interface Content {
     void writeTo(OutputStream out) throws IOException;
@@ -139,7 +144,8 @@ public final class WorkerStore implements AutoCloseable {
   /** The space left for new files: 0 if the disk is full or failing. It does not block for long. */
   public long freeBytes() {
     try {
-      return failing ? 0 : Math.max(0, disk.freeBytes() - reserveBytes);
+      long free = disk.freeBytes() - reserveBytes;
+      return failing || free <= refusedBytes ? 0 : free;
     } catch (IOException e) {
       return 0;
     }
@@ -191,7 +197,9 @@ public final class WorkerStore implements AutoCloseable {
     String partial = folder(holding) + "/" + PARTIAL + partials.incrementAndGet();
     beingWritten.add(partial);
     try {
-      if (disk.freeBytes() - reserveBytes <= (expected == null ? 0 : expected.length())) {
+      long length = expected == null ? 0 : expected.length();
+      if (disk.freeBytes() - reserveBytes <= length) {
+        refusedBytes = Math.max(refusedBytes, length);
         throw SpinecutException.unavailable("DISK_FULL", "the worker's disk is full");
       }
       disk.createFolder(folder(holding));

@@ -1,0 +1,101 @@
+package io.spinecut.cli;
+
+import io.spinecut.client.ClientSettings;
+import io.spinecut.client.SpinecutClient;
+import io.spinecut.cluster.api.ApiServer;
+import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.node.CoordinatorStorage;
+import io.spinecut.cluster.node.WorkerStorage;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.AuditLog;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.StorageSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Real storage over real sockets and files, in this JVM. Each token is a user of that name. */
+final class StorageRig implements AutoCloseable {
+  static final String TOKEN = "ada";
+
+  private static final StorageSettings SETTINGS =
+      new StorageSettings(
+          Duration.ofSeconds(10),
+          Duration.ofMillis(500),
+          Duration.ofMinutes(1),
+          0,
+          Duration.ofHours(1),
+          0,
+          0,
+          Duration.ofHours(1),
+          Duration.ofMillis(50),
+          512 << 10);
+
+  final Catalog catalog = InProcessCatalog.create();
+  final List<RpcServer> workers = new ArrayList<>();
+  final List<ApiServer> coordinators = new ArrayList<>();
+  private final List<Runnable> closers = new ArrayList<>();
+  private final List<String> urls = new ArrayList<>();
+
+  StorageRig(Path dir, int workerCount) {
+    ClusterSecrets.create(dir.resolve("secrets"), List.of());
+    NodeIdentity identity = NodeIdentity.load(dir.resolve("secrets"));
+    Channels channels = new Channels(identity);
+    closers.add(channels::close);
+    for (int i = 0; i < workerCount; i++) {
+      String id = "w" + i;
+      WorkerStorage storage = WorkerStorage.start(dir.resolve(id), channels, SETTINGS);
+      RpcServer server = RpcServer.start("127.0.0.1", 0, identity, storage.services());
+      closers.addAll(List.of(storage::close, server::close));
+      workers.add(server);
+      catalog.register(
+          Member.newBuilder()
+              .setId(id)
+              .setMachine(id)
+              .setAddress(server.address())
+              .setCores(1)
+              .setDiskId(storage.store().diskId())
+              .build());
+    }
+    for (int i = 0; i < 2; i++) {
+      CatalogView view = new CatalogView(catalog);
+      view.refresh();
+      CoordinatorStorage storage =
+          CoordinatorStorage.start("c" + i, catalog, view, channels, SETTINGS);
+      Routes routes = new Routes();
+      storage.addRoutes(routes);
+      AuditLog audit = new AuditLog(dir.resolve("audit" + i), InstantSource.system());
+      var guard = new ApiServer.Guard(token -> Optional.of(new Caller(token, Role.WRITE)), audit);
+      ApiServer server =
+          new ApiServer(new ApiServer.Listener("127.0.0.1", 0, null), guard, routes, () -> true);
+      closers.addAll(List.of(audit::close, storage::close, server::close));
+      coordinators.add(server);
+      urls.add(server.url().toString());
+    }
+  }
+
+  SpinecutClient client(String token) {
+    return new SpinecutClient(ClientSettings.of(urls, token));
+  }
+
+  Shell shell() {
+    return new Shell(Map.of("SPINECUT_URL", String.join(",", urls), "SPINECUT_TOKEN", TOKEN), "");
+  }
+
+  @Override
+  public void close() {
+    closers.reversed().forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,260 @@
+package io.spinecut.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.client.ApiException;
+import io.spinecut.client.DocumentVersion;
+import io.spinecut.client.JsonObject;
+import io.spinecut.client.Parts;
+import io.spinecut.client.Request;
+import io.spinecut.client.Source;
+import io.spinecut.client.SpinecutClient;
+import io.spinecut.client.Upload;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.formats.Exporter;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The client, the upload routes and the workers together. */
+final class UploadTest {
+  private static final int MB = 1 << 20;
+  private static final String ITEMS = "<a w='1'>x</a>\n".repeat(4 * MB / 15);
+
+  private final Path dir;
+  private final StorageRig rig;
+  private final SpinecutClient client;
+
+  UploadTest(@TempDir Path dir) {
+    this.dir = dir;
+    this.rig = new StorageRig(dir, 5);
+    this.client = rig.client(StorageRig.TOKEN);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CHAIN,JSON,4", "CATERPILLAR,XML,3", "THREADS,JSON,2", "RECORDS,XML,1"})
+  void rangesSentSideBySideMakeTheSameDocument(Shape shape, Notation notation, int connections)
+      throws IOException {
+    byte[] source = generate(shape, notation);
+    var counted = new Counted(source, _ -> {});
+    client.ingest(
+        Upload.of("d", notation.toString(), counted).withParts(new Parts(0, 1, connections)));
+    assertStored(source, Format.parse(notation.toString()));
+    assertThat(counted.read.get())
+        .as("no range was sent twice")
+        .isLessThan(source.length + (2L + 5 * connections) * MB);
+  }
+
+  @Test
+  void separateUploadersAllGetTheOneVersion() throws IOException {
+    byte[] source = generate(Shape.CHAIN, Notation.JSON);
+    Upload upload = Upload.of("d", "json", new Counted(source, _ -> {}));
+    List<CompletableFuture<DocumentVersion>> uploaders =
+        Stream.of(0, 1, 2)
+            .map(index -> upload.withParts(new Parts(index, 3, 1)))
+            .map(part ->
+                CompletableFuture.supplyAsync(
+                    () -> client.ingest(part), Thread::startVirtualThread))
+            .toList();
+    assertThat(uploaders).map(uploader -> uploader.join().version()).containsOnly(1L);
+    assertThat(rig.catalog.versions("d")).hasSize(1);
+    assertStored(source, Format.JSON);
+  }
+
+  @Test
+  void aRangeThatStartsInsideACommentIsSentAgain() throws IOException {
+    byte[] source = ("<r>" + ITEMS + "<!--" + ITEMS + "-->" + ITEMS + "</r>").getBytes(UTF_8);
+    client.ingest(
+        Upload.of("d", "xml", new Counted(source, _ -> {})).withParts(new Parts(0, 1, 2)));
+    assertStored(source, Format.XML);
+  }
+
+  @Test
+  void aSourceThatCannotBeSplitGoesByOneConnection() throws IOException {
+    byte[] source = ("<r>" + ITEMS + "é</r>").getBytes(UTF_16);
+    client.ingest(
+        Upload.of("d", "xml", new Counted(source, _ -> {})).withParts(new Parts(0, 1, 3)));
+    assertStored(source, Format.XML);
+  }
+
+  @Test
+  void anInterruptedUploadGoesOnFromWhatIsSavedAndOnlyWithTheSameSource() throws Exception {
+    byte[] source = generate(Shape.CATERPILLAR, Notation.XML);
+    String id = interrupt(source, 9 * MB);
+
+    byte[] edited = source.clone();
+    edited[5 * MB]++;
+    assertThatThrownBy(
+            () -> client.ingest(Upload.of("d", "xml", new Counted(edited, _ -> {})).withId("key")))
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.code()).isEqualTo("SOURCE_CHANGED"));
+    assertThatThrownBy(() -> rig.client("eve").call(new Request("GET", "uploads", id)))
+        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(404));
+
+    AtomicLong firstSent = new AtomicLong();
+    Upload again = Upload.of("d", "xml", Source.of(new ByteArrayInputStream(source))).withId("key");
+    assertThat(client.ingest(again, sent -> firstSent.compareAndSet(0, sent)).version())
+        .isEqualTo(1);
+    assertThat(firstSent.get()).isGreaterThan(8 * MB);
+    assertStored(source, Format.XML);
+  }
+
+  /** Sends a prefix as a client that then dies would, and returns the upload's ID. */
+  private String interrupt(byte[] source, int length) {
+    Request begin =
+        new Request("POST", "uploads").parameter("document", "d").header("Idempotency-Key", "key");
+    String id = client.call(begin.bytes(new byte[0])).text("upload");
+    Request range = new Request("PUT", "uploads", id).parameter("stop", source.length);
+    JsonObject status = client.call(range.bytes(Arrays.copyOf(source, length)));
+    assertThat(status.text("state")).isEqualTo("open");
+    return id;
+  }
+
+  @Test
+  void twoWorkersAndACoordinatorMayDieOnTheWay() throws IOException {
+    byte[] source = generate(Shape.CATERPILLAR, Notation.XML);
+    AtomicBoolean fired = new AtomicBoolean();
+    LongConsumer fault =
+        position -> {
+          if (position > 10 * MB && !fired.getAndSet(true)) {
+            rig.workers.get(0).close();
+            rig.workers.get(3).close();
+            rig.coordinators.getFirst().close();
+          }
+        };
+    client.ingest(Upload.of("d", "xml", new Counted(source, fault)).withParts(new Parts(0, 1, 2)));
+    assertThat(fired).isTrue();
+    assertStored(source, Format.XML);
+  }
+
+  @Test
+  void theFirstErrorIsReportedHoweverTheSourceIsSent() {
+    String text = "<r><s>" + ITEMS + ITEMS + "</t>" + ITEMS + "<<" + ITEMS + "</r>";
+    byte[] source = text.getBytes(UTF_8);
+    String first = Integer.toString(text.indexOf("</t>"));
+    String line = Long.toString(1 + 2 * ITEMS.lines().count());
+    Upload upload = Upload.of("d", "xml", new Counted(source, _ -> {}));
+    assertThatThrownBy(() -> client.ingest(upload.withParts(new Parts(0, 1, 3))))
+        .hasMessageContainingAll(first, line);
+    assertThatThrownBy(() -> client.call(new Request("PUT", "documents", "d").bytes(source)))
+        .hasMessageContainingAll(first, line);
+    assertThat(rig.shell().withInput(text).error(1, "ingest", "d", "-")).contains(first, line);
+    assertThat(rig.shell().error(1, "ingest", "d", "-")).isNotBlank();
+    assertThat(rig.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void compressedSourcesAndDtdsWorkFromTheCommandLineAndTheLibrary() throws IOException {
+    Path packed = dir.resolve("d.xml.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      out.write(("<!DOCTYPE r SYSTEM 'r.dtd'><r>" + ITEMS + "&who;</r>").getBytes(UTF_8));
+    }
+    Path dtd = Files.writeString(dir.resolve("r.dtd"), "<!ENTITY who 'Zo&#235;'>");
+    Shell shell = rig.shell();
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(
+              shell.output(
+                  "ingest", "d", packed.toString(), "--dtd", dtd.toString(), "--id", "one"))
+          .startsWith("d version 1:");
+    }
+    client.ingest(new Upload("two", "d", "xml", Source.of(packed), Files.readAllBytes(dtd), 1L));
+    assertThat(shell.output("export", "d", "--version", "1").strip()).endsWith("Zoë</r>");
+    assertThat(shell.output("export", "d", "--version", "2").strip()).endsWith("Zoë</r>");
+    assertThat(shell.error(1, "ingest", "d", packed.toString(), "--if-version", "1"))
+        .contains("latest version");
+  }
+
+  @Test
+  void anExportThatLosesItsChunksFailsRatherThanEndsEarly() throws IOException {
+    client.ingest(
+        Upload.of("d", "xml", new Counted(generate(Shape.BALANCED, Notation.XML), _ -> {})));
+    var placement =
+        rig.catalog.placement(rig.catalog.versions("d").getFirst().getUploadId()).orElseThrow();
+    for (Member worker : rig.catalog.members()) {
+      if (placement
+          .getGroups(placement.getChunkGroups(15))
+          .getDisksList()
+          .contains(worker.getDiskId())) {
+        String holding = placement.getUploadId() + "-" + placement.getChunkGroups(15) + "-0";
+        try (var files =
+            Files.newDirectoryStream(
+                dir.resolve(worker.getId(), "holdings", holding), "chunk-15-*")) {
+          for (Path file : files) {
+            Files.write(file, new byte[(int) Files.size(file)]);
+          }
+        }
+      }
+    }
+    assertThat(rig.shell().run("export", "d").status()).isEqualTo(75);
+  }
+
+  private static byte[] generate(Shape shape, Notation notation) {
+    return SyntheticDocument.ofSize(shape, notation, 14 * MB, 0, 7).toBytes();
+  }
+
+  private void assertStored(byte[] source, Format format) throws IOException {
+    var expected = new ByteArrayOutputStream();
+    try (LocalDocument local = LocalIngest.inMemory(source, IngestOptions.of(format));
+        InputStream stored = client.export("d", null)) {
+      Exporter.export(local.manifest(), local.chunks()::get, expected);
+      assertThat(Arrays.mismatch(stored.readAllBytes(), expected.toByteArray())).isEqualTo(-1);
+    }
+  }
+
+  /** A source that counts what is read of it, and tells an observer where. */
+  private record Counted(byte[] bytes, LongConsumer observer, AtomicLong read) implements Source {
+    Counted(byte[] bytes, LongConsumer observer) {
+      this(bytes, observer, new AtomicLong());
+    }
+
+    @Override
+    public InputStream open(long offset) {
+      return new ByteArrayInputStream(bytes, (int) offset, bytes.length - (int) offset) {
+        @Override
+        public synchronized int read(byte[] into, int at, int length) {
+          int count = super.read(into, at, length);
+          read.addAndGet(Math.max(0, count));
+          observer.accept(pos);
+          return count;
+        }
+      };
+    }
+
+    @Override
+    public OptionalLong size() {
+      return OptionalLong.of(bytes.length);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.spinecut.cluster.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.Splitter;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Draft;
+import io.spinecut.tree.SpinePlan;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.TileLimits;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On the real file system. */
+final class WorkerStoreTest {
+  private final Path dir;
+  private final WorkerStore store;
+  private final Target target;
+  private final byte[] content = sealedChunk();
+  private final FileName name = FileName.of(FileName.Kind.CHUNK, 0, content);
+
+  WorkerStoreTest(@TempDir Path dir) throws IOException {
+    this.dir = dir;
+    this.store = open(0);
+    this.target = Holdings.target(store.diskId(), Holdings.of("ab", 2, 0));
+    store.write(target, name, out -> out.write(content));
+  }
+
+  @Test
+  void aDiskKeepsItsIdUntilItIsWiped() throws IOException {
+    assertThat(open(0).diskId()).isEqualTo(store.diskId());
+    Files.delete(dir.resolve("disk-id"));
+    assertRefused("WRONG_DISK", () -> store.missing(target, List.of(name)));
+    assertThat(store.inventory().getAcceptsData()).isFalse();
+    WorkerStore anew = open(0);
+    assertRefused("WRONG_DISK", () -> anew.missing(target, List.of(name)));
+  }
+
+  @Test
+  void aChunkStaysMappedUntilItsLastReaderLetsGo() {
+    OpenChunk reader = store.open("ab", 0, name.checksum());
+    Chunk chunk = reader.chunk();
+    store.drop(target);
+    assertRefused("NO_COPY", () -> store.open("ab", 0, name.checksum()));
+    assertThat(read(chunk)).isPositive();
+    reader.close();
+    assertThatThrownBy(() -> read(chunk)).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void anotherAttemptsChunkIsNotMistakenForThisOne() {
+    assertRefused("NO_COPY", () -> store.open("ab", 0, name.checksum() + 1));
+  }
+
+  @Test
+  void aCorruptCopyIsSetAsideAndThenReplaced() throws IOException {
+    store.reportCorrupt("ab", 0, name.checksum());
+    assertThat(store.missing(target, List.of(name))).as("after a false alarm").isEmpty();
+
+    Files.write(dir.resolve("holdings/ab-2-0/" + name), new byte[9], StandardOpenOption.WRITE);
+    store.reportCorrupt("ab", 0, name.checksum());
+    assertThat(store.missing(target, List.of(name))).containsExactly(name);
+    assertThat(store.corruptCopies()).isOne();
+
+    assertRefused(
+        "CORRUPT_COPY",
+        () -> store.write(target, name, out -> out.write(new byte[content.length])));
+    store.write(target, name, out -> out.write(content));
+    assertThat(dir.resolve("holdings/ab-2-0").toFile().list()).containsExactly(name.toString());
+  }
+
+  @Test
+  void aFileThatDoesNotFitMakesTheDiskCountAsFull() {
+    FileName huge = new FileName(FileName.Kind.CHUNK, 1, 1L << 58, 0);
+    assertThat(store.acceptsData()).isTrue();
+    assertRefused("DISK_FULL", () -> store.write(target, huge, _ -> {}));
+    assertThat(store.acceptsData()).isFalse();
+    assertThat(store.read(target.getHolding(), name, 0, 1 << 20)).isEqualTo(content);
+  }
+
+  @Test
+  void aNameFromTheNetworkNeverLeavesTheFolder() {
+    assertRefused("BAD_FILE_NAME", () -> FileName.parse("../disk-id"));
+    assertRefused("BAD_HOLDING", () -> store.files(Holdings.of("../..", 0, 0)));
+  }
+
+  private WorkerStore open(long reserveBytes) throws IOException {
+    return WorkerStore.open(new LocalDisk(dir), new Random(), reserveBytes);
+  }
+
+  private static int read(Chunk chunk) {
+    var tile = chunk.piece(0).tile(0);
+    return tile.labels(new int[tile.rows() + 128]).size();
+  }
+
+  private static byte[] sealedChunk() throws IOException {
+    var source = new ByteArrayInputStream("<a><b/><c/></a>".getBytes(StandardCharsets.UTF_8));
+    Splitter splitter = Splitter.open(source, Format.XML, null, 100);
+    var draft = new ByteArrayOutputStream();
+    var report =
+        splitter
+            .prolog()
+            .tokenize(Objects.requireNonNull(splitter.next()), draft, TileLimits.DEFAULT);
+    var chunk = new ByteArrayOutputStream();
+    Draft.of(MemorySegment.ofArray(draft.toByteArray()))
+        .seal(SpinePlan.of(List.of(report.draft())).chunk(0), List.of(), chunk);
+    return chunk.toByteArray();
+  }
+
+  private static void assertRefused(String code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(SpinecutException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+}

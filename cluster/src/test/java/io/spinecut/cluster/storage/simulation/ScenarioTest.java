@@ -1,0 +1,308 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.UploadStatus;
+import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Health;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
+import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.tree.SpinecutException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Histories that are too particular for random schedules to hit, and policy that they don't judge.
+ */
+final class ScenarioTest {
+  private static final Sample SAMPLE = Sample.of(Shape.CATERPILLAR, Notation.XML, 240 << 10);
+  private static final Uploads.Request REQUEST =
+      new Uploads.Request("ada", "d", "key", OptionalLong.empty(), SAMPLE.format(), 0);
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Invariants invariants = new Invariants(cluster);
+  private final List<Worker> workers = cluster.workers;
+  private final Coordinator coordinator = cluster.addCoordinator();
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void manyWorkersOnTwoMachinesAreRefused() {
+    List.of("m0", "m0", "m1", "m1").forEach(machine -> cluster.addWorker(machine, ""));
+    assertRefused("TOO_FEW_MACHINES", this::ingest);
+    assertThat(cluster.catalog.documents()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,2", "0,3", "0,4", "1,2", "1,3", "1,4", "2,3", "2,4", "3,4"})
+  void anyTwoMachinesMayBeLostAtTheAcknowledgement(int first, int second) {
+    addWorkers(5);
+    Version version = ingest();
+    workers.get(first).kill();
+    workers.get(second).kill();
+    invariants.exact(version, SAMPLE);
+    assertThat(health().underReplicated()).isPositive();
+    heal();
+    cluster.sleep(SimulatedCluster.SETTINGS.repairDelay());
+    heal();
+    invariants.healed(workers.stream().filter(worker -> worker.process.isAlive()).toList());
+    assertThat(health().underReplicated()).isZero();
+  }
+
+  @Test
+  void aDiskThatLosesChunksAfterSealingIsFilledAgainBeforeTheCommit() {
+    addWorkers(3);
+    Worker victim = workers.getFirst();
+    SimulatedDisk.Snapshot empty = victim.disk.durable();
+    AtomicBoolean fired = new AtomicBoolean();
+    Runnable step = workers.get(1).disk.beforeStep;
+    workers.get(1).disk.beforeStep =
+        () -> {
+          if (files(workers.get(1), "manifest") > 0 && !fired.getAndSet(true)) {
+            victim.kill();
+            victim.disk.restore(empty);
+            victim.start();
+          }
+          step.run();
+        };
+    ingest();
+    assertThat(fired).isTrue();
+    invariants.durable();
+  }
+
+  @Test
+  void aRestartWithinTheDelayMovesNothing() {
+    addWorkers(5);
+    ingest();
+    heal();
+    workers.getFirst().kill();
+    heal();
+    workers.getFirst().start();
+    cluster.sleep(Duration.ofSeconds(1));
+    heal();
+    assertThat(cluster.counts).doesNotContainKey("changePlacement");
+  }
+
+  @Test
+  void newWorkersTakeTheirShareAndADrainedOneGivesUpAll() {
+    addWorkers(3);
+    Version version = ingest();
+    cluster.check = invariants::durable;
+    addWorkers(3);
+    heal();
+    long mean = workers.stream().mapToLong(worker -> files(worker, "chunk")).sum() / workers.size();
+    assertThat(workers)
+        .allSatisfy(w -> assertThat(files(w, "chunk")).isBetween(mean * 2 / 3, mean * 4 / 3));
+    workers.getFirst().setState(Member.State.DRAINING);
+    heal();
+    invariants.healed(workers.subList(1, 6));
+    assertThat(health().disksInUse()).doesNotContain(workers.getFirst().store().diskId());
+    invariants.exact(version, SAMPLE);
+  }
+
+  @Test
+  void aFullDiskLosesNothingAndGetsNothing() {
+    addWorkers(4);
+    workers.getFirst().disk.full = true;
+    ingest();
+    heal();
+    invariants.healed(workers.subList(1, 4));
+  }
+
+  @Test
+  void groupsWithOneCopyAreRepairedBeforeThoseWithTwo() {
+    addWorkers(4);
+    ingest();
+    heal();
+    for (Worker wiped : workers.subList(0, 2)) {
+      wiped.kill();
+      wiped.disk.restore(new SimulatedDisk.Snapshot(Map.of()));
+    }
+    Worker replacement = workers.getFirst();
+    replacement.start();
+    workers.get(2).disk.full = true;
+    workers.get(3).disk.full = true;
+    cluster.catalog.removeMember("w1");
+    var pass = coordinator.process.fork(coordinator.healer()::pass);
+    int singlesWhenTheFirstDoubleCame = -1;
+    while (!pass.isDone() && singlesWhenTheFirstDoubleCame < 0) {
+      cluster.sleep(Duration.ofMillis(1));
+      List<String> arrived = chunkNames(replacement);
+      if (arrived.stream()
+          .anyMatch(name ->
+              chunkNames(workers.get(2)).contains(name)
+                  && chunkNames(workers.get(3)).contains(name))) {
+        singlesWhenTheFirstDoubleCame =
+            (int)
+                workers.stream()
+                    .flatMap(w -> chunkNames(w).stream())
+                    .distinct()
+                    .filter(name ->
+                        workers.stream().filter(w -> chunkNames(w).contains(name)).count() == 1)
+                    .count();
+      }
+    }
+    assertThat(singlesWhenTheFirstDoubleCame).isZero();
+  }
+
+  @Test
+  void aRemovedVersionIsKeptWhileSomethingHoldsIt() {
+    addWorkers(3);
+    ingest();
+    Version held = cluster.catalog.resolve("d", 1, Duration.ofMinutes(1));
+    cluster.catalog.removeDocument("d");
+    heal();
+    invariants.exact(held, SAMPLE);
+    cluster.sleep(Duration.ofMinutes(2));
+    cluster.catalog.members();
+    heal();
+    assertThat(workers).allMatch(worker -> files(worker, "holdings") == 0);
+  }
+
+  /** After a restore from a backup, the disks may be ahead of the catalog. */
+  @Test
+  void whatTheCatalogHasNotHeardOfIsKept() {
+    addWorkers(3);
+    Version version = ingest();
+    Worker worker = workers.getFirst();
+    for (Holding newer :
+        List.of(Holdings.of("abc", 0, 0), Holdings.of(version.getUploadId(), 0, 9))) {
+      var target = Holdings.target(worker.store().diskId(), newer);
+      worker.store().write(target, FileName.Kind.CHUNK, 999, out -> out.write(1));
+    }
+    heal();
+    assertThat(files(worker, "chunk-999")).isEqualTo(2);
+  }
+
+  @Test
+  void savedWorkOutlivesTheCoordinatorAndTwoWorkers() {
+    addWorkers(5);
+    UploadStatus before = sendHalf();
+    coordinator.kill();
+    workers.forEach(Worker::kill);
+    workers.forEach(worker -> worker.disk.losePower(cluster.scheduler.random));
+    workers.subList(2, 5).forEach(Worker::start);
+    coordinator.start();
+    assertThat(call(() -> coordinator.uploads().begin(REQUEST)).saved()).isEqualTo(before.saved());
+    send(before.upload(), (int) before.saved().getFirst().end(), SAMPLE.source().length);
+    invariants.exact(call(() -> coordinator.uploads().commit("ada", before.upload())), SAMPLE);
+  }
+
+  @Test
+  void anUploadCannotCommitAfterItsLeaseOrARemovalAndItsDraftsGo() {
+    addWorkers(3);
+    for (Runnable ending :
+        List.<Runnable>of(
+            () -> cluster.sleep(Duration.ofMinutes(2)),
+            () -> cluster.catalog.removeDocument("d"))) {
+      String id = sendHalf().upload();
+      assertRefused("UPLOAD_INCOMPLETE", () -> call(() -> coordinator.uploads().commit("ada", id)));
+      send(id, 0, SAMPLE.source().length);
+      heal();
+      assertThat(files(workers.getFirst(), "draft-")).isPositive();
+      ending.run();
+      assertRefused("UPLOAD_CLOSED", () -> call(() -> coordinator.uploads().commit("ada", id)));
+      heal();
+      invariants.healed(workers);
+    }
+  }
+
+  @Test
+  void aWholeBodyNeverMixesWithWhatAnotherSavedUnderItsKey() {
+    addWorkers(3);
+    sendHalf();
+    Sample other = Sample.of(Shape.BALANCED, Notation.XML, 100 << 10);
+    var body = new ByteArrayInputStream(other.source());
+    invariants.exact(call(() -> coordinator.uploads().put(REQUEST, null, body)), other);
+  }
+
+  private UploadStatus sendHalf() {
+    return send(
+        call(() -> coordinator.uploads().begin(REQUEST)).upload(), 0, SAMPLE.source().length / 2);
+  }
+
+  private UploadStatus send(String id, int start, int end) {
+    var body = new ByteArrayInputStream(SAMPLE.source(), start, end - start);
+    OptionalLong stop = end == SAMPLE.source().length ? OptionalLong.empty() : OptionalLong.of(end);
+    return call(() -> coordinator.uploads().send("ada", id, start, stop, null, body));
+  }
+
+  private void addWorkers(int count) {
+    for (int i = 0; i < count; i++) {
+      cluster.addWorker("m" + workers.size(), "");
+    }
+  }
+
+  private Version ingest() {
+    return call(
+        () -> coordinator.uploads().put(REQUEST, null, new ByteArrayInputStream(SAMPLE.source())));
+  }
+
+  private <T> T call(Io<T> call) {
+    return coordinator.run(() -> {
+      try {
+        return call.get();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  private void heal() {
+    for (int pass = 0; coordinator.run(coordinator.healer()::pass); pass++) {
+      assertThat(pass).isLessThan(100);
+    }
+  }
+
+  private Health health() {
+    CatalogView view = new CatalogView(cluster.catalog);
+    view.refresh();
+    return Health.of(
+        view,
+        member ->
+            workers.stream().anyMatch(w -> w.id.equals(member.getId()) && w.process.isAlive()));
+  }
+
+  private static long files(Worker worker, String part) {
+    return worker.disk.paths().stream().filter(path -> path.contains(part)).count();
+  }
+
+  private static List<String> chunkNames(Worker worker) {
+    return worker.disk.paths().stream()
+        .filter(path -> path.contains("/chunk"))
+        .map(path -> path.substring(path.lastIndexOf('/')))
+        .toList();
+  }
+
+  private static void assertRefused(String code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(SpinecutException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  private interface Io<T> {
+    T get() throws IOException;
+  }
+}
