@@ -74,7 +74,7 @@ final class UploadTest {
     assertStored(source, Format.parse(notation.toString()));
     assertThat(counted.read.get())
         .as("no range was sent twice")
-        .isLessThan(source.length + (2L + 5 * connections) * MB);
+        .isLessThan(source.length + (2 + 5L * connections) * MB);
   }
 
   @Test
