@@ -42,3 +42,15 @@ for $p in //_[score] group by $by := $p/by return count($p//_) (: => error AMBIG
 (: Functions of one's own :)
 declare function local:net($p, $bonus) { $p/score + $bonus }; //posts/_/local:net(., count(tags/_)) (: => 7; 5; 1.5 :)
 declare function local:kids($p) { $p/replies/_ }; //_[local:kids(.)/score < 0]/string(by) (: => ann :)
+
+(: A group that is filtered out raises no error :)
+for $v in //_/* group by $n := name($v) where $n = 'score' return sum($v) (: => 11.5 :)
+for $v in //_/* group by $n := name($v) return if ($n = 'score') then sum($v) else 0 (: => 0; 0; 0; 0; 11.5; 0 :)
+for $v in //_/* group by $n := name($v) where $n != 'score' return sum($v) (: => error NOT_A_NUMBER :)
+let $names := distinct-values(//by) return if (//nothing) then sum($names ! (1 div 0)) else 1 (: => 1 :)
+count(distinct-values(//nothing ! //by)) (: => 0 :)
+
+(: Long lists :)
+//by[. = ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'an', 'bob', 'cy')]/string() (: => bob; cy :)
+//score[. = (0.50, -1, 10, 11, 12, 13, 14, 15, 16)]/string() (: => -1; 0.5 :)
+count(//*[. = (1 to 200)]) (: => 3 :)

@@ -28,8 +28,8 @@ final class Atoms {
         self.attribute() != null
             ? new Text.Attribute(
                 self.attribute(), profile.mayBeNonNumeric(context.labelsOf(self).toTest()))
-            : new Text.StringValue(context.live(), profile);
-    return new Textual(context.live().isNone() ? Text.of("") : text, Mask.ALL, true);
+            : new Text.StringValue(context.wanted(), profile);
+    return new Textual(context.wanted().isNone() ? Text.of("") : text, Mask.ALL, true);
   }
 
   /**

@@ -68,6 +68,9 @@ final class Comparisons {
     if (right.isConstant() && !(left instanceof Atom)) {
       return any(context, left, (inner, atom) -> sequences(inner, relation, atom, right));
     }
+    if (left instanceof Atom atom && relation == Relation.EQUAL && Literals.isLongList(right)) {
+      return Literals.contain(context, (Items) right, atom);
+    }
     if (right instanceof Items items) {
       return items.items().stream()
           .map(item -> sequences(context, relation, left, item))
@@ -267,7 +270,7 @@ final class Comparisons {
   }
 
   /** An untyped value takes the type of what it is compared with. */
-  private static Atom typedLike(Context context, Atom atom, Atom other) {
+  static Atom typedLike(Context context, Atom atom, Atom other) {
     if (!(atom instanceof Textual text) || !text.untyped()) {
       return atom;
     }
@@ -279,7 +282,7 @@ final class Comparisons {
     };
   }
 
-  private static void requireSameType(Atom left, Atom right) {
+  static void requireSameType(Atom left, Atom right) {
     if (left.getClass() != right.getClass() || Atoms.isNumber(left) != Atoms.isNumber(right)) {
       throw Refusal.type(
           "can't compare "

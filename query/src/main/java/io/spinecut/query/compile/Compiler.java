@@ -89,10 +89,7 @@ public final class Compiler {
           Context context = Context.outermost(compilation);
           Value value = new Translator(program).translate(context, program.body());
           Output.Result result = Results.of(context, value, form);
-          Output output =
-              new Output(result, compilation.checks(), compilation.isExpanded(), List.of());
-          PlanLimits.check(output);
-          return output;
+          return new Output(result, compilation.checks(), compilation.isExpanded(), List.of());
         });
   }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Where an expression stands.
  *
  * @param live the rows for which it is really evaluated, and so those on which it can fail
+ * @param wanted the rows for which values are computed. It is the live ones, except that a
+ *     document-wide sequence doesn't wait to learn whether anything asks for it
  * @param grouping the groups, if they are the rows in hand
  * @param item the context item, which a function's body lacks
  */
@@ -18,6 +20,7 @@ record Context(
     Compilation compilation,
     Focus focus,
     Mask live,
+    Mask wanted,
     @Nullable Groups grouping,
     @Nullable Item item,
     Map<String, Binding> variables) {
@@ -29,54 +32,67 @@ record Context(
   record Item(Binding binding, Function<Boolean, Amounts> place) {}
 
   static Context outermost(Compilation compilation) {
-    return new Context(compilation, Focus.outermost(), Mask.ALL, null, null, Map.of())
+    return new Context(compilation, Focus.outermost(), Mask.ALL, Mask.ALL, null, null, Map.of())
         .withItem(new Nodes(Route.ROOT, null), _ -> Amounts.ONE);
   }
 
   /** The context for the rows of some nodes. The context item and variables stay what they were. */
   Context enter(Nodes nodes) {
-    Mask targets = nodes.route().forward(live);
-    return new Context(
-        compilation, focus.enter(live.labels(), nodes.route()), targets, null, item, variables);
+    Route route = nodes.route();
+    Mask targets = route.forward(live);
+    Mask computed;
+    if (!wanted.isConstant()
+        && !route.links().isEmpty()
+        && route.links().getLast() instanceof Link.Jump jump) {
+      computed = jump.rows();
+    } else {
+      computed = wanted.equals(live) ? targets : route.forward(wanted);
+    }
+    return at(focus.enter(wanted.labels(), route), targets, computed, null);
   }
 
   /** A context of one row, for what doesn't depend on the rows in hand. */
   Context detach() {
-    return focus.isSingle()
-        ? this
-        : new Context(compilation, focus.detach(), live.any(), null, item, variables);
+    return focus.isSingle() ? this : at(focus.detach(), live.any(), Mask.ALL, null);
   }
 
   /** The context whose rows are groups. Only constants can be brought in from this one. */
   Context enter(Groups groups) {
-    Focus inner = focus.enter(Labels.ROWS, Route.jump(Mask.ALL, false));
-    return new Context(compilation, inner, groups.all(), groups, item, variables);
+    Mask asked = live.equals(wanted) ? Mask.ALL : live.any();
+    return at(focus.jump(), groups.all().and(asked), groups.all(), groups);
   }
 
   /** The context for the rows of another, which doesn't depend on the rows in hand. */
   Context enter(Context rows) {
-    Focus inner = focus.enter(Labels.ROWS, Route.jump(Mask.ALL, false));
-    return new Context(compilation, inner, rows.live, rows.grouping, item, variables);
+    Mask asked =
+        grouping != null && grouping.members().focus.equals(rows.focus)
+            ? grouping.membersOf(this)
+            : live.any();
+    return at(focus.jump(), rows.live.and(asked), rows.wanted, rows.grouping);
   }
 
   Context where(Mask rows) {
-    return new Context(compilation, focus, live.and(rows), grouping, item, variables);
+    return at(focus, live.and(rows), wanted.and(rows), grouping);
+  }
+
+  private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {
+    return new Context(compilation, place, liveRows, wantedRows, groups, item, variables);
   }
 
   Context withItem(Value value, Function<Boolean, Amounts> place) {
     Item next = new Item(new Binding(value, focus), place);
-    return new Context(compilation, focus, live, grouping, next, variables);
+    return new Context(compilation, focus, live, wanted, grouping, next, variables);
   }
 
   Context with(String name, Value value) {
     Map<String, Binding> more = new HashMap<>(variables);
     more.put(name, new Binding(value, focus));
-    return new Context(compilation, focus, live, grouping, item, more);
+    return new Context(compilation, focus, live, wanted, grouping, item, more);
   }
 
   /** The context in which a function's body starts. */
   Context forFunction() {
-    return new Context(compilation, focus, live, grouping, null, Map.of());
+    return new Context(compilation, focus, live, wanted, grouping, null, Map.of());
   }
 
   Value adopt(Value value, Focus owner) {
@@ -122,12 +138,12 @@ record Context(
   Labels labelsOf(Nodes nodes) {
     return nodes.attribute() != null
         ? Labels.named(NodeKind.ATTRIBUTE, nodes.attribute())
-        : nodes.route().labelsFrom(live.labels());
+        : nodes.route().labelsFrom(wanted.labels());
   }
 
   /** The rows on which a value is worth computing: more than the live ones, but free to find. */
   Mask candidates() {
-    return Mask.of(live.labels());
+    return Mask.of(wanted.labels());
   }
 
   /** Makes the query fail if any live row is in the mask. */

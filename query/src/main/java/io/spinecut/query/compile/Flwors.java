@@ -47,7 +47,7 @@ final class Flwors {
             clauses.subList(start, clauses.size()),
             inner -> translator.translate(inner, flwor.result()));
     return start == 0 || context.focus().isSingle()
-        ? rest.where(start == 0 ? Mask.ALL : context.live())
+        ? rest.where(start == 0 ? Mask.ALL : context.wanted())
         : new Value.Table(context, order, rest);
   }
 

@@ -28,6 +28,11 @@ final class Focus {
     return new Focus(this, next, labels, false);
   }
 
+  /** A focus of rows that have nothing to do with this one's. */
+  Focus jump() {
+    return enter(Labels.ROWS, Route.jump(Mask.ALL, false));
+  }
+
   /** A focus of one row, into which only constants can be brought. */
   Focus detach() {
     return new Focus(this, Route.jump(Mask.ALL, false), Labels.ROWS, true);

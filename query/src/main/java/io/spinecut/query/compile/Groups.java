@@ -9,6 +9,7 @@ import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The live rows of a context, grouped by some keys.
@@ -31,7 +32,7 @@ final class Groups {
     this.fields = this.keys.stream().map(key -> Fields.key(members, key)).toList();
     List<Grouping.Aggregate> totals = members.compilation().startGrouping(requested);
     this.foreseen = totals.size();
-    this.sink = new Grouping(members.live().operator(), fields, totals);
+    this.sink = new Grouping(members.wanted().operator(), fields, totals);
   }
 
   Context members() {
@@ -76,7 +77,17 @@ final class Groups {
     return Amounts.of(
         requested.size() <= foreseen
             ? sink.total(requested.size() - 1)
-            : new Grouping(members.live().operator(), fields, List.of(aggregate)).total(0));
+            : new Grouping(members.wanted().operator(), fields, List.of(aggregate)).total(0));
+  }
+
+  /** The rows that are members of the wanted groups of a context. */
+  Mask membersOf(Context groups) {
+    if (all().implies(groups.wanted())) {
+      return Mask.ALL;
+    }
+    List<Field> liveKeys =
+        IntStream.range(0, keys.size()).mapToObj(index -> Fields.key(groups, key(index))).toList();
+    return Mask.of(new Grouping(groups.wanted().operator(), liveKeys, List.of()).contains(fields));
   }
 
   /** The rows of another context on which a value of the one key's type is some group's key. */

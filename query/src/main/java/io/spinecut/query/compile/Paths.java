@@ -90,7 +90,7 @@ final class Paths {
 
   private Value slash(Context context, Value left, Right right) {
     if (left instanceof Members(Groups groups, Value body, Mask kept)) {
-      Value each = slash(context.enter(groups.members()), requireOwn(body), right);
+      Value each = slash(context.where(kept).enter(groups.members()), requireOwn(body), right);
       return new Members(groups, Sequences.isNodes(each) ? requireOwn(each) : each, kept);
     }
     Nodes from = Sequences.nodes(context, left);

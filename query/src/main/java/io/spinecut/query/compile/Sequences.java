@@ -61,7 +61,8 @@ final class Sequences {
       case Table(Context rows, List<SortKey> order, Value body) ->
           new Table(rows, order, map(context.enter(rows), body, mapper, false));
       case Members(Groups groups, Value body, Mask kept) ->
-          new Members(groups, map(context.enter(groups.members()), body, mapper, false), kept);
+          new Members(
+              groups, map(context.where(kept).enter(groups.members()), body, mapper, false), kept);
     };
   }
 
@@ -149,11 +150,12 @@ final class Sequences {
               .reduce(gather::join)
               .orElse(gather.nothing());
       case Table(Context rows, _, Value body) ->
-          gather.whole(gather.keep(rows.live(), total(context.enter(rows), body, gather, share)));
+          gather.whole(gather.keep(rows.wanted(), total(context.enter(rows), body, gather, share)));
       case Members(Groups groups, Value body, Mask kept) ->
           gather.keep(
               kept,
-              gather.grouped(groups, total(context.enter(groups.members()), body, gather, share)));
+              gather.grouped(
+                  groups, total(context.where(kept).enter(groups.members()), body, gather, share)));
     };
   }
 
@@ -245,7 +247,7 @@ final class Sequences {
       case Nodes nodes -> nodes;
       case Each(Nodes over, Value body) -> nodes(context.enter(over), body).via(over.route());
       case Table(Context rows, _, Value body) when rows.grouping() == null ->
-          nodes(context.enter(rows), body).via(Route.jump(rows.live(), false));
+          nodes(context.enter(rows), body).via(Route.jump(rows.wanted(), false));
       case Items items -> {
         Nodes all = new Nodes(Route.NOWHERE, null);
         for (Value item : items.items()) {
@@ -357,7 +359,7 @@ final class Sequences {
       case Table(Context rows, _, Value body) ->
           Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
       case Members(Groups groups, Value body, Mask kept) ->
-          switch (anyOne(context.enter(groups.members()), body).here()) {
+          switch (anyOne(context.where(kept).enter(groups.members()), body).here()) {
             case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
                 new Numeric(
                         Gathers.MAXIMUM.grouped(groups, amounts),

@@ -22,7 +22,7 @@ final class Tables {
   /** An item on each live row of a context, in the order of the keys and then of the rows. */
   record Flat(Context rows, List<SortKey> order, Value item) {
     Output.Part part(List<Field> fields) {
-      return new Output.Part(rows.live().operator(), fields, Fields.order(rows, order));
+      return new Output.Part(rows.wanted().operator(), fields, Fields.order(rows, order));
     }
   }
 
@@ -108,7 +108,8 @@ final class Tables {
   static List<Flat> distinctRows(Context context, Value atoms) {
     return switch (atoms) {
       case Atom atom -> List.of(new Flat(context.where(atom.present()), List.of(), atom));
-      case Each(Nodes over, Value body) -> distinctRows(context.enter(over), body);
+      case Each(Nodes over, Value body) ->
+          distinctRows(context.enter(over).where(over.route().forward(context.wanted())), body);
       case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
       case Items items ->
           items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
@@ -138,19 +139,19 @@ final class Tables {
   /** The least or greatest of an atom over the live rows, as a constant. NaN wins. */
   static Atom extreme(Context context, Atom atom, boolean greatest) {
     Context rows = context.where(atom.present());
-    Mask any = rows.live().any();
+    Mask any = rows.wanted().any();
     return switch (atom) {
       case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) -> {
-        Mask anyNan = rows.live().and(nan).any();
+        Mask anyNan = rows.wanted().and(nan).any();
         Gather<Amounts> gather = greatest ? Gathers.MAXIMUM : Gathers.MINIMUM;
         yield new Numeric(
-            gather.whole(amounts.where(rows.live())).where(anyNan.not()), anyNan, unit);
+            gather.whole(amounts.where(rows.wanted())).where(anyNan.not()), anyNan, unit);
       }
       case Truth(Mask value, _) ->
           new Truth(
               greatest
-                  ? rows.live().and(value).any()
-                  : any.and(rows.live().and(value.not()).any().not()),
+                  ? rows.wanted().and(value).any()
+                  : any.and(rows.wanted().and(value.not()).any().not()),
               any);
       case Textual text -> {
         Flat sorted = new Flat(rows, List.of(new SortKey(text, greatest, false)), text);

@@ -1,6 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.Abridging;
 import io.spinecut.query.operator.Nodes;
@@ -10,7 +11,6 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
-import io.spinecut.tree.Slice;
 import io.spinecut.tree.TileLimits;
 import org.jspecify.annotations.Nullable;
 
@@ -88,16 +88,7 @@ sealed interface Text {
   /** The rows whose string is neither a number nor blank, given the numbers. */
   default Mask nonNumeric(Context context, Amounts numbers) {
     Operator<Texts> start = abridged(context, new Abridgement.Squeezed(2));
-    return numbers.valid().not().and(Mask.of(Strings.test("not blank", start, Text::hasInk)));
-  }
-
-  private static boolean hasInk(Slice text) {
-    for (int at = text.start(); at < text.end(); at++) {
-      if (" \t\r\n".indexOf(text.bytes()[at]) < 0) {
-        return true;
-      }
-    }
-    return false;
+    return numbers.valid().not().and(Mask.of(Strings.test("blank", start, Utf8::isBlank)).not());
   }
 
   /** The string on the target of a route that has at most one. */
@@ -129,7 +120,7 @@ sealed interface Text {
   /**
    * Strings that are all there.
    *
-   * @param tooLong the rows on which the string was cut short
+   * @param tooLong the rows on which the string is missing for that reason
    * @param growth a bound on how many times longer it is than the strings it was made from
    */
   record Column(Operator<Texts> operator, Mask tooLong, long growth, @Nullable String literal)
@@ -202,10 +193,12 @@ sealed interface Text {
 
     @Override
     public Column column() {
-      Abridgement head = new Abridgement.Head(MAX_BYTES + 1);
-      return isStored()
-          ? Text.of(abridged(head)).column()
-          : limited(Abridging.apply(head, abridged(head)));
+      Operator<Texts> start = abridged(new Abridgement.Head(MAX_BYTES + 1));
+      if (isStored()) {
+        return Text.of(start).column();
+      }
+      Operator<long[]> tooLong = Strings.test("too long", start, text -> text.length() > MAX_BYTES);
+      return new Column(Strings.choose(tooLong, Strings.EMPTY, start), Mask.of(tooLong), 1, null);
     }
 
     @Override
@@ -217,8 +210,9 @@ sealed interface Text {
 
     @Override
     public Amounts number(Context context) {
-      Operator<Texts> start = abridged(new Abridgement.Head(Numeral.MAX_BYTES + 1));
-      return Amounts.of(Strings.toNumber((isStored() ? Mask.ALL : wanted).operator(), start));
+      Abridgement head = new Abridgement.Head(Numeral.MAX_BYTES + 1);
+      return Amounts.of(
+          Strings.toNumber((isStored() ? Mask.ALL : wanted).operator(), abridged(head)));
     }
 
     @Override
@@ -250,14 +244,8 @@ sealed interface Text {
 
     @Override
     public Column column() {
-      return source.isStored()
-          ? Text.of(normalize(source.column().operator)).column()
-          : limited(start(MAX_BYTES + 1));
+      Column whole = source.column();
+      return new Column(normalize(whole.operator), whole.tooLong, 1, null);
     }
-  }
-
-  private static Column limited(Operator<Texts> start) {
-    Mask tooLong = Mask.of(Strings.test("too long", start, text -> text.length() > MAX_BYTES));
-    return new Column(start, tooLong, 1, null);
   }
 }

@@ -37,4 +37,18 @@ public final class Utf8 {
   public static Slice view(byte[] bytes) {
     return new Slice().set(bytes, 0, bytes.length);
   }
+
+  /** Whether the byte is XML whitespace. */
+  public static boolean isBlank(byte next) {
+    return next == ' ' || next == '\n' || next == '\t' || next == '\r';
+  }
+
+  public static boolean isBlank(Slice text) {
+    for (int at = text.start(); at < text.end(); at++) {
+      if (!isBlank(text.bytes()[at])) {
+        return false;
+      }
+    }
+    return true;
+  }
 }

@@ -65,7 +65,7 @@ public sealed interface Abridgement {
       int length = 0;
       for (int at = text.start(); at < text.end() && length < kept.length; at++) {
         byte next = text.bytes()[at];
-        boolean space = next == ' ' || next == '\n' || next == '\t' || next == '\r';
+        boolean space = Utf8.isBlank(next);
         if (!space || length == 0 || kept[length - 1] != ' ') {
           kept[length++] = space ? (byte) ' ' : next;
         }

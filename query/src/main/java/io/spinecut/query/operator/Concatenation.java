@@ -99,14 +99,24 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
     byte[] bytes = NOTHING;
     int length = 0;
     int filled = 0;
+    int afterHole = 0;
+    boolean squeezes = abridgement instanceof Abridgement.Squeezed;
     Slice value = new Slice();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       Arrays.fill(starts, filled, row + 1, length);
       filled = row + 1;
       if (row == hole) {
         value.set(inHole, 0, inHole.length);
+        afterHole = length + inHole.length;
       } else {
         texts.read(row, value);
+        // A long run of blanks would be scanned again for each of the rows above it.
+        if (squeezes
+            && length > afterHole
+            && Utf8.isBlank(bytes[length - 1])
+            && Utf8.isBlank(value)) {
+          continue;
+        }
       }
       if (length + value.length() > bytes.length) {
         bytes = Arrays.copyOf(bytes, 2 * (length + value.length()));
