@@ -3,6 +3,7 @@ package io.spinecut.cluster.catalog.consensus;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -14,11 +15,13 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +79,26 @@ final class Appender extends LogAppenderBase {
       if (isRunning() && !shouldSendAppendEntries()) {
         getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
       }
+    }
+  }
+
+  /**
+   * Ratis follows each commit with an entry that only notes it. Sent alone, that would take a round
+   * trip and an fsync just as the next command arrives, so it waits to go with that command.
+   */
+  @Override
+  public boolean hasAppendEntries() {
+    long next = getFollower().getNextIndex();
+    long unsent = getRaftLog().getNextIndex() - next;
+    return unsent > 1 || unsent == 1 && !isCommitNote(next);
+  }
+
+  private boolean isCommitNote(long index) {
+    try {
+      LogEntryProto entry = getRaftLog().get(index);
+      return entry != null && entry.hasMetadataEntry();
+    } catch (RaftLogIOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

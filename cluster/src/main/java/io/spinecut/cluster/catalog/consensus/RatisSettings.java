@@ -42,6 +42,10 @@ final class RatisSettings {
     Log.setPurgePreservationLogNum(properties, snapshotEntries / 4);
     Log.setPurgeGap(properties, 1);
 
+    // By default a follower's appends queue on the JVM's common pool, so one parallel stream in the
+    // process can stop the catalog. They arrive one at a time here, and need no queue.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+
     // Ratis's own guard against votes from empty logs depends on this.
     Log.setLogMetadataEnabled(properties, true);
     // A power cut can tear the last entry. What is left is an old disk, which the gate handles.

@@ -50,6 +50,8 @@ class VoterTest {
         assertThat(pinned.getVersion().getNumber()).isEqualTo(round);
       }
       catalog.record(USER, "q1", bytes("first"), LEASE);
+      // These callers fill the common pool, which the voters must not depend on.
+      IntStream.range(0, 256).parallel().forEach(_ -> assertThat(catalog.members()).hasSize(3));
       assertThat(voters.admin().status())
           .filteredOn(status -> status.getState() == VoterStatus.State.UNREACHABLE)
           .hasSize(2);
