@@ -166,7 +166,9 @@ public final class LocalCluster {
     settings.put("machine", "machine-" + id);
     settings.put("secrets", "../secrets");
     settings.put("catalog", voters.stream().map(Voter::toString).collect(Collectors.joining(",")));
-    settings.put("warmup", plan.warmup() ? "on" : "off");
+    // So many workers would spend minutes of the host's time on compiling the same code.
+    boolean crowded = role == Role.WORKER && Objects.requireNonNullElse(plan.workers(), 0) > 100;
+    settings.put("warmup", plan.warmup() && !crowded ? "on" : "off");
     return group.define(id, settings);
   }
 

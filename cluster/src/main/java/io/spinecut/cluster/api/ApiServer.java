@@ -26,11 +26,17 @@ import java.util.function.Function;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,6 +113,7 @@ public final class ApiServer implements AutoCloseable {
     config.concurrency.useVirtualThreads = true;
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.addConnector(this::connector);
+    config.jetty.modifyServer(server -> server.setErrorHandler(ApiServer::replyMalformed));
     config.routes.before(context ->
         context
             .header("X-Content-Type-Options", "nosniff")
@@ -244,12 +251,29 @@ public final class ApiServer implements AutoCloseable {
     if (status == 401) {
       context.header("WWW-Authenticate", "Bearer");
     }
+    Json.reply(context, status, errorBody(error));
+  }
+
+  /** For a request that Jetty refuses before it reaches a route, such as one with a bad path. */
+  private static boolean replyMalformed(Request request, Response response, Callback callback) {
+    String reason = String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
+    SpinecutException error =
+        response.getStatus() < 500
+            ? SpinecutException.invalid("BAD_REQUEST", reason)
+            : SpinecutException.unavailable("CONNECTION_BROKEN", "the request broke off");
+    response.setStatus(error.retryable() ? 503 : response.getStatus());
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
+    Content.Sink.write(response, true, errorBody(error).toString(), callback);
+    return true;
+  }
+
+  private static ObjectNode errorBody(SpinecutException error) {
     ObjectNode body = Json.object();
     body.putObject("error")
         .put("code", error.code())
         .put("message", error.getMessage())
         .put("retryable", error.retryable());
-    Json.reply(context, status, body);
+    return body;
   }
 
   private static void replyHealthy(Context context) {

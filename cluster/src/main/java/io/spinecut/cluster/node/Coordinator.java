@@ -66,6 +66,7 @@ final class Coordinator {
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
     if (config.warmup()) {
       parts.add(Warmup.start(identity));
+      parts.add(Warmup.startOnLedger(catalog));
     }
 
     AuditLog audit = parts.add(new AuditLog(config.dir().resolve("audit"), InstantSource.system()));

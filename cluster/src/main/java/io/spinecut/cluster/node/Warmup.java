@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.Dispatcher;
@@ -14,6 +15,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,6 +46,7 @@ final class Warmup {
 
   private static final Duration LONGEST = Duration.ofSeconds(20);
   private static final int ROUNDS = 40;
+  private static final int LEDGER_CALLS = 1_000;
   private static final int ELEMENTS = 40_000;
   private static final int CHUNK_BYTES = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
@@ -81,6 +84,24 @@ final class Warmup {
     Thread.ofPlatform().daemon().name("warm-up").start(warm);
     loaded.join();
     return () -> closed.set(true);
+  }
+
+  /**
+   * Looks up an ID that nobody can have, again and again. Each lookup goes through the log as a pin
+   * does, so the voters compile that path too. It changes nothing.
+   */
+  static AutoCloseable startOnLedger(Catalog catalog) {
+    Runnable warm =
+        () -> {
+          try {
+            for (int i = 0; i < LEDGER_CALLS && !Thread.currentThread().isInterrupted(); i++) {
+              var _ = catalog.query("warm-up", "no such ID");
+            }
+          } catch (SpinecutException e) {
+            LOG.info("the catalog was not warmed up: {}", e.getMessage());
+          }
+        };
+    return Thread.ofVirtual().name("ledger-warm-up").start(warm)::interrupt;
   }
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */

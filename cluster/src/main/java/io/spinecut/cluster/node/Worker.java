@@ -7,6 +7,7 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.OpenChunk;
 import io.spinecut.cluster.storage.WorkerStore;
@@ -52,7 +53,7 @@ final class Worker {
   private static TaskService.Engine engine(WorkerStore store) {
     TaskRunner runner = new TaskRunner();
     return (upload, task, shared, cancelled) -> {
-      try (OpenChunk copy = store.open(upload, task.getChunk(), task.getChecksum())) {
+      try (OpenChunk copy = open(store, upload, task)) {
         return runner.run(shared, copy.chunk(), task.getInput().toByteArray(), cancelled);
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {
@@ -64,5 +65,17 @@ final class Worker {
         throw e;
       }
     };
+  }
+
+  /** What is wrong with this worker's copy must never be recorded as the query's own error. */
+  private static OpenChunk open(WorkerStore store, String upload, TaskRequest.Task task) {
+    try {
+      return store.open(upload, task.getChunk(), task.getChecksum());
+    } catch (SpinecutException e) {
+      throw e.retryable()
+          ? e
+          : new SpinecutException(
+              SpinecutException.Kind.UNAVAILABLE, e.code(), String.valueOf(e.getMessage()), e);
+    }
   }
 }

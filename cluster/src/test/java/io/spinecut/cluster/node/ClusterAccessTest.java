@@ -239,6 +239,8 @@ class ClusterAccessTest {
         .isEqualTo("REQUEST_TOO_LARGE");
     assertThat(admin.query("bad", "../doc", "1").refusal(400)).isEqualTo("BAD_NAME");
     assertThat(admin.query("a%20b", "doc", "1").refusal(400)).isEqualTo("BAD_NAME");
+    assertThat(admin.get("/v1/documents/a%00b").refusal(400)).isEqualTo("BAD_REQUEST");
+    admin.get("/v1/documents/..%2F..%2Flock").refusal(400);
     assertThat(admin.get("/v1/documents/.hidden").refusal(400)).isEqualTo("BAD_NAME");
     assertThat(admin.get(path + "?wait=-1").refusal(400)).isEqualTo("BAD_REQUEST");
     assertThat(admin.post("/v1/admin/tokens", Map.of("user", "x", "role", "root")).refusal(400))
