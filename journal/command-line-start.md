@@ -36,3 +36,17 @@ huge pages (266), no archive relocation (255).
 parser only for `query NAME QUERY`. Building the model by hand would speed up options too, but every
 option would then be declared twice. A resident daemon or a native image was not tried: one adds a
 process to manage, the other a second toolchain.
+
+## Nodes
+
+`up` of nine nodes was slow on a small host: 69 s on 2 cores of the same VM, at load 65. A catalog node
+loads over 15,000 classes. With warm-up off, on 4 cores, single runs:
+
+| | `up` | CPU s, catalog node | CPU s, worker |
+|---|---|---|---|
+| no archive | 23.8 s | 13 | 5 |
+| a CDS archive of a node's classes | 15.5 s | 7 | 3 |
+
+But making the archive takes a training run and a dump, and a first `up` on 2 cores that made it took
+76 s: no gain. So it is made only for 16 nodes or more, and used whenever it exists. Limiting nodes to
+C1 cut their start-up CPU by about two thirds, but was rejected, since the kernels need C2.

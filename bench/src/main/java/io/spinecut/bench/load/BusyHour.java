@@ -82,7 +82,7 @@ final class BusyHour {
     terminal.println(
         String.format(
             Locale.ROOT,
-            "\n%s queries/s for %d s; the largest document has %.2f GB a core; %s",
+            "\n%s queries/s for %d s; the largest document has %.3f GB a core; %s",
             options.rate,
             options.seconds,
             largest / 1e9 / testbed.cores(),

@@ -50,12 +50,19 @@ final class DemoCommand extends BaseCommand {
       var table = new TextTable("", "deep answer", "ms", "balanced answer", "ms", "query");
       for (QueryClass kind : deep.workload().classes()) {
         CheckedQuery shown = deep.workload().query(kind, 0);
+        double[] deepMillis = new double[RUNS];
+        double[] balancedMillis = new double[RUNS];
+        // They take turns, so that neither alone meets the cluster while it is still compiling.
+        for (int variant = 0; variant < RUNS; variant++) {
+          deepMillis[variant] = millis(client, deep, kind, variant);
+          balancedMillis[variant] = millis(client, balanced, kind, variant);
+        }
         table.row(
             kind,
             shown.expected(),
-            medianMillis(client, deep, kind),
+            median(deepMillis),
             balanced.workload().query(kind, 0).expected(),
-            medianMillis(client, balanced, kind),
+            median(balancedMillis),
             abridged(shown.text()));
       }
       terminal.println("");
@@ -75,7 +82,7 @@ final class DemoCommand extends BaseCommand {
     terminal.println(
         String.format(
             Locale.ROOT,
-            "%s (seed %d): %s, %,d nodes, %,d levels deep, on three workers in %.1f s",
+            "%s (seed %d): %s, %,d nodes, %,d levels deep, saved in %.1f s",
             shape,
             seed,
             ByteSize.format(ingest.bytes()),
@@ -85,11 +92,12 @@ final class DemoCommand extends BaseCommand {
     return specimen;
   }
 
-  private static long medianMillis(SpinecutClient client, Specimen specimen, QueryClass kind) {
-    double[] millis = new double[RUNS];
-    for (int variant = 0; variant < RUNS; variant++) {
-      millis[variant] = specimen.ask(client, specimen.workload().query(kind, variant)).millis();
-    }
+  private static double millis(
+      SpinecutClient client, Specimen specimen, QueryClass kind, int variant) {
+    return specimen.ask(client, specimen.workload().query(kind, variant)).millis();
+  }
+
+  private static long median(double[] millis) {
     Arrays.sort(millis);
     return Math.round(millis[RUNS / 2]);
   }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Strike a worker or coordinator that is gone for good off the cluster's list.",
+    description = "Take a drained worker, or a stopped coordinator, off the cluster's list.",
     footer = "  spinecut forget w7")
 final class ForgetCommand extends ClientCommand {
   @Parameters(paramLabel = "NODE", description = "Its ID, as 'status' shows it.")
