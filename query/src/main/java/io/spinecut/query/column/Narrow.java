@@ -24,6 +24,9 @@ public final class Narrow extends Numbers {
   private final Store store;
   private long bound;
 
+  /** Whether the valid rows are known to be among the store's cheap ones. */
+  private boolean covered;
+
   private Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
     super(scratch, valid);
     this.scale = scale;
@@ -36,6 +39,58 @@ public final class Narrow extends Numbers {
     Store store = new Store(null, 0, false);
     store.values = values;
     return new Narrow(scratch, valid, scale, bound, store);
+  }
+
+  /**
+   * Numbers that are computed on first use, and cost less if they are wanted only on the rows of
+   * {@code cheap}. The source is told whether other rows are wanted too.
+   */
+  static Narrow deferred(
+      Scratch scratch, long[] valid, int scale, long bound, long @Nullable [] cheap, Source source) {
+    Store store = new Store(null, 0, false);
+    store.cheap = cheap;
+    store.source = source;
+    return new Narrow(scratch, valid, scale, bound, store);
+  }
+
+  /** Computes unscaled numbers. */
+  interface Source {
+    long[] values(boolean everywhere);
+  }
+
+  /** The same numbers, known to be 0 on every row outside the mask. */
+  Narrow zeroOutside(long[] rows) {
+    store.nonZero = rows;
+    return this;
+  }
+
+  boolean isZeroWhereInvalid() {
+    return store.nonZero != null && scratch.isEmpty(scratch.andNot(store.nonZero, valid));
+  }
+
+  /** The same store on more rows, whose numbers the caller knows. */
+  Narrow validOn(long[] rows) {
+    return new Narrow(scratch, rows, scale, bound, store);
+  }
+
+  /** The valid rows, less some whose number is known to be 0. */
+  public long[] nonZero() {
+    if (store.isConstant && store.constant == 0) {
+      return scratch.none();
+    }
+    return store.nonZero == null ? valid : scratch.and(valid, store.nonZero);
+  }
+
+  /** {@code this + sign * other}, valid where this is. The caller knows that it fits. */
+  Narrow plus(int sign, Narrow other) {
+    return deferred(
+        scratch,
+        valid,
+        scale,
+        bound + other.bound,
+        store.cheap != null ? store.cheap : other.store.cheap,
+        everywhere ->
+            Lanes.add(values(everywhere), sign, other.values(everywhere), scratch.longs(), scratch.rows()));
   }
 
   static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
@@ -95,12 +150,26 @@ public final class Narrow extends Numbers {
 
   /** The unscaled numbers. Rows that aren't valid hold anything. */
   public long[] values() {
+    if (store.cheap != null && !covered) {
+      covered = scratch.isEmpty(scratch.andNot(valid, store.cheap));
+    }
+    return values(!covered);
+  }
+
+  private long[] values(boolean everywhere) {
+    if (everywhere && store.cheap != null) {
+      store.cheap = null;
+      store.values = null;
+    }
     long[] values = store.values;
     if (values == null) {
-      values = scratch.longs();
-      if (store.column != null) {
+      if (store.source != null) {
+        values = store.source.values(store.cheap == null);
+      } else if (store.column != null) {
+        values = scratch.longs();
         store.column.unscaled(values);
       } else {
+        values = scratch.longs();
         Arrays.fill(values, 0, scratch.rows(), store.constant);
       }
       store.values = values;
@@ -148,8 +217,13 @@ public final class Narrow extends Numbers {
     if (store.isConstant) {
       return constant(scratch, valid, store.constant * factor + offset, newScale);
     }
-    long[] values = Lanes.affine(values(), factor, offset, scratch.longs(), scratch.rows());
-    return of(scratch, valid, values, newScale, bound * Math.abs(factor) + Math.abs(offset));
+    return deferred(
+        scratch,
+        valid,
+        newScale,
+        bound * Math.abs(factor) + Math.abs(offset),
+        store.cheap,
+        everywhere -> Lanes.affine(values(everywhere), factor, offset, scratch.longs(), scratch.rows()));
   }
 
   /** The valid rows whose unscaled number lies in the closed range. */
@@ -194,6 +268,10 @@ public final class Narrow extends Numbers {
     final boolean isConstant;
     long @Nullable [] values;
     long @Nullable [] nonZero;
+    @Nullable Source source;
+
+    /** While this isn't null, the values hold only on these rows: in a tile, its parents. */
+    long @Nullable [] cheap;
 
     Store(@Nullable ValueColumn column, long constant, boolean isConstant) {
       this.column = column;

@@ -33,8 +33,7 @@ public final class NumberMath {
       if (a.isConstant()) {
         return b.where(valid).affine(sign, a.constantValue(), a.scale());
       }
-      long[] sums = Lanes.add(a.values(), sign, b.values(), scratch.longs(), scratch.rows());
-      return Narrow.of(scratch, valid, sums, a.scale(), a.bound() + b.bound());
+      return a.where(valid).plus(sign, b);
     }
     return new Wide(
         scratch,
@@ -126,6 +125,9 @@ public final class NumberMath {
     }
     long[] valid = scratch.or(first.valid, second.valid);
     if (align(first, second) instanceof Aligned(Narrow a, Narrow b)) {
+      if (b.isConstant() && b.constantValue() == 0 && a.isZeroWhereInvalid()) {
+        return a.validOn(valid);
+      }
       long[] values =
           b.isConstant()
               ? Lanes.choose(mask, a.values(), b.constantValue(), scratch.longs(), scratch.rows())
@@ -144,10 +146,10 @@ public final class NumberMath {
       return;
     }
     if (left instanceof Narrow a && right instanceof Narrow b && b.isConstant()) {
-      retainAgainstConstant(a, relation, b.get(0), rows);
+      retainAgainstConstant(a.where(rows), relation, b.get(0), rows);
     } else if (left instanceof Narrow a && right instanceof Narrow b && a.isConstant()) {
-      retainAgainstConstant(b, relation.swapped(), a.get(0), rows);
-    } else if (align(left, right) instanceof Aligned(Narrow a, Narrow b)) {
+      retainAgainstConstant(b.where(rows), relation.swapped(), a.get(0), rows);
+    } else if (align(left.where(rows), right.where(rows)) instanceof Aligned(Narrow a, Narrow b)) {
       boolean ifEqual = relation.holds(0);
       long[] differing = scratch.none();
       if (relation.holds(-1) != ifEqual) {

@@ -68,19 +68,29 @@ public final class NumberTotals {
       Narrow scaled = narrow.atScale(scale);
       long terms = axis == Axis.PARENT ? 1 : axis == Axis.ANCESTOR ? shape.height() : rows;
       if (scaled != null && around != Narrow.TOO_LARGE && scaled.hasRoomFor(2 * terms)) {
-        long[] sums =
-            LongScans.scan(
-                shape,
-                axis,
-                true,
-                scaled.filled(0, shape.real()),
-                Narrow.unscale(outside, scale),
-                Narrow.unscale(inside, scale));
-        return Narrow.of(scratch, scratch.all(), sums, scale, scaled.bound() * terms + around);
+        long unscaledOutside = Narrow.unscale(outside, scale);
+        long unscaledInside = Narrow.unscale(inside, scale);
+        Narrow sums =
+            Narrow.deferred(
+                scratch,
+                scratch.all(),
+                scale,
+                scaled.bound() * terms + around,
+                axis == Axis.ANCESTOR ? shape.parents() : null,
+                everywhere ->
+                    LongScans.scan(
+                        shape,
+                        axis,
+                        true,
+                        axis == Axis.CHILD ? scaled.values() : scaled.filled(0, shape.real()),
+                        everywhere && axis == Axis.ANCESTOR ? scratch.all() : scaled.nonZero(),
+                        unscaledOutside,
+                        unscaledInside));
+        return axis.looksOutside() ? sums : sums.zeroOutside(shape.parents());
       }
     }
     Limbs limbs = split(numbers);
-    limbs.limbs.replaceAll(limb -> LongScans.scan(shape, axis, true, limb, 0, 0));
+    limbs.limbs.replaceAll(limb -> LongScans.scan(shape, axis, true, limb, scratch.all(), 0, 0));
     long[] seeOutside = shape.seenFromOutside(axis.inverse());
     long[] seeInside = shape.seenFromHole(axis.inverse());
     return new Wide(
@@ -145,7 +155,8 @@ public final class NumberTotals {
                 shape,
                 axis,
                 false,
-                scaled.filled(Long.MIN_VALUE, shape.real()),
+                axis == Axis.CHILD ? scaled.values() : scaled.filled(Long.MIN_VALUE, shape.real()),
+ axis.looksOutside() ? scratch.all() : scaled.valid,
                 outside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
                 inside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE));
         return Narrow.of(
@@ -163,7 +174,7 @@ public final class NumberTotals {
       ranks[row] = rank(known, Optional.ofNullable(byRow[row]));
     }
     long[] maxima =
-        LongScans.scan(shape, axis, false, ranks, rank(known, outside), rank(known, inside));
+        LongScans.scan(shape, axis, false, ranks, scratch.all(), rank(known, outside), rank(known, inside));
     return new Wide(scratch, found(scratch, maxima), row -> known.get((int) maxima[row]));
   }
 

@@ -34,16 +34,16 @@ interface FoldKernel {
   }
 
   /**
-   * Folds the rows from {@code to - 1} down to {@code from}.
+   * Folds {@code rows[to - 1]} down to {@code rows[from]}, and returns the new {@code spineDepth}.
    *
-   * @param spineDepth for a summarizing kernel, the depth of the hole if it is row {@code to}, else
-   *     0
+   * @param spineDepth for a summarizing kernel, the depth of the hole or of the last spine row passed, or 0 before the hole
    * @param cells each cell's column, which is read at the row and-ed with the cell's stride
    * @param stacks by total and depth, the terms of the rows so far whose parent is yet to come
    * @param totals where an applying kernel writes each row's totals
    * @param spine the matrix that a summarizing kernel carries up the spine, in place of terms
    */
-  void run(
+  int run(
+      int[] rows,
       char[] depths,
       int from,
       int to,

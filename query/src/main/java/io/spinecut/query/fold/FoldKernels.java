@@ -22,23 +22,25 @@ import java.util.function.IntConsumer;
  * cells left out, and the spine's matrix in local variables.
  */
 final class FoldKernels {
-  private record Key(FoldKernel.Form form, boolean summarizing) {}
+  private record Key(FoldKernel.Form form, int spineColumns) {}
 
   private static final LoadingCache<Key, FoldKernel> KERNELS =
       Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(FoldKernels::define);
 
   // The slots of FoldKernel.run's parameters.
-  private static final int DEPTHS = 1;
-  private static final int FROM = 2;
-  private static final int ROW = 3;
-  private static final int SPINE_DEPTH = 4;
-  private static final int CELLS = 5;
-  private static final int STRIDES = 6;
-  private static final int STACKS = 7;
-  private static final int TOTALS = 8;
-  private static final int SPINE = 9;
+  private static final int ROWS = 1;
+  private static final int DEPTHS = 2;
+  private static final int FROM = 3;
+  private static final int INDEX = 4;
+  private static final int SPINE_DEPTH = 5;
+  private static final int CELLS = 6;
+  private static final int STRIDES = 7;
+  private static final int STACKS = 8;
+  private static final int TOTALS = 9;
+  private static final int SPINE = 10;
 
   private final FoldKernel.Form form;
+  private final int spineColumns;
   private final boolean summarizing;
   private final CodeBuilder code;
   private final int totals;
@@ -53,11 +55,13 @@ final class FoldKernels {
   private final int[] outputs;
   private final int[] seen;
   private final int[] lane;
+  private final int row;
   private final int depth;
 
   private FoldKernels(Key key, CodeBuilder code) {
     this.form = key.form;
-    this.summarizing = key.summarizing;
+    this.spineColumns = key.spineColumns;
+    this.summarizing = spineColumns > 0;
     this.code = code;
     this.totals = form.matrices().totals();
     this.width = totals + 1;
@@ -69,16 +73,18 @@ final class FoldKernels {
     outputs = locals(TypeKind.REFERENCE, totals);
     seen = locals(TypeKind.LONG, totals);
     lane = locals(TypeKind.LONG, totals);
+    row = code.allocateLocal(TypeKind.INT);
     depth = code.allocateLocal(TypeKind.INT);
   }
 
-  static FoldKernel get(FoldKernel.Form form, boolean summarizing) {
-    return KERNELS.get(new Key(form, summarizing));
+  /** A kernel that summarizes, carrying the first so many columns up the spine, or with 0 applies. */
+  static FoldKernel get(FoldKernel.Form form, int spineColumns) {
+    return KERNELS.get(new Key(form, spineColumns));
   }
 
   private static FoldKernel define(Key key) throws ReflectiveOperationException {
     var run = FoldKernel.class.getMethods()[0];
-    MethodType type = MethodType.methodType(void.class, run.getParameterTypes());
+    MethodType type = MethodType.methodType(int.class, run.getParameterTypes());
     byte[] bytes =
         ClassFile.of()
             .build(
@@ -120,12 +126,11 @@ final class FoldKernels {
       code.aload(STACKS).loadConstant(total).aaload().astore(stacks[total]);
       code.aload(TOTALS).loadConstant(total).aaload().astore(outputs[total]);
     }
-    for (int cell = 0; summarizing && cell < spine.length; cell++) {
-      code.aload(SPINE).loadConstant(cell).laload().lstore(spine[cell]);
-    }
+    forEachSpineCell(cell -> code.aload(SPINE).loadConstant(cell).laload().lstore(spine[cell]));
     Label done = code.newLabel();
     Label next = code.newBoundLabel();
-    code.iinc(ROW, -1).iload(ROW).iload(FROM).if_icmplt(done);
+    code.iinc(INDEX, -1).iload(INDEX).iload(FROM).if_icmplt(done);
+    code.aload(ROWS).iload(INDEX).iaload().istore(row);
     loadRow();
     if (summarizing) {
       Label offSpine = code.newLabel();
@@ -141,25 +146,23 @@ final class FoldKernels {
       code.lastore();
     }
     code.goto_(next).labelBinding(done);
-    for (int cell = 0; summarizing && cell < spine.length; cell++) {
-      code.aload(SPINE).loadConstant(cell).lload(spine[cell]).lastore();
-    }
-    code.return_();
+    forEachSpineCell(cell -> code.aload(SPINE).loadConstant(cell).lload(spine[cell]).lastore());
+    code.iload(SPINE_DEPTH).ireturn();
   }
 
   /** Takes the row's totals off the stacks, and reads its coefficients. */
   private void loadRow() {
-    code.aload(DEPTHS).iload(ROW).caload().istore(depth);
+    code.aload(DEPTHS).iload(row).caload().istore(depth);
     for (int total = 0; total < totals; total++) {
       code.aload(stacks[total]).iload(depth).iconst_1().iadd().dup2().laload().lstore(seen[total]);
       code.loadConstant(form.identity(total)).lastore();
       if (!summarizing) {
-        code.aload(outputs[total]).iload(ROW).lload(seen[total]).lastore();
+        code.aload(outputs[total]).iload(row).lload(seen[total]).lastore();
       }
     }
     forEachUsedCell(cell ->
         code.aload(columns[cell])
-            .iload(ROW)
+            .iload(row)
             .iload(strides[cell])
             .iand()
             .laload()
@@ -168,7 +171,7 @@ final class FoldKernels {
 
   /** Column by column: puts the row's other children beside the spine, then the row on top. */
   private void climbSpine() {
-    for (int column = 0; column < width; column++) {
+    for (int column = 0; column < spineColumns; column++) {
       for (int total = 0; total < totals; total++) {
         code.lload(spine[total * width + column]);
         if (column == 0 || form.matrices().products().get(total)) {
@@ -217,6 +220,14 @@ final class FoldKernels {
   private void forEachUsedCell(IntConsumer action) {
     for (int cell = 0; cell < columns.length; cell++) {
       if (form.used().get(cell)) {
+        action.accept(cell);
+      }
+    }
+  }
+
+  private void forEachSpineCell(IntConsumer action) {
+    for (int cell = 0; cell < spine.length; cell++) {
+      if (cell % width < spineColumns) {
         action.accept(cell);
       }
     }

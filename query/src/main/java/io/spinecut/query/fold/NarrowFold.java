@@ -1,5 +1,6 @@
 package io.spinecut.query.fold;
 
+import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
@@ -17,6 +18,9 @@ final class NarrowFold {
   /** Every finite value stays below the limit over this, which keeps it clear of the zero. */
   private static final long HEADROOM = 32;
 
+  /** How many rows to climb with every column before looking whether they have run parallel. */
+  private static final int STRETCH = 256;
+
   private final FoldKernel.Form form;
   private final Matrices matrices;
   private final Shape shape;
@@ -25,6 +29,7 @@ final class NarrowFold {
   private final int[] strides;
   private final long[] inHole;
   private final long[][] stacks;
+  private final long[] contributing;
   private long bound;
 
   private NarrowFold(FoldKernel.Form form, Shape shape, int scale) {
@@ -34,6 +39,7 @@ final class NarrowFold {
     this.scale = scale;
     this.cells = new long[form.used().size()][];
     this.strides = new int[cells.length];
+    this.contributing = shape.scratch().emptyMask();
     this.inHole = new long[matrices.totals()];
     this.stacks = new long[matrices.totals()][];
   }
@@ -66,6 +72,14 @@ final class NarrowFold {
         continue;
       }
       Narrow column = (Narrow) columns.get(cell);
+      boolean addsConstant = cell % matrices.width() == 0 && form.adds(cell / matrices.width());
+      Bits.or(contributing, addsConstant ? column.nonZero() : column.valid(), contributing, shape.rows());
+      int twin = columns.indexOf(column);
+      if (twin < cell && scaleOf(twin) == scaleOf(cell)) {
+        cells[cell] = cells[twin];
+        strides[cell] = strides[twin];
+        continue;
+      }
       column = column.scale() > scaleOf(cell) ? null : column.atScale(scaleOf(cell));
       if (column == null || !column.hasRoomFor(HEADROOM * terms)) {
         return false;
@@ -99,7 +113,6 @@ final class NarrowFold {
   }
 
   Matrix summarize() {
-    FoldKernel kernel = FoldKernels.get(form, true);
     int hole = shape.hole();
     int width = matrices.width();
     long[] spine = new long[cells.length];
@@ -107,12 +120,12 @@ final class NarrowFold {
     for (int total = 0; total < inHole.length; total++) {
       spine[total * width + total + 1] = matrices.semiring().one().longValue();
     }
-    kernel.run(shape.depths(), hole + 1, shape.rows(), 0, cells, strides, stacks, stacks, spine);
-    Matrix roots = matrices.blank(false);
+    Shape.Visits visits = shape.visits(contributing);
+    run(1, visits, visits.hole() + 1, visits.count(), 0, stacks, spine);
     if (hole > 0) {
-      kernel.run(
-          shape.depths(), 0, hole, shape.depths()[hole], cells, strides, stacks, stacks, spine);
+      climb(visits, spine);
     }
+    Matrix roots = matrices.blank(false);
     for (int total = 0; total < inHole.length; total++) {
       roots.cells()[total * width] = decode(stacks[total][0], scale);
     }
@@ -126,26 +139,94 @@ final class NarrowFold {
     return matrices.beside(roots, context);
   }
 
+  private int run(
+      int spineColumns, Shape.Visits visits, int from, int to, int spineDepth, long[][] totals, long[] spine) {
+    return FoldKernels.get(form, spineColumns)
+        .run(visits.rows(), shape.depths(), from, to, spineDepth, cells, strides, stacks, totals, spine);
+  }
+
+  /**
+   * Folds the rows before the hole. A product of max-plus matrices soon has rank one, so that its
+   * columns differ by constants; from there on one of them, and the constant column, stand for all.
+   */
+  private void climb(Shape.Visits visits, long[] spine) {
+    int width = matrices.width();
+    int depth = shape.depths()[shape.hole()];
+    int to = visits.hole();
+    long[] offsets = null;
+    for (int stretch = STRETCH; to > 0 && offsets == null; to -= stretch, stretch *= 2) {
+      depth = run(width, visits, Math.max(to - stretch, 0), to, depth, stacks, spine);
+      offsets = form.isMaxPlus() ? mergeParallelColumns(spine) : null;
+    }
+    if (offsets != null) {
+      run(2, visits, 0, to, depth, stacks, spine);
+      for (int cell = 0; cell < spine.length; cell += width) {
+        long shared = spine[cell + 1];
+        for (int column = 1; column < width; column++) {
+          spine[cell + column] = Math.max(shared + offsets[column], FoldKernel.MINUS_INFINITY);
+        }
+      }
+    }
+  }
+
+  /**
+   * If every column but the constant one is zero or a multiple of one of them, moves that to column 1
+   * and returns the multipliers. Otherwise returns null.
+   */
+  private long @Nullable [] mergeParallelColumns(long[] spine) {
+    int width = matrices.width();
+    long[] offsets = new long[width];
+    Arrays.fill(offsets, FoldKernel.MINUS_INFINITY);
+    int pivot = 0;
+    while (pivot < spine.length && (pivot % width == 0 || isZero(spine[pivot]))) {
+      pivot++;
+    }
+    if (pivot == spine.length) {
+      return offsets;
+    }
+    int chosen = pivot % width;
+    for (int column = 1; column < width; column++) {
+      long head = spine[pivot - chosen + column];
+      offsets[column] = isZero(head) ? FoldKernel.MINUS_INFINITY : head - spine[pivot];
+      for (int cell = 0; cell < spine.length; cell += width) {
+        long expected = spine[cell + chosen] + offsets[column];
+        if (isZero(expected) ? !isZero(spine[cell + column]) : expected != spine[cell + column]) {
+          return null;
+        }
+      }
+    }
+    for (int cell = 0; cell < spine.length; cell += width) {
+      spine[cell + 1] = spine[cell + chosen];
+    }
+    return offsets;
+  }
+
+  private static boolean isZero(long unscaled) {
+    return unscaled < FoldKernel.MINUS_INFINITY / 2;
+  }
+
   private static @Nullable BigDecimal decode(long unscaled, int scale) {
-    return unscaled < FoldKernel.MINUS_INFINITY / 2 ? null : BigDecimal.valueOf(unscaled, scale);
+    return isZero(unscaled) ? null : BigDecimal.valueOf(unscaled, scale);
   }
 
   List<Numbers> apply() {
-    FoldKernel kernel = FoldKernels.get(form, false);
     Scratch scratch = shape.scratch();
     int hole = shape.hole();
     long[][] totals = new long[inHole.length][];
-    Arrays.setAll(totals, _ -> scratch.longs());
-    kernel.run(shape.depths(), hole + 1, shape.rows(), 0, cells, strides, stacks, totals, inHole);
+    for (int total = 0; total < totals.length; total++) {
+      totals[total] = scratch.longs();
+      Arrays.fill(totals[total], 0, shape.rows(), form.identity(total));
+    }
+    Shape.Visits visits = shape.visits(contributing);
+    run(0, visits, visits.hole() + 1, visits.count(), 0, totals, inHole);
     if (hole >= 0) {
       int depth = shape.depths()[hole];
       for (int total = 0; total < inHole.length; total++) {
         long seen = stacks[total][depth];
         stacks[total][depth] =
             form.adds(total) ? seen + inHole[total] : Math.max(seen, inHole[total]);
-        totals[total][hole] = form.identity(total);
       }
-      kernel.run(shape.depths(), 0, hole, 0, cells, strides, stacks, totals, inHole);
+      run(0, visits, 0, visits.hole(), 0, totals, inHole);
     }
     List<Numbers> columns = new ArrayList<>();
     for (int total = 0; total < totals.length; total++) {

@@ -13,9 +13,10 @@ public final class MaskScans {
       return scratch.none();
     }
     return switch (axis) {
-      case CHILD ->
-          coversEveryChild(shape, marks) ? realParents(shape) : oneLevel(shape, axis, marks);
-      case PARENT, PRECEDING_SIBLING, FOLLOWING_SIBLING -> oneLevel(shape, axis, marks);
+      case CHILD -> coversEveryChild(shape, marks) ? realParents(shape) : parentsOf(shape, marks);
+      case PARENT -> retainChildrenOf(shape, marks, scratch.copy(scratch.all()));
+      case PRECEDING_SIBLING -> siblingsOf(shape, marks, 1);
+      case FOLLOWING_SIBLING -> siblingsOf(shape, marks, -1);
       case ANCESTOR -> descendantsOf(shape, marks);
       case DESCENDANT -> ancestorsOf(shape, marks);
       case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
@@ -23,49 +24,47 @@ public final class MaskScans {
     };
   }
 
-  /**
-   * Runs a stack indexed by depth over the marks as bytes, replacing each with what its row sees.
-   */
-  private static long[] oneLevel(Shape shape, Axis axis, long[] marks) {
-    Scratch scratch = shape.scratch();
+    /** Clears from the candidates those whose parent isn't marked, in time proportional to them. */
+  public static long[] retainChildrenOf(Shape shape, long[] marks, long[] candidates) {
+    int[] parents = shape.parentRows();
+    byte[] marked = Lanes.toBytes(marks, shape.scratch().bytes(), shape.rows());
+    marked[shape.rows()] = 0;
+    for (int word = 0, words = Bits.words(shape.rows()); word < words; word++) {
+      long kept = 0;
+      for (long bits = candidates[word]; bits != 0; bits &= bits - 1) {
+        int bit = Long.numberOfTrailingZeros(bits);
+        kept |= (long) marked[parents[word << 6 | bit]] << bit;
+      }
+      candidates[word] = kept;
+    }
+    return candidates;
+  }
+
+  private static long[] parentsOf(Shape shape, long[] marks) {
+    int[] parents = shape.parentRows();
+    byte[] found = shape.scratch().bytes();
+    Arrays.fill(found, 0, shape.rows(), (byte) 0);
+    for (int word = 0, words = Bits.words(shape.rows()); word < words; word++) {
+      for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+        found[parents[word << 6 | Long.numberOfTrailingZeros(bits)]] = 1;
+      }
+    }
+    return Lanes.havingBit(found, 0, shape.scratch().mask(), shape.rows());
+  }
+
+  /** The rows beyond a marked sibling, going forward for a step of 1 and backward for -1. */
+  private static long[] siblingsOf(Shape shape, long[] marks, int step) {
     int rows = shape.rows();
-    char[] depths = shape.depths();
-    byte[] flags = Lanes.toBytes(marks, scratch.bytes(), rows);
-    int[] stack = scratch.ints();
-    Arrays.fill(stack, 0, shape.height() + 2, 0);
-    switch (axis) {
-      case PARENT -> fromParent(depths, flags, stack, rows);
-      case CHILD -> fromChildren(depths, flags, stack, rows);
-      default -> fromSiblings(axis == Axis.PRECEDING_SIBLING ? 1 : -1, depths, flags, stack, rows);
-    }
-    return Lanes.havingBit(flags, 0, scratch.mask(), rows);
-  }
-
-  private static void fromParent(char[] depths, byte[] flags, int[] stack, int rows) {
-    for (int row = 0; row < rows; row++) {
-      int depth = depths[row];
-      stack[depth + 1] = flags[row];
-      flags[row] = (byte) stack[depth];
-    }
-  }
-
-  private static void fromChildren(char[] depths, byte[] flags, int[] stack, int rows) {
-    for (int row = rows - 1; row >= 0; row--) {
-      int depth = depths[row];
-      stack[depth] |= flags[row];
-      flags[row] = (byte) stack[depth + 1];
-      stack[depth + 1] = 0;
-    }
-  }
-
-  private static void fromSiblings(int step, char[] depths, byte[] flags, int[] stack, int rows) {
+    int[] parents = shape.parentRows();
+    byte[] flags = Lanes.toBytes(marks, shape.scratch().bytes(), rows);
+    int[] passed = shape.scratch().ints();
+    Arrays.fill(passed, 0, rows + 1, 0);
     for (int done = 0, row = step > 0 ? 0 : rows - 1; done < rows; done++, row += step) {
-      int depth = depths[row];
-      int seen = stack[depth];
-      stack[depth] = seen | flags[row];
-      stack[depth + 1] = 0;
+      int seen = passed[parents[row]];
+      passed[parents[row]] = seen | flags[row];
       flags[row] = (byte) seen;
     }
+    return Lanes.havingBit(flags, 0, shape.scratch().mask(), rows);
   }
 
   /** Row 0 is nobody's child. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class Scratch {
   private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
   private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 2]);
   private final List<Shelf<?>> shelves = List.of(masks, longs, ints, chars, bytes, parentheses);
+  private int[] ascending = {};
   private int capacity;
   private int rows;
   private long @Nullable [] all;
@@ -83,6 +85,14 @@ public final class Scratch {
   /** Room for two bits a row. */
   public long[] parentheses() {
     return parentheses.lend();
+  }
+
+  /** 0, 1, 2 and so on. */
+  int[] ascending() {
+    if (ascending.length < rows) {
+      ascending = IntStream.range(0, capacity).toArray();
+    }
+    return ascending;
   }
 
   public long[] all() {

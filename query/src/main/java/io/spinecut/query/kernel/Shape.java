@@ -17,6 +17,7 @@ public final class Shape {
   private long @Nullable [] roots;
   private long @Nullable [] spine;
   private int @Nullable [] ends;
+  private int @Nullable [] parentRows;
   private int height;
 
   public Shape(Tile tile, Scratch scratch) {
@@ -108,6 +109,49 @@ public final class Shape {
     }
     return spine;
   }
+
+  /** Each row's parent, or for a root the number of rows. */
+  int[] parentRows() {
+    if (parentRows == null) {
+      parentRows = scratch.ints();
+      findParents(depths(), scratch.ints(), parentRows, rows);
+    }
+    return parentRows;
+  }
+
+  private static void findParents(char[] depths, int[] path, int[] into, int rows) {
+    path[0] = rows;
+    for (int row = 0; row < rows; row++) {
+      int depth = depths[row];
+      into[row] = path[depth];
+      path[depth + 1] = row;
+    }
+  }
+
+  /**
+   * The rows for a kernel with a stack indexed by depth to visit: those of the mask and every parent.
+   * A leaf that adds nothing and whose result isn't wanted can be left out, and in JSON most are such.
+   */
+  public Visits visits(long[] wanted) {
+    long[] mask = scratch.or(wanted, parents());
+    if (hole >= 0) {
+      Bits.set(mask, hole);
+    }
+    int count = scratch.count(mask);
+    if (count > rows - rows / 4) {
+      return new Visits(scratch.ascending(), rows, hole);
+    }
+    int[] listed = scratch.ints();
+    for (int word = 0, at = 0, words = Bits.words(rows); word < words; word++) {
+      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+        listed[at++] = word << 6 | Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return new Visits(listed, count, hole < 0 ? -1 : Arrays.binarySearch(listed, 0, count, hole));
+  }
+
+  /** Some rows in order, and the index among them of the hole, or -1. */
+  public record Visits(int[] rows, int count, int hole) {}
 
   /** For each row, the row after its last descendant. */
   public int[] ends() {

@@ -1,5 +1,7 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.plan.Filter;
+import java.util.Arrays;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.MaskScans;
 import io.spinecut.query.kernel.Scratch;
@@ -32,18 +34,36 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
     return !frame.scratch().isEmpty(frame.among(rows, input));
   }
 
-  /** The input is the scan within the tile, which is the same whatever the boundary. */
+  /** Only the rows that see a mark outside the tile. Those within it are {@link #withinTile}'s. */
   @Override
-  public long[] scan(
-      Frame frame, Axis axis, Operator<long[]> within, Boolean outside, Boolean inside) {
+  public long[] scan(Frame frame, Axis axis, Operator<long[]> marks, Boolean outside, Boolean inside) {
     Scratch scratch = frame.scratch();
-    Shape shape = frame.shape();
-    if (outside && (axis == Axis.ANCESTOR || axis == Axis.BEFORE || axis == Axis.AFTER)) {
-      return scratch.all();
+    long[] rows = outside ? frame.shape().seenFromOutside(axis.inverse()) : scratch.none();
+    return inside ? scratch.or(rows, frame.shape().seenFromHole(axis.inverse())) : rows;
+  }
+
+  /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
+  static Operator<long[]> withinTile(Axis axis, Operator<long[]> marks) {
+    if (axis != Axis.PARENT) {
+      return Operator.of(
+          Operator.Scope.DOCUMENT,
+          "within tile",
+          List.of(axis),
+          List.of(marks),
+          frame -> MaskScans.scan(frame.shape(), axis, frame.among(frame.real(), marks)));
     }
-    long[] rows = frame.get(within);
-    rows = outside ? scratch.or(rows, shape.seenFromOutside(axis.inverse())) : rows;
-    return inside ? scratch.or(rows, shape.seenFromHole(axis.inverse())) : rows;
+    return new Filter(
+        "within tile",
+        List.of(axis),
+        List.of(marks, Nodes.PARENTS),
+        (frame, rows) -> {
+          long[] marked = frame.among(frame.get(Nodes.PARENTS), marks);
+          if (frame.scratch().isEmpty(marked)) {
+            Arrays.fill(rows, 0);
+          } else {
+            MaskScans.retainChildrenOf(frame.shape(), marked, rows);
+          }
+        });
   }
 
   @Override
@@ -59,31 +79,8 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
   /** A scan whose boundary is a bit on each side, so a task can try them all in one pass. */
   static final class Scan extends AxisScan<long[], Boolean>
       implements Homomorphism.TwoValued<AxisScan.Summary<Boolean>> {
-    private final Operator<long[]> within;
-
-    static Scan of(Axis axis, Operator<long[]> marks) {
-      return new Scan(
-          axis,
-          marks,
-          Operator.of(
-              Scope.DOCUMENT,
-              "within tile",
-              List.of(axis),
-              List.of(marks),
-              frame ->
-                  MaskScans.scan(frame.shape(), axis, frame.among(frame.shape().real(), marks))));
-    }
-
-    private Scan(Axis axis, Operator<long[]> marks, Operator<long[]> within) {
-      super(axis, ANY, marks, List.of(marks, within));
-      this.within = within;
-    }
-
-    @Override
-    public long[] evaluate(Frame frame) {
-      Boundary<Summary<Boolean>> boundary = frame.boundary(this);
-      return ANY.scan(
-          frame, axis, within, outsideBit(boundary.outside()), insideBit(boundary.inside()));
+    Scan(Axis axis, Operator<long[]> marks) {
+      super(axis, ANY, marks);
     }
 
     @Override

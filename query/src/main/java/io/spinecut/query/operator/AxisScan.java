@@ -27,19 +27,15 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
 
   private static final Hole[] HOLES = Hole.values();
 
-  final Axis axis;
-  final Operator<C> input;
+  private final Axis axis;
+  private final Operator<C> input;
   private final Monoid<C, V> monoid;
   private final Summary<V> empty;
   private final Summary<V> hole;
   private final boolean oneLevel;
 
   AxisScan(Axis axis, Monoid<C, V> monoid, Operator<C> input) {
-    this(axis, monoid, input, List.of(input));
-  }
-
-  AxisScan(Axis axis, Monoid<C, V> monoid, Operator<C> input, List<Operator<?>> inputs) {
-    super(monoid.name(), List.of(axis), inputs);
+    super(monoid.name(), List.of(axis), List.of(input));
     this.axis = axis;
     this.monoid = monoid;
     this.input = input;

@@ -21,6 +21,9 @@ public final class Nodes {
    */
   public static final Operator<Numbers> POSITION = stored("position", List.of(), Nodes::positions);
 
+  /** The rows that have child rows, if only the hole. */
+  static final Operator<long[]> PARENTS = stored("has child rows", List.of(), frame -> frame.shape().parents());
+
   private Nodes() {}
 
   public static Operator<long[]> labelled(LabelTest test) {

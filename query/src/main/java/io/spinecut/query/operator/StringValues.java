@@ -17,10 +17,6 @@ public final class StringValues {
   private static final LabelTest NOTES =
       LabelTest.of(NodeKind.COMMENT, NodeKind.PROCESSING_INSTRUCTION);
 
-  /** The rows that have child rows, if only the hole. */
-  private static final Operator<long[]> PARENTS =
-      Nodes.stored("has child rows", List.of(), frame -> frame.shape().parents());
-
   private StringValues() {}
 
   /**
@@ -35,7 +31,7 @@ public final class StringValues {
     if (!profile.mayHaveChildRows(test)) {
       return own;
     }
-    Operator<long[]> wanted = Logic.and(Nodes.labelled(test), PARENTS, guard);
+    Operator<long[]> wanted = Logic.and(Nodes.labelled(test), Nodes.PARENTS, guard);
     Operator<Texts> joined = new Concatenation(TEXT_HOLDERS, wanted, abridgement);
     if (hasLongNotes(test, profile)) {
       Operator<long[]> notes = Nodes.labelled(NOTES);
@@ -45,7 +41,7 @@ public final class StringValues {
               new Concatenation(NOTE_HOLDERS, Logic.and(notes, wanted), abridgement),
               joined);
     }
-    return Strings.choose(PARENTS, joined, own);
+    return Strings.choose(Nodes.PARENTS, joined, own);
   }
 
   /**
@@ -54,11 +50,11 @@ public final class StringValues {
   public static Operator<Numbers> length(LabelTest test, Operator<long[]> guard, Profile profile) {
     Operator<long[]> rows = Logic.and(Nodes.labelled(test), guard);
     Operator<Numbers> own =
-        Strings.length(Logic.and(rows, Logic.not(PARENTS)), Nodes.ownValue(test));
+        Strings.length(Logic.and(rows, Logic.not(Nodes.PARENTS)), Nodes.ownValue(test));
     if (!profile.mayHaveChildRows(test)) {
       return own;
     }
-    Operator<long[]> wanted = Logic.and(rows, PARENTS);
+    Operator<long[]> wanted = Logic.and(rows, Nodes.PARENTS);
     Operator<Numbers> below = lengthBelow(TEXT_HOLDERS, wanted);
     if (hasLongNotes(test, profile)) {
       below = Arithmetic.choose(Nodes.labelled(NOTES), lengthBelow(NOTE_HOLDERS, wanted), below);

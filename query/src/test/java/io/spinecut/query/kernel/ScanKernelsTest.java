@@ -51,7 +51,7 @@ class ScanKernelsTest {
       long inside = random.nextLong(2000);
       long[] seeOutside = shape.seenFromOutside(axis.inverse());
 
-      long[] totals = LongScans.scan(shape, axis, sum, values, outside, inside);
+      long[] totals = LongScans.scan(shape, axis, sum, values, shape.scratch().all(), outside, inside);
 
       for (int row : rows(tile, it -> it != tile.hole())) {
         long expected = Bits.get(seeOutside, row) ? outside : identity;
