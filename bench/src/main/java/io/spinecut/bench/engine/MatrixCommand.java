@@ -19,6 +19,8 @@ import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Option;
     footer = "  spinecut bench matrix --formats json --shapes balanced,chain --queries Q3,Q6")
 public final class MatrixCommand extends BaseCommand {
   private final TaskRunner runner = new TaskRunner();
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
   @Option(names = "--megabytes", paramLabel = "N", description = "Of each document. Default: 256.")
   private int megabytes = 256;
@@ -62,7 +65,7 @@ public final class MatrixCommand extends BaseCommand {
   @Override
   protected void run() throws IOException {
     terminal.println(
-        "Median milliseconds a GB of source, and supersteps. Every answer is checked.");
+        "Median CPU milliseconds a GB of source, and supersteps. Every answer is checked.");
     terminal.println(
         " ".repeat(17) + classes.stream().map("%11.10s"::formatted).collect(Collectors.joining()));
     for (Notation notation : notations) {
@@ -106,11 +109,11 @@ public final class MatrixCommand extends BaseCommand {
     int supersteps = 0;
     for (int run = 0; run < runs; run++) {
       CheckedQuery query = workload.query(queryClass, run);
-      long start = System.nanoTime();
+      long start = threads.getCurrentThreadCpuTime();
       Query.Result result =
           Query.parse(query.text())
               .run(document.manifest(), new Page(0, CheckedQuery.ROWS), oneCore);
-      millis[run] = (System.nanoTime() - start) / 1e6;
+      millis[run] = (threads.getCurrentThreadCpuTime() - start) / 1e6;
       supersteps = result.supersteps();
       if (!text(result.answer()).equals(query.expected())) {
         throw new IllegalStateException(

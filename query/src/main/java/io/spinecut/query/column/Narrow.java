@@ -46,7 +46,12 @@ public final class Narrow extends Numbers {
    * {@code cheap}. The source is told whether other rows are wanted too.
    */
   static Narrow deferred(
-      Scratch scratch, long[] valid, int scale, long bound, long @Nullable [] cheap, Source source) {
+      Scratch scratch,
+      long[] valid,
+      int scale,
+      long bound,
+      long @Nullable [] cheap,
+      Source source) {
     Store store = new Store(null, 0, false);
     store.cheap = cheap;
     store.source = source;
@@ -90,7 +95,12 @@ public final class Narrow extends Numbers {
         bound + other.bound,
         store.cheap != null ? store.cheap : other.store.cheap,
         everywhere ->
-            Lanes.add(values(everywhere), sign, other.values(everywhere), scratch.longs(), scratch.rows()));
+            Lanes.add(
+                values(everywhere),
+                sign,
+                other.values(everywhere),
+                scratch.longs(),
+                scratch.rows()));
   }
 
   static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
@@ -223,7 +233,8 @@ public final class Narrow extends Numbers {
         newScale,
         bound * Math.abs(factor) + Math.abs(offset),
         store.cheap,
-        everywhere -> Lanes.affine(values(everywhere), factor, offset, scratch.longs(), scratch.rows()));
+        everywhere ->
+            Lanes.affine(values(everywhere), factor, offset, scratch.longs(), scratch.rows()));
   }
 
   /** The valid rows whose unscaled number lies in the closed range. */

@@ -156,7 +156,7 @@ public final class NumberTotals {
                 axis,
                 false,
                 axis == Axis.CHILD ? scaled.values() : scaled.filled(Long.MIN_VALUE, shape.real()),
- axis.looksOutside() ? scratch.all() : scaled.valid,
+                axis.looksOutside() ? scratch.all() : scaled.valid,
                 outside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
                 inside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE));
         return Narrow.of(
@@ -174,7 +174,8 @@ public final class NumberTotals {
       ranks[row] = rank(known, Optional.ofNullable(byRow[row]));
     }
     long[] maxima =
-        LongScans.scan(shape, axis, false, ranks, scratch.all(), rank(known, outside), rank(known, inside));
+        LongScans.scan(
+            shape, axis, false, ranks, scratch.all(), rank(known, outside), rank(known, inside));
     return new Wide(scratch, found(scratch, maxima), row -> known.get((int) maxima[row]));
   }
 

@@ -36,7 +36,8 @@ interface FoldKernel {
   /**
    * Folds {@code rows[to - 1]} down to {@code rows[from]}, and returns the new {@code spineDepth}.
    *
-   * @param spineDepth for a summarizing kernel, the depth of the hole or of the last spine row passed, or 0 before the hole
+   * @param spineDepth for a summarizing kernel, the depth of the hole or of the last spine row
+   *     passed, or 0 before the hole
    * @param cells each cell's column, which is read at the row and-ed with the cell's stride
    * @param stacks by total and depth, the terms of the rows so far whose parent is yet to come
    * @param totals where an applying kernel writes each row's totals

@@ -77,7 +77,9 @@ final class FoldKernels {
     depth = code.allocateLocal(TypeKind.INT);
   }
 
-  /** A kernel that summarizes, carrying the first so many columns up the spine, or with 0 applies. */
+  /**
+   * A kernel that summarizes, carrying the first so many columns up the spine, or with 0 applies.
+   */
   static FoldKernel get(FoldKernel.Form form, int spineColumns) {
     return KERNELS.get(new Key(form, spineColumns));
   }

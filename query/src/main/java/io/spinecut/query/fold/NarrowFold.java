@@ -1,9 +1,9 @@
 package io.spinecut.query.fold;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
+import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
@@ -73,7 +73,11 @@ final class NarrowFold {
       }
       Narrow column = (Narrow) columns.get(cell);
       boolean addsConstant = cell % matrices.width() == 0 && form.adds(cell / matrices.width());
-      Bits.or(contributing, addsConstant ? column.nonZero() : column.valid(), contributing, shape.rows());
+      Bits.or(
+          contributing,
+          addsConstant ? column.nonZero() : column.valid(),
+          contributing,
+          shape.rows());
       int twin = columns.indexOf(column);
       if (twin < cell && scaleOf(twin) == scaleOf(cell)) {
         cells[cell] = cells[twin];
@@ -140,9 +144,25 @@ final class NarrowFold {
   }
 
   private int run(
-      int spineColumns, Shape.Visits visits, int from, int to, int spineDepth, long[][] totals, long[] spine) {
+      int spineColumns,
+      Shape.Visits visits,
+      int from,
+      int to,
+      int spineDepth,
+      long[][] totals,
+      long[] spine) {
     return FoldKernels.get(form, spineColumns)
-        .run(visits.rows(), shape.depths(), from, to, spineDepth, cells, strides, stacks, totals, spine);
+        .run(
+            visits.rows(),
+            shape.depths(),
+            from,
+            to,
+            spineDepth,
+            cells,
+            strides,
+            stacks,
+            totals,
+            spine);
   }
 
   /**
@@ -170,8 +190,8 @@ final class NarrowFold {
   }
 
   /**
-   * If every column but the constant one is zero or a multiple of one of them, moves that to column 1
-   * and returns the multipliers. Otherwise returns null.
+   * If every column but the constant one is zero or a multiple of one of them, moves that to column
+   * 1 and returns the multipliers. Otherwise returns null.
    */
   private long @Nullable [] mergeParallelColumns(long[] spine) {
     int width = matrices.width();

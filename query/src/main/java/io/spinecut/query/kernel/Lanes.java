@@ -150,14 +150,10 @@ public final class Lanes {
   }
 
   public static long sum(long[] values, long[] mask, int rows) {
-    LongVector sum = LongVector.zero(LONGS);
-    for (int word = 0, words = Bits.words(rows); word < words; word++) {
-      long bits = mask[word];
-      if (bits != 0) {
-        for (int lane = 0; lane < 64; lane += STEP) {
-          sum = sum.add(load(values, word * 64 + lane), lanes(bits, lane));
-        }
-      }
+    LongVector zero = LongVector.zero(LONGS);
+    LongVector sum = zero;
+    for (int at = 0; at < rows; at += STEP) {
+      sum = sum.add(zero.blend(load(values, at), lanes(mask[at >>> 6], at)));
     }
     return sum.reduceLanes(VectorOperators.ADD);
   }
@@ -175,14 +171,9 @@ public final class Lanes {
   private static long maximum(long[] values, long flip, long[] mask, int rows) {
     LongVector none = LongVector.broadcast(LONGS, Long.MIN_VALUE);
     LongVector best = none;
-    for (int word = 0, words = Bits.words(rows); word < words; word++) {
-      long bits = mask[word];
-      if (bits != 0) {
-        for (int lane = 0; lane < 64; lane += STEP) {
-          LongVector value = load(values, word * 64 + lane).lanewise(VectorOperators.XOR, flip);
-          best = best.max(none.blend(value, lanes(bits, lane)));
-        }
-      }
+    for (int at = 0; at < rows; at += STEP) {
+      LongVector value = load(values, at).lanewise(VectorOperators.XOR, flip);
+      best = best.max(none.blend(value, lanes(mask[at >>> 6], at)));
     }
     return best.reduceLanes(VectorOperators.MAX);
   }

@@ -3,7 +3,8 @@ package io.spinecut.query.kernel;
 import java.util.Arrays;
 
 /**
- * Sums and maxima over an axis, within one tile. Each is one pass in preorder or its reverse, and no branch depends on the shape.
+ * Sums and maxima over an axis, within one tile. Each is one pass in preorder or its reverse, and
+ * no branch depends on the shape.
  */
 public final class LongScans {
   private LongScans() {}
@@ -13,13 +14,19 @@ public final class LongScans {
    *
    * @param values the identity (0 or {@link Long#MIN_VALUE}) on rows with nothing to add, though on
    *     {@code CHILD} only the rows that matter are read
-   * @param matter the rows that may have something to add. On {@code ANCESTOR}, a leaf that isn't among
-   *     them may get no result.
+   * @param matter the rows that may have something to add. On {@code ANCESTOR}, a leaf that isn't
+   *     among them may get no result.
    * @param outside what rows see of the nodes around the tile
    * @param inside what they see of the nodes in its hole
    */
   public static long[] scan(
-      Shape shape, Axis axis, boolean sum, long[] values, long[] matter, long outside, long inside) {
+      Shape shape,
+      Axis axis,
+      boolean sum,
+      long[] values,
+      long[] matter,
+      long outside,
+      long inside) {
     int rows = shape.rows();
     int hole = shape.hole() < 0 ? rows + 1 : shape.hole();
     long[] into = shape.scratch().longs();

@@ -24,7 +24,7 @@ public final class MaskScans {
     };
   }
 
-    /** Clears from the candidates those whose parent isn't marked, in time proportional to them. */
+  /** Clears from the candidates those whose parent isn't marked, in time proportional to them. */
   public static long[] retainChildrenOf(Shape shape, long[] marks, long[] candidates) {
     int[] parents = shape.parentRows();
     byte[] marked = Lanes.toBytes(marks, shape.scratch().bytes(), shape.rows());

@@ -129,8 +129,9 @@ public final class Shape {
   }
 
   /**
-   * The rows for a kernel with a stack indexed by depth to visit: those of the mask and every parent.
-   * A leaf that adds nothing and whose result isn't wanted can be left out, and in JSON most are such.
+   * The rows for a kernel with a stack indexed by depth to visit: those of the mask and every
+   * parent. A leaf that adds nothing and whose result isn't wanted can be left out, and in JSON
+   * most are such.
    */
   public Visits visits(long[] wanted) {
     long[] mask = scratch.or(wanted, parents());

@@ -1,18 +1,17 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.plan.Filter;
-import java.util.Arrays;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.MaskScans;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** Whether any row is marked. */
@@ -36,7 +35,8 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
 
   /** Only the rows that see a mark outside the tile. Those within it are {@link #withinTile}'s. */
   @Override
-  public long[] scan(Frame frame, Axis axis, Operator<long[]> marks, Boolean outside, Boolean inside) {
+  public long[] scan(
+      Frame frame, Axis axis, Operator<long[]> marks, Boolean outside, Boolean inside) {
     Scratch scratch = frame.scratch();
     long[] rows = outside ? frame.shape().seenFromOutside(axis.inverse()) : scratch.none();
     return inside ? scratch.or(rows, frame.shape().seenFromHole(axis.inverse())) : rows;

@@ -58,8 +58,9 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
   @Override
   public Summary summarize(Frame frame) {
     int hole = frame.shape().hole();
-    // Row 0 is a root, so it is covered exactly when a wanted row lies above the whole tile.
-    if (!Bits.get(frame.get(covered), 0)) {
+    // The first real row is a root, so it is covered exactly when a wanted row lies above the tile.
+    int root = frame.scratch().next(frame.real(), 0);
+    if (root < 0 || !Bits.get(frame.get(covered), root)) {
       return hole < 0 ? EMPTY : HOLE;
     }
     Joined joined = join(frame, NOTHING);

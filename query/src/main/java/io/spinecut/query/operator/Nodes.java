@@ -22,7 +22,8 @@ public final class Nodes {
   public static final Operator<Numbers> POSITION = stored("position", List.of(), Nodes::positions);
 
   /** The rows that have child rows, if only the hole. */
-  static final Operator<long[]> PARENTS = stored("has child rows", List.of(), frame -> frame.shape().parents());
+  static final Operator<long[]> PARENTS =
+      stored("has child rows", List.of(), frame -> frame.shape().parents());
 
   private Nodes() {}
 

@@ -7,7 +7,6 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
-import java.util.List;
 
 /** The string values of nodes, which for an element may span any number of pieces. */
 public final class StringValues {

@@ -51,7 +51,8 @@ class ScanKernelsTest {
       long inside = random.nextLong(2000);
       long[] seeOutside = shape.seenFromOutside(axis.inverse());
 
-      long[] totals = LongScans.scan(shape, axis, sum, values, shape.scratch().all(), outside, inside);
+      long[] totals =
+          LongScans.scan(shape, axis, sum, values, shape.scratch().all(), outside, inside);
 
       for (int row : rows(tile, it -> it != tile.hole())) {
         long expected = Bits.get(seeOutside, row) ? outside : identity;
