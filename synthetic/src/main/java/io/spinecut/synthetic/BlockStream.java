@@ -13,6 +13,9 @@ import java.util.function.ObjLongConsumer;
 
 /** The text of numbered blocks in order, written ahead by several threads into reused buffers. */
 final class BlockStream extends InputStream {
+  /** What a pipe holds. Larger writes to one measured slower. */
+  private static final int MAX_WRITE_BYTES = 1 << 16;
+
   private final long blocks;
   private final ObjLongConsumer<TextBuffer> writer;
   private final ExecutorService pool;
@@ -85,7 +88,8 @@ final class BlockStream extends InputStream {
   @Override
   public long transferTo(OutputStream target) throws IOException {
     long total = 0;
-    for (int count = advance(); count > 0; count = advance()) {
+    for (int left = advance(); left > 0; left = advance()) {
+      int count = Math.min(left, MAX_WRITE_BYTES);
       target.write(current.bytes(), (int) position, count);
       position += count;
       total += count;

@@ -6,6 +6,7 @@ import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Execution;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.UsageException;
+import io.spinecut.cli.launch.TemporaryCluster;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
@@ -42,7 +43,9 @@ public final class PeersCommand extends BaseCommand {
 
   private static final long SAXON_HEAP_PER_ITEM = 150;
   private static final long BASEX_HEAP_PER_ITEM = 900;
-  private static final int SPINECUT_WARMUPS = 5;
+
+  /** New nodes need some queries to compile their code, whatever the size of the document. */
+  private static final int SPINECUT_WARMUPS = 30;
 
   enum Engine {
     DUCKDB,
@@ -149,7 +152,7 @@ public final class PeersCommand extends BaseCommand {
         continue;
       }
       terminal.err().println("Loading " + name + "...");
-      Path folder = Files.createTempDirectory("spinecut-peer-");
+      Path folder = Files.createTempDirectory(TemporaryCluster.defaultParent(), "spinecut-peer-");
       try (Peer peer = load(engine, specimen, folder)) {
         ours.forEach((queryClass, millis) ->
             race.best(peer, queryClass)
