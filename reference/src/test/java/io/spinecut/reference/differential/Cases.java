@@ -59,13 +59,7 @@ final class Cases {
     document =
         documentGrammar.derive(
             notation.toString(), large ? random.nextInt(30, 90) : random.nextInt(2, 20), random);
-    queryGrammar =
-        QUERIES_BY_FIELD.computeIfAbsent(
-            notation == Notation.XML ? "attribute" : "child",
-            field ->
-                new Grammar(
-                    "queries.grammar",
-                    Map.of("field", field + "-field", "label", field + "-label")));
+    queryGrammar = queryGrammar(notation);
     TreeNode tree = TreeReader.read(document.toString().getBytes(UTF_8), notation);
     while (queries.size() < QUERIES) {
       Derivation query = queryGrammar.derive("query", random.nextInt(1, large ? 4 : 8), random);
@@ -75,6 +69,12 @@ final class Cases {
         queries.add(query);
       }
     }
+  }
+
+  static Grammar queryGrammar(Notation notation) {
+    return QUERIES_BY_FIELD.computeIfAbsent(
+        notation == Notation.XML ? "attribute" : "child",
+        field -> new Grammar("queries.grammar", Map.of("field", field + "-field", "label", field + "-label")));
   }
 
   /** Whether it holds nothing but empty strings and zeros. */

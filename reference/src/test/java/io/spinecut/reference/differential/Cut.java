@@ -27,7 +27,7 @@ final class Cut {
   private final LocalDocument document;
   private final TaskRunner runner = new TaskRunner();
 
-  private Cut(byte[] text, Notation notation, int chunkBytes, TileLimits tiles) {
+  Cut(byte[] text, Notation notation, int chunkBytes, TileLimits tiles) {
     options =
         IngestOptions.of(Format.parse(notation.toString()))
             .withChunkBytes(chunkBytes)

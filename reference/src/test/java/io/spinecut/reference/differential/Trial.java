@@ -24,8 +24,12 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One document, held by the evaluator and by the engine under several cuts. */
-record Trial(TreeNode tree, List<Cut> cuts) {
+/**
+ * One document, held by the evaluator and by the engine under several cuts.
+ *
+ * @param maxWork where the evaluator gives up, which leaves only the cuts to compare
+ */
+record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   static final String EQUAL = "equal";
   static final String REFUSED = "refused: ";
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
@@ -46,7 +50,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
 
   static Trial of(String document, Notation notation, IntStream chunkBytes) {
     byte[] text = document.getBytes(UTF_8);
-    return new Trial(TreeReader.read(text, notation), Cut.of(text, notation, chunkBytes));
+    return new Trial(TreeReader.read(text, notation), Cut.of(text, notation, chunkBytes), Cases.MAX_WORK);
   }
 
   Verdict judge(String text) {
@@ -56,7 +60,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
       return refusal.kind() == SpinecutException.Kind.INVALID
           ? new Verdict(REFUSED + refusal.code(), show(Outcome.of(refusal)))
           : crash(refusal);
-    } catch (RuntimeException | StackOverflowError e) {
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
       return crash(e);
     }
   }
@@ -88,7 +92,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
         return new Verdict("wrong page", page + " of " + show(actual) + " is " + show(paged));
       }
     }
-    Outcome expected = Evaluator.evaluate(query.text(), tree, Cases.MAX_WORK);
+    Outcome expected = Evaluator.evaluate(query.text(), tree, maxWork);
     String both = "expected " + show(expected) + ", got " + show(actual);
     if (expected instanceof Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
       return new Verdict(SLOW, "");
@@ -104,7 +108,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
     if (expected instanceof Failure failure) {
       return new Verdict("doesn't raise " + failure.code(), both);
     }
-    List<List<Cell>> rows = ((Rows) expected).rows();
+    List<List<Cell>> rows = ((Rows) expected).rows().stream().limit(Page.MAX_LIMIT).toList();
     return matches(rows, ((Rows) actual).rows())
         ? new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "")
         : new Verdict("wrong answer", both);
@@ -166,7 +170,7 @@ record Trial(TreeNode tree, List<Cut> cuts) {
     return switch (outcome) {
       case Failure failure ->
           failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
-      case Rows rows -> rows.rows().toString().replaceAll("Atom\\[type=|text=|Node", "");
+      case Rows rows -> rows.rows().stream().limit(40).toList().toString().replaceAll("Atom\\[type=|text=|Node", "");
     };
   }
 }

@@ -1,0 +1,65 @@
+# Two evaluators check the engine
+
+## The problem
+
+Every benchmark answer must be checked, no text may repeat, and documents are 20 GB and 10⁹ levels
+deep. Random tests need the whole language, with exact decimals. Saxon can do neither: in the early
+probes it was silently wrong past 32,767 levels, and it computes with doubles. One evaluator that was
+both general and able to stream 20 GB would be as hard to trust as the engine. So there are two.
+
+## The workload: few queries, any size
+
+One pass over the generator's events fills histograms, and a query's answer is a sum over a histogram's
+tail. That gives 14,100 texts for a plain document, and 26,776 for a realistic one, for the price of one.
+
+A stack of frames would take gigabytes. Weights have only 2,001 values, so "the heaviest open ancestor"
+and "the heaviest descendant so far" are staircases of at most 2,001 entries at any depth. Q5 and Q6 do
+need totals for each level, but only for levels that have a finished child, and those spill to a file as
+varints.
+
+On a busy 32-core AMD EPYC VM, one thread, 128 MB of heap, 20 GB of XML, one run each:
+
+| Shape | Items | Levels | Seconds |
+|---|---|---|---|
+| chain | 1.30 × 10⁹ | 1.30 × 10⁹ | 76 |
+| caterpillar | 1.49 × 10⁹ | 4.98 × 10⁸ | 103 |
+| balanced | 1.52 × 10⁹ | 17 | 82 |
+| threads | 8.7 × 10⁷ | 64 | 29 |
+
+The pass never sees the text, so a test holds its answers against the other evaluator on the parsed
+text, for every shape and format.
+
+## The evaluator: any query, small documents
+
+It is an interpreter over lists of items. A user's recursive function would recurse on the document's
+depth, so calls are remembered, and a call nested 32 deep is put off: the stack unwinds, that call is
+made from the top, and its callers are tried again.
+
+It gives all 476 answers of the corpus. Against Saxon-HE 13.1 on 100,000 random cases, 96,400 were equal,
+2,822 raised an error on one side or both, 776 were left out, and 2 differed.
+Those two, and one found before, shrank to cases where the standard is on
+the evaluator's side:
+
+| Query | Document | Saxon | Right |
+|---|---|---|---|
+| `contains(name(), '')` | `<a/>` | false | true |
+| `//a[@w = (-@w)]` | one `a` has `w="0"` | nothing | that element |
+| `count(//text()/following-sibling::*[1]/descendant-or-self::b)` | `<a>x<a>0x<a><a/><b/></a></a></a>` | 2 | 1 |
+
+## Random cases come from grammars
+
+Queries and documents are derivations of weighted grammars in two text files. One shrinker serves both:
+replace a part by the simplest of its sort, or by a smaller one inside it.
+
+What went wrong at first:
+
+- The first long run didn't end in ten minutes. Nested paths take a plain interpreter exponential time
+  in the query's length, and the two-function fold takes Saxon exponential time in the depth. The
+  evaluator now has a budget of work, and such cases are counted apart.
+- 36% of cases had an empty or zero answer. Drawing most of those again brought it to 12%.
+
+To see whether the tests can fail, three changes were made to the engine, one at a time, and 3,000 cases
+run. Letting a hole see its neighbours from any depth failed 26 cases, and rounding quotients down failed
+7. Swapping two operands in `nest` failed none, and rightly: those monoids commute.
+
+ENGINE_RUN
