@@ -269,13 +269,12 @@ public final class Evaluator {
     return Values.inDocumentOrder(nodes);
   }
 
+  /** Tries every item, so that an error doesn't depend on where the first witness is. */
   private boolean quantify(Expr.Quantified quantified, Scope scope) {
-    for (Object item : value(quantified.source(), scope)) {
-      Scope bound = scope.with(quantified.variable(), List.of(item));
-      if (test(quantified.condition(), bound) != quantified.every()) {
-        return !quantified.every();
-      }
-    }
-    return quantified.every();
+    List<Boolean> verdicts =
+        value(quantified.source(), scope).stream()
+            .map(item -> test(quantified.condition(), scope.with(quantified.variable(), List.of(item))))
+            .toList();
+    return quantified.every() ? !verdicts.contains(false) : verdicts.contains(true);
   }
 }

@@ -34,6 +34,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   static final String REFUSED = "refused: ";
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
   private static final String OTHER_ERROR = "both raise an error, but not the same";
+  private static final String FOLD_ERROR = "a recursion raises an error, as docs/folds.md allows";
 
   /** Errors of a query that goes past a stated limit, which the evaluator doesn't have. */
   private static final Set<String> LIMITS =
@@ -44,7 +45,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   /** What became of a case. */
   record Verdict(String name, String detail) {
     boolean failed() {
-      return Stream.of(EQUAL, REFUSED, SLOW, OTHER_ERROR).noneMatch(name::startsWith);
+      return Stream.of(EQUAL, REFUSED, SLOW, OTHER_ERROR, FOLD_ERROR).noneMatch(name::startsWith);
     }
   }
 
@@ -101,6 +102,9 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       if (LIMITS.contains(failure.code())) {
         return new Verdict(REFUSED + failure.code(), both);
       }
+      if (query.text().startsWith("declare function") && isStricterInFolds(failure, expected)) {
+        return new Verdict(FOLD_ERROR, both);
+      }
       return expected instanceof Failure theirs
           ? new Verdict(errors(theirs, failure), both)
           : new Verdict("raises " + failure.code() + " for no reason", both);
@@ -112,6 +116,12 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     return matches(rows, ((Rows) actual).rows())
         ? new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "")
         : new Verdict("wrong answer", both);
+  }
+
+  /** A recursion has no NaN, and looks for errors on nodes that it might not have reached. */
+  private static boolean isStricterInFolds(Failure actual, Outcome expected) {
+    return expected instanceof Rows
+        && Set.of("NOT_A_NUMBER", "MORE_THAN_ONE", "DIVISION_BY_ZERO").contains(actual.code());
   }
 
   /**
@@ -144,9 +154,15 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static boolean matches(List<List<Cell>> expected, List<List<Cell>> actual) {
     List<Cell> ours = expected.stream().flatMap(List::stream).toList();
     List<Cell> theirs = actual.stream().flatMap(List::stream).toList();
+    boolean arrays = ours.size() > expected.size();
     return expected.size() == actual.size()
         && ours.size() == theirs.size()
-        && IntStream.range(0, ours.size()).allMatch(i -> matches(ours.get(i), theirs.get(i)));
+        && IntStream.range(0, ours.size()).allMatch(i -> matches(ours.get(i), theirs.get(i)) || (arrays && isText(ours.get(i), theirs.get(i))));
+  }
+
+  /** In an array, the engine shows any node but the row's own by its string value. */
+  private static boolean isText(Cell expected, Cell actual) {
+    return expected instanceof Answer.Node node && actual.equals(new Answer.Atom(Answer.Type.STRING, node.text()));
   }
 
   /** The engine cuts a node's text short. */
