@@ -62,4 +62,25 @@ To see whether the tests can fail, three changes were made to the engine, one at
 run. Letting a hole see its neighbours from any depth failed 26 cases, and rounding quotients down failed
 7. Swapping two operands in `nest` failed none, and rightly: those monoids commute.
 
-ENGINE_RUN
+## What the runs found
+
+100,000 cases, each under at least six cuts, took 222 s on 8 cores of a busy 32-core AMD EPYC VM. None
+depended on the cut, and none had a wrong answer:
+
+| Verdict | Cases |
+|---|---|
+| equal | 90,455, of which 12,943 empty or zero |
+| the same error | 1,980 |
+| different errors | 128 |
+| an error that only a recursion raises | 606 |
+| refused | 6,763 |
+| too slow for the evaluator | 68 |
+
+Two of the refusals come only at run time, when both sides of a comparison of paths have several items.
+That run counted them as failures, and the test now knows them.
+
+Where the standard or the design left room, the evaluator was changed to follow the engine: a comment's
+value is untyped, and a quantifier tries every item. For those the tests show only consistency.
+
+Small documents can't show a cost. The same queries on 70,000 elements found that `//*/string(.)` on a
+JSON chain ran out of a 4 GB heap, since a page was limited in rows and not in bytes.

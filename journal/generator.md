@@ -41,7 +41,7 @@ On a busy 32-core AMD EPYC VM, one run each, 2 GB to a null stream, 128 MB of he
 A 100 GB chain, about 6.5 × 10⁹ levels deep, went through a pipe on the same 128 MB heap, but at only
 607 MB/s. I had assumed that a pipe would cost little. Writing 64 KB at a time, and not a whole block,
 gave 483 and 646 MB/s against 385 and 464 in alternate runs at a load average near 70, so it stayed.
-PIPE_NOTE
+Zeros from `head` crossed the same pipe at 1.7 to 2.2 GB/s. The pipe hasn't been measured on an idle host.
 
 ## Offsets: an option not taken
 

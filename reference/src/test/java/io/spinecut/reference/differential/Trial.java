@@ -99,7 +99,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict(SLOW, "");
     }
     if (actual instanceof Failure failure) {
-      if (LIMITS.contains(failure.code())) {
+      // Whether two paths can be compared in linear time may show only on the document.
+      if (LIMITS.contains(failure.code()) || failure.message().contains("in linear time")) {
         return new Verdict(REFUSED + failure.code(), both);
       }
       if (query.text().startsWith("declare function") && isStricterInFolds(failure, expected)) {
