@@ -273,7 +273,8 @@ public final class Evaluator {
   private boolean quantify(Expr.Quantified quantified, Scope scope) {
     List<Boolean> verdicts =
         value(quantified.source(), scope).stream()
-            .map(item -> test(quantified.condition(), scope.with(quantified.variable(), List.of(item))))
+            .map(item ->
+                test(quantified.condition(), scope.with(quantified.variable(), List.of(item))))
             .toList();
     return quantified.every() ? !verdicts.contains(false) : verdicts.contains(true);
   }

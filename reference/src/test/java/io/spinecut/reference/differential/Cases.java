@@ -74,7 +74,9 @@ final class Cases {
   static Grammar queryGrammar(Notation notation) {
     return QUERIES_BY_FIELD.computeIfAbsent(
         notation == Notation.XML ? "attribute" : "child",
-        field -> new Grammar("queries.grammar", Map.of("field", field + "-field", "label", field + "-label")));
+        field ->
+            new Grammar(
+                "queries.grammar", Map.of("field", field + "-field", "label", field + "-label")));
   }
 
   /** Whether it holds nothing but empty strings and zeros. */

@@ -1,27 +1,31 @@
 package io.spinecut.reference.differential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.reference.differential.Trial.Verdict;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import io.spinecut.tree.TileLimits;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import io.spinecut.synthetic.Shape;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.reference.evaluator.TreeReader;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.spinecut.reference.differential.Trial.Verdict;
-import io.spinecut.tree.TileLimits;
 
 /**
- * Random queries on documents large enough for full tiles, vector loops and sums that overflow.
- * The largest are past the evaluator, so there full tiles are held against small ones.
+ * Random queries on documents large enough for full tiles, vector loops and sums that overflow. The
+ * largest are past the evaluator, so there full tiles are held against small ones.
  */
 class EngineOnLargeDocumentsTest {
   private static final int MEDIUM_ITEMS = 1_500;
   private static final int LARGE_ITEMS = 70_000;
   private static final long MEDIUM_WORK = 5_000_000;
 
-  /** What is appended to the weights that end in 3, so that a column is narrow, or only just, or not. */
+  /**
+   * What is appended to the weights that end in 3, so that a column is narrow, or only just, or
+   * not.
+   */
   private static final List<String> TAILS =
       List.of("", "", ".25", "000000", "000000000000000", "00000000000000000000.5");
 
@@ -38,7 +42,8 @@ class EngineOnLargeDocumentsTest {
     boolean large = seed % 4 == 0;
     Shape shape = Shape.values()[random.nextInt(Shape.RIGHT_COMB.ordinal() + 1)];
     Notation notation = random.nextInt(3) == 0 ? Notation.JSON : Notation.XML;
-    var document = new SyntheticDocument(shape, notation, large ? LARGE_ITEMS : MEDIUM_ITEMS, 0, seed);
+    var document =
+        new SyntheticDocument(shape, notation, large ? LARGE_ITEMS : MEDIUM_ITEMS, 0, seed);
     byte[] text = vary(document, TAILS.get(random.nextInt(TAILS.size())));
     List<Cut> cuts =
         List.of(
@@ -51,7 +56,8 @@ class EngineOnLargeDocumentsTest {
       Derivation query = grammar.derive("query", random.nextInt(1, 6), random);
       Verdict verdict = trial.judge(query.toString());
       if (verdict.failed()) {
-        tally.fail(verdict.name(), () -> describe(trial, grammar, query, verdict) + " on " + document);
+        tally.fail(
+            verdict.name(), () -> describe(trial, grammar, query, verdict) + " on " + document);
       } else {
         tally.count(verdict.name());
       }
@@ -59,7 +65,8 @@ class EngineOnLargeDocumentsTest {
   }
 
   private static String describe(Trial trial, Grammar grammar, Derivation query, Verdict verdict) {
-    String minimal = query.shrink(grammar, text -> trial.judge(text).name().equals(verdict.name())).toString();
+    String minimal =
+        query.shrink(grammar, text -> trial.judge(text).name().equals(verdict.name())).toString();
     return minimal + ": " + trial.judge(minimal).detail();
   }
 

@@ -51,7 +51,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
 
   static Trial of(String document, Notation notation, IntStream chunkBytes) {
     byte[] text = document.getBytes(UTF_8);
-    return new Trial(TreeReader.read(text, notation), Cut.of(text, notation, chunkBytes), Cases.MAX_WORK);
+    return new Trial(
+        TreeReader.read(text, notation), Cut.of(text, notation, chunkBytes), Cases.MAX_WORK);
   }
 
   Verdict judge(String text) {
@@ -158,12 +159,16 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     boolean arrays = ours.size() > expected.size();
     return expected.size() == actual.size()
         && ours.size() == theirs.size()
-        && IntStream.range(0, ours.size()).allMatch(i -> matches(ours.get(i), theirs.get(i)) || (arrays && isText(ours.get(i), theirs.get(i))));
+        && IntStream.range(0, ours.size())
+            .allMatch(i ->
+                matches(ours.get(i), theirs.get(i))
+                    || (arrays && isText(ours.get(i), theirs.get(i))));
   }
 
   /** In an array, the engine shows any node but the row's own by its string value. */
   private static boolean isText(Cell expected, Cell actual) {
-    return expected instanceof Answer.Node node && actual.equals(new Answer.Atom(Answer.Type.STRING, node.text()));
+    return expected instanceof Answer.Node node
+        && actual.equals(new Answer.Atom(Answer.Type.STRING, node.text()));
   }
 
   /** The engine cuts a node's text short. */
@@ -187,7 +192,12 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     return switch (outcome) {
       case Failure failure ->
           failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
-      case Rows rows -> rows.rows().stream().limit(40).toList().toString().replaceAll("Atom\\[type=|text=|Node", "");
+      case Rows rows ->
+          rows.rows().stream()
+              .limit(40)
+              .toList()
+              .toString()
+              .replaceAll("Atom\\[type=|text=|Node", "");
     };
   }
 }
