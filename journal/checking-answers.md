@@ -46,6 +46,10 @@ the evaluator's side:
 | `//a[@w = (-@w)]` | one `a` has `w="0"` | nothing | that element |
 | `count(//text()/following-sibling::*[1]/descendant-or-self::b)` | `<a>x<a>0x<a><a/><b/></a></a></a>` | 2 | 1 |
 
+With a wider grammar, 29 of another 100,000 differed. Six printed a double inside a string. In 21, Saxon
+sorted the result of `!` or dropped its duplicates, as in `//a ! ../a`. One more counted a node twice, and
+one gave nothing for a comparison with an empty sequence. The test leaves these patterns out.
+
 ## Random cases come from grammars
 
 Queries and documents are derivations of weighted grammars in two text files. One shrinker serves both:

@@ -28,13 +28,23 @@ class EvaluatorAgainstSaxonTest {
   /** Saxon doesn't remember calls, so mutual recursion takes it exponential time. */
   private static final int MAX_DEPTH_FOR_TWO_FUNCTIONS = 14;
 
-  /**
-   * Queries that may meet a bug in Saxon-HE 13.1. It says that {@code contains(name(/), '')} is
-   * false; that {@code @w = -@w} is false for 0; and that {@code
-   * //text()/following-sibling::*[1]/descendant-or-self::b} has two nodes where there is one b.
-   */
-  private static final Pattern SAXON_BUGS =
-      Pattern.compile("contains\\(.*, ''\\)|= \\(-|following-sibling::\\*\\[1]/descendant");
+  /** Queries on which Saxon-HE 13.1 can't be the judge. */
+  private static final Pattern LEFT_OUT =
+      Pattern.compile(
+          String.join(
+              "|",
+              // It prints doubles, with -0 and 17 digits.
+              " \\|\\| ",
+              // It says that contains(name(/), '') is false.
+              "contains\\(.*, ''\\)",
+              // It says that @w = -@w is false for 0.
+              "= \\(-",
+              // It finds b twice in //text()/following-sibling::*[1]/descendant-or-self::b.
+              "-sibling::\\*(\\[1])?/(descendant|\\.//)",
+              // It sorts //a ! ../a and drops the duplicates.
+              " ! ",
+              // It gives nothing, not false, for 1 > (a/(text() intersect a))[1]/1.
+              "text\\(\\) intersect"));
 
   @Test
   void randomCasesAgree() {
@@ -86,8 +96,8 @@ class EvaluatorAgainstSaxonTest {
       if (query.contains("local:g") && saxon.depth() > MAX_DEPTH_FOR_TWO_FUNCTIONS) {
         return "too slow for Saxon";
       }
-      if (SAXON_BUGS.matcher(query).find()) {
-        return "left out for a bug in Saxon";
+      if (LEFT_OUT.matcher(query).find()) {
+        return "left out";
       }
       Optional<List<List<String>>> theirs = saxon.rows(query);
       if (outcome instanceof Outcome.Failure failure) {
