@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** Reads the levels of a {@link Block} in order. {@link BlockWriter} gives the layout. */
 final class BlockReader {
   private final ByteWriter bytes = new ByteWriter();
+  private final ByteWriter unpacked = new ByteWriter();
   private ByteReader in = new ByteReader(bytes.array(), 0);
   private TileForest tiles = new TileForest();
 
@@ -20,7 +21,7 @@ final class BlockReader {
   /** Moves to the first level of a block of opens or of closes. */
   void open(Block block, boolean closes) {
     block.file().read(block.blob(), bytes);
-    in = new ByteReader(bytes.array(), 0);
+    in = Packing.unpack(bytes.array(), 0, this::room);
     tiles = block.tiles();
     labelCount = 0;
     offset = 0;
@@ -32,6 +33,11 @@ final class BlockReader {
         readPosition();
       }
     }
+  }
+
+  private byte[] room(int length) {
+    unpacked.reserve(length + Bytes.SLACK);
+    return unpacked.array();
   }
 
   /** Appends the rows of the next level, the first of them at the given depth. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * close, the last two as differences. A row is its label, its depth within the level, its cells and
  * a 0. A cell is its length plus one, its value and its label. A label is 0, its tag and its name
  * when first used, and afterwards its number among those, from 1.
+ *
+ * <p>A block is compressed by {@link Packing}: on a deep document nearly all of a draft is blocks,
+ * and a cluster copies and syncs each draft three times.
  */
 final class BlockWriter {
   private static final int CLOSE_WEIGHT = 8;
@@ -23,6 +26,7 @@ final class BlockWriter {
   private final List<Block> blocks;
   private final int weightLimit;
   private final ByteWriter out = new ByteWriter();
+  private final ByteWriter packed = new ByteWriter();
   private final LabelCodes codes = new LabelCodes();
   private @Nullable LabelTable table;
   private TileForest tiles = new TileForest();
@@ -89,11 +93,13 @@ final class BlockWriter {
     if (levels == 0) {
       return;
     }
+    packed.clear();
+    Packing.pack(out, packed);
     MemorySegment bytes =
         arena
-            .allocate(out.size())
-            .copyFrom(MemorySegment.ofArray(out.array()).asSlice(0, out.size()));
-    Blob blob = new Blob(0, out.size(), Bytes.checksum(out.array(), 0, out.size()));
+            .allocate(packed.size())
+            .copyFrom(MemorySegment.ofArray(packed.array()).asSlice(0, packed.size()));
+    Blob blob = new Blob(0, packed.size(), Bytes.checksum(packed.array(), 0, packed.size()));
     blocks.add(
         new Block(
             new BlobFile(bytes, StoredFormat.DRAFT),

@@ -32,7 +32,7 @@ final class ColumnStrings {
     ByteReader in =
         header.texts() == 0
             ? new ByteReader(section, 0)
-            : Packing.unpack(section, codePlanes.end(), kept);
+            : Packing.unpack(section, codePlanes.end(), kept::bytes);
     text = in.array();
     starts = kept.ints(header.texts() + 1);
     for (int i = 0; i < header.texts(); i++) {

@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import com.github.luben.zstd.Zstd;
+import java.util.function.IntFunction;
 
 /** Stores bytes as their 32-bit length, the stored length, and zstd's output if that is shorter. */
 final class Packing {
@@ -28,14 +29,14 @@ final class Packing {
     out.write(raw.array(), 0, raw.size());
   }
 
-  /** Returns a reader at the start of the original bytes. */
-  static ByteReader unpack(byte[] bytes, int offset, Scratch.Pool pool) {
+  /** Returns a reader at the start of the original bytes. {@code room} gives an array for them. */
+  static ByteReader unpack(byte[] bytes, int offset, IntFunction<byte[]> room) {
     int length = Bytes.getInt(bytes, offset);
     int stored = Bytes.getInt(bytes, offset + 4);
     if (stored == length) {
       return new ByteReader(bytes, offset + 8);
     }
-    byte[] raw = pool.bytes(length);
+    byte[] raw = room.apply(length);
     if (Zstd.decompressByteArray(raw, 0, length, bytes, offset + 8, stored) != length) {
       throw StoredFormat.CHUNK.corrupt("its text doesn't decompress");
     }

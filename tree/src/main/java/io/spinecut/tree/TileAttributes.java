@@ -32,7 +32,7 @@ final class TileAttributes {
     labels = kept.ints(count);
     sources = header.pooled() > 0 ? kept.ints(count) : rows;
     if (listed) {
-      readOrder(Packing.unpack(order, 4, kept));
+      readOrder(Packing.unpack(order, 4, kept::bytes));
     } else if (count > 0) {
       mergeColumns();
     }
