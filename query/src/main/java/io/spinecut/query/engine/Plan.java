@@ -7,6 +7,7 @@ import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.Listing;
 import io.spinecut.query.operator.Logic;
 import io.spinecut.query.operator.Scans;
+import io.spinecut.query.operator.Shortlist;
 import io.spinecut.query.operator.Totals;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -98,15 +99,18 @@ public final class Plan {
   Answer answer(Frame frame) {
     raiseEarliestError(frame);
     if (!(output.result() instanceof Output.Table table)) {
-      Datum value = frame.get(parts.getFirst().listing).first().values().getFirst();
+      Datum value = frame.get(parts.getFirst().listing).entries().getFirst().values().getFirst();
       return new Answer.Scalar((Answer.Atom) value.cell());
     }
     List<List<Answer.Cell>> rows = new ArrayList<>();
     long total = 0;
     for (Listed part : parts) {
       long index = total + part.omitted;
-      for (Listing.Entry entry : frame.get(part.listing)) {
-        if (index++ >= page.offset() && rows.size() < page.limit()) {
+      Shortlist listed = frame.get(part.listing);
+      // A page may end early if its rows are large, but it can't have a gap or fail to start.
+      boolean reachesPage = index + listed.entries().size() > page.offset();
+      for (Shortlist.Entry entry : reachesPage ? listed.entries() : listed.whole()) {
+        if (index++ == page.offset() + rows.size() && rows.size() < page.limit()) {
           rows.add(entry.values().stream().map(Datum::cell).toList());
         }
       }
@@ -116,10 +120,10 @@ public final class Plan {
   }
 
   private void raiseEarliestError(Frame frame) {
-    Listing.Entry earliest = null;
+    Shortlist.Entry earliest = null;
     Output.Check failed = null;
     for (int at = 0; at < checks.size(); at++) {
-      for (Listing.Entry entry : frame.get(checks.get(at))) {
+      for (Shortlist.Entry entry : frame.get(checks.get(at)).entries()) {
         if (earliest == null || entry.position() < earliest.position()) {
           earliest = entry;
           failed = output.checks().get(at);

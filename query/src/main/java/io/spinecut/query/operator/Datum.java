@@ -44,6 +44,20 @@ public sealed interface Datum extends Comparable<Datum> {
     return cell() instanceof Atom atom ? atom.text() : ((Answer.Node) cell()).text();
   }
 
+  /** How much text it holds, for limits on memory. */
+  default long characters() {
+    return switch (this) {
+      case Plain(Type _, String text) -> text.length();
+      case Decimal(BigDecimal number) -> number.precision();
+      case Reference(Answer.Node node) ->
+          node.name().length()
+              + node.text().length()
+              + node.attributes().entrySet().stream()
+                  .mapToLong(it -> it.getKey().length() + it.getValue().length())
+                  .sum();
+    };
+  }
+
   default @Nullable BigDecimal number() {
     return null;
   }

@@ -221,7 +221,7 @@ public final class Grouping extends Sink<Grouping.Groups> {
     @Nullable BigDecimal[] totals = groups.totals.get(key);
     if (totals == null) {
       for (Datum datum : key) {
-        groups.characters += datum instanceof Datum.Plain plain ? plain.text().length() : 0;
+        groups.characters += datum.characters();
       }
       if (groups.totals.size() == MAX_GROUPS || groups.characters > MAX_KEY_CHARACTERS) {
         throw SpinecutException.invalid(

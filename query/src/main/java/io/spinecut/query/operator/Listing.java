@@ -6,6 +6,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.Shortlist.Entry;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -20,19 +21,17 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
  * The first few rows of a part in its order: a page, a top ten, or the node that a check is about.
  */
-public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
+public final class Listing extends Sink<Shortlist> {
   /** The most rows that a listing keeps. */
   public static final int MAX_ROWS = 100_000;
 
-  /** One row: its sort keys, its position in the document or among the groups, and its values. */
-  public record Entry(List<Datum> keys, long position, List<Datum> values) {}
+  /** The most characters that a listing of the document's rows keeps, give or take one row. */
+  public static final int MAX_CHARACTERS = 4_000_000;
 
   private final Output.Part part;
   private final List<Field> keys;
@@ -53,14 +52,22 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
         List.of(),
         List.of(listing, separator),
         frame -> {
-          if (frame.get(listing).size() > MAX_ROWS) {
+          var entries = frame.get(listing).whole();
+          String between = frame.get(separator).get(0);
+          if (entries.size() > MAX_ROWS
+              || (long) entries.size() * between.length() > MAX_CHARACTERS) {
             throw SpinecutException.invalid(
-                "TOO_MANY_ITEMS", "string-join takes at most " + MAX_ROWS + " items");
+                "TOO_MANY_ITEMS",
+                "string-join takes at most "
+                    + MAX_ROWS
+                    + " items and "
+                    + MAX_CHARACTERS
+                    + " characters");
           }
           String text =
-              frame.get(listing).stream()
-                  .map(entry -> entry.values.getFirst().text())
-                  .collect(Collectors.joining(frame.get(separator).get(0)));
+              entries.stream()
+                  .map(entry -> entry.values().getFirst().text())
+                  .collect(Collectors.joining(between));
           return Texts.constant(frame.scratch(), text.getBytes(StandardCharsets.UTF_8));
         });
   }
@@ -90,14 +97,17 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
   }
 
   @Override
-  public NavigableSet<Entry> start() {
-    return new TreeSet<>(this::compare);
+  public Shortlist start() {
+    return new Shortlist(
+        this::compare,
+        keep,
+        scope() == Scope.DOCUMENT ? MAX_CHARACTERS : 2L * Grouping.MAX_KEY_CHARACTERS);
   }
 
   private int compare(Entry left, Entry right) {
     for (int at = 0; at < keys.size(); at++) {
-      Datum a = left.keys.get(at);
-      Datum b = right.keys.get(at);
+      Datum a = left.keys().get(at);
+      Datum b = right.keys().get(at);
       Output.Order order = part.order().get(at);
       int sign =
           order.emptyGreatest() && (isVoid(a) || isVoid(b)) ? b.compareTo(a) : a.compareTo(b);
@@ -105,7 +115,7 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
         return order.descending() ? -sign : sign;
       }
     }
-    return Long.compare(left.position, right.position);
+    return Long.compare(left.position(), right.position());
   }
 
   private static boolean isVoid(Datum datum) {
@@ -113,39 +123,34 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
   }
 
   @Override
-  public NavigableSet<Entry> collect(NavigableSet<Entry> partial, Frame frame) {
+  public Shortlist collect(Shortlist partial, Frame frame) {
     Scratch scratch = frame.scratch();
     long[] rows = frame.among(frame.real(), part.rows());
-    if (partial.size() == keep && keep > 0) {
-      dropBeaten(frame, partial.last(), rows);
+    if (partial.isFull() && keep > 0) {
+      dropBeaten(frame, partial.entries().getLast(), rows);
     }
     if (keep == 0 || scratch.isEmpty(rows)) {
       return partial;
     }
-    boolean inDocument = inputs().contains(Nodes.POSITION);
+    boolean inDocument = scope() == Scope.DOCUMENT;
     List<FieldReader> keyReaders = FieldReader.all(frame, keys, rows);
-    record Candidate(Entry entry, int row) {}
-    TreeSet<Candidate> best = new TreeSet<>((a, b) -> compare(a.entry, b.entry));
+    // Values are read only for the rows whose keys are among the best of the whole tile.
+    Shortlist best = start();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       long position = inDocument ? Nodes.positionOf(frame, row) : row;
       Entry entry = new Entry(FieldReader.readAll(keyReaders, row), position, List.of());
-      if ((partial.size() < keep || compare(entry, partial.last()) < 0)
-          && (best.size() < keep || compare(entry, best.last().entry) < 0)) {
-        best.add(new Candidate(entry, row));
-        if (best.size() > keep) {
-          best.pollLast();
-        }
+      if (partial.admits(entry) && best.admits(entry)) {
+        best.add(entry);
       } else if (keys.isEmpty()) {
         break;
       }
     }
-    if (!best.isEmpty()) {
-      List<FieldReader> readers = FieldReader.all(frame, part.fields(), rows);
-      for (Candidate candidate : best) {
-        Entry entry = candidate.entry;
-        add(
-            partial,
-            new Entry(entry.keys, entry.position, FieldReader.readAll(readers, candidate.row)));
+    List<FieldReader> readers =
+        best.entries().isEmpty() ? List.of() : FieldReader.all(frame, part.fields(), rows);
+    for (Entry entry : best.entries()) {
+      if (partial.admits(entry)) {
+        int row = inDocument ? Nodes.rowAt(frame, entry.position()) : (int) entry.position();
+        partial.add(new Entry(entry.keys(), entry.position(), FieldReader.readAll(readers, row)));
       }
     }
     return partial;
@@ -154,7 +159,7 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
   /** Clears, a column at a time, the rows whose first key is a number worse than the last kept. */
   private void dropBeaten(Frame frame, Entry last, long[] rows) {
     Scratch scratch = frame.scratch();
-    BigDecimal threshold = keys.isEmpty() ? null : last.keys.getFirst().number();
+    BigDecimal threshold = keys.isEmpty() ? null : last.keys().getFirst().number();
     if (threshold != null && keys.getFirst().cases().getFirst() instanceof Field.NumberCase first) {
       long[] beaten = frame.among(rows, first.when());
       Relation worse = part.order().getFirst().descending() ? Relation.LESS : Relation.GREATER;
@@ -166,16 +171,9 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
     }
   }
 
-  private void add(NavigableSet<Entry> partial, Entry entry) {
-    partial.add(entry);
-    if (partial.size() > keep) {
-      partial.pollLast();
-    }
-  }
-
   @Override
-  public NavigableSet<Entry> merge(NavigableSet<Entry> partial, NavigableSet<Entry> other) {
-    other.forEach(entry -> add(partial, entry));
+  public Shortlist merge(Shortlist partial, Shortlist other) {
+    other.entries().forEach(partial::add);
     return partial;
   }
 
@@ -185,18 +183,18 @@ public final class Listing extends Sink<NavigableSet<Listing.Entry>> {
   }
 
   @Override
-  public void write(NavigableSet<Entry> entries, DataOutput out) throws IOException {
-    Wire.writeLong(out, entries.size());
-    for (Entry entry : entries) {
-      Datum.writeAll(entry.keys, out);
-      Wire.writeLong(out, entry.position);
-      Datum.writeAll(entry.values, out);
+  public void write(Shortlist shortlist, DataOutput out) throws IOException {
+    Wire.writeLong(out, shortlist.entries().size());
+    for (Entry entry : shortlist.entries()) {
+      Datum.writeAll(entry.keys(), out);
+      Wire.writeLong(out, entry.position());
+      Datum.writeAll(entry.values(), out);
     }
   }
 
   @Override
-  public NavigableSet<Entry> read(DataInput in) throws IOException {
-    NavigableSet<Entry> entries = start();
+  public Shortlist read(DataInput in) throws IOException {
+    Shortlist entries = start();
     for (int left = Wire.readInt(in); left > 0; left--) {
       entries.add(
           new Entry(

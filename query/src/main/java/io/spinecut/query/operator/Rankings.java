@@ -21,8 +21,8 @@ public final class Rankings {
         List.of(),
         List.of(listing),
         frame -> {
-          var entries = frame.get(listing);
-          String text = entries.isEmpty() ? "" : entries.first().values().getFirst().text();
+          var entries = frame.get(listing).entries();
+          String text = entries.isEmpty() ? "" : entries.getFirst().values().getFirst().text();
           return Texts.constant(frame.scratch(), text.getBytes(StandardCharsets.UTF_8));
         });
   }
@@ -41,7 +41,10 @@ public final class Rankings {
         inputs,
         (frame, rows) -> {
           long[] positions =
-              frame.get(listing).stream().mapToLong(Listing.Entry::position).sorted().toArray();
+              frame.get(listing).whole().stream()
+                  .mapToLong(Shortlist.Entry::position)
+                  .sorted()
+                  .toArray();
           frame.retain(part.rows(), rows);
           frame
               .scratch()
