@@ -65,6 +65,13 @@ total, which is exact at every byte, and ends a slice early when its entities ex
 worth. It does this only if the DTD has an entity over 16 times the size of its reference, which
 DBLP's doesn't.
 
+## Fuzzing
+
+Jazzer ran each target for 20 minutes on one core: 5.0 million inputs for XML and 3.8 million for
+JSON and JSON Lines, of up to 400 bytes, so cuts inside long values are left to `LargeValueTest`. The
+one finding was a difference of policy: Jackson refuses half a surrogate pair in a key, and Spinecut
+replaces it as it does in a value. It is kept as a test.
+
 ## Speed: the target is missed
 
 The target was to parse and encode as fast as Aalto and Jackson merely parse. One run of

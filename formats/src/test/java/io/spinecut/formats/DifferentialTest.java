@@ -9,6 +9,7 @@ import io.spinecut.synthetic.SyntheticDocument;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -68,6 +69,15 @@ class DifferentialTest {
       assertThat(ranges.refuted()).isZero();
       Cuts.assertSame(Outcome.of(Outcome.exported(source, options), options), expected, "export");
     }
+  }
+
+  /** Found by fuzzing. */
+  @Test
+  void halfASurrogatePairInAKeyIsReplacedAsInAValue() {
+    String source = "{\"\\uDBFF55\":0}";
+    assertThat(Cuts.everywhere(source, Format.JSON))
+        .isEqualTo("(json:object(\ufffd55:number '0'))");
+    TokenizerProperties.check(source.getBytes(UTF_8), Format.JSON);
   }
 
   /** Replaces up to three bytes with up to three from elsewhere in the source. */

@@ -33,7 +33,9 @@ final class TokenizerProperties {
     }
     if (format == Format.XML ? !BEYOND_PEERS.matcher(text).find() : isPlainUtf8(text)) {
       String peer = Peers.read(source, format);
-      if (!Outcome.isRefusal(peer) || !Outcome.isRefusal(outcome)) {
+      // Jackson refuses half a surrogate pair in a key, though not in a value.
+      boolean comparable = !peer.contains("surrogate") || !Outcome.isRefusal(peer);
+      if (comparable && (!Outcome.isRefusal(peer) || !Outcome.isRefusal(outcome))) {
         assertThat(outcome).as("beside the peer: %s", text).isEqualTo(peer);
       }
     }
