@@ -1,0 +1,107 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.LabelTest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Writes the operators that workers evaluate as formulas. Scans, sinks and long formulas get a number
+ * and a line of their own, and the rest are written out where they are used.
+ */
+final class Wording {
+  private static final int LONGEST_INLINE = 70;
+  private static final Set<String> INFIX = Set.of("or", "+", "-", "*", "div", "idiv", "mod");
+
+  /** Operators that only change how their last input is held. */
+  private static final Set<String> SILENT =
+      Set.of("result", "within tile", "to number", "abridged", "present");
+
+  /** Inputs that only say that an operator has no use for them. */
+  private static final Set<String> FILLERS = Set.of("true", "none", "''", "position");
+
+  private final Graph graph;
+  private final Map<Integer, String> names = new HashMap<>();
+  private final List<String> definitions = new ArrayList<>();
+
+  Wording(Graph graph) {
+    this.graph = graph;
+    BitSet sinks = new BitSet();
+    for (int id = 0; id < graph.size(); id++) {
+      sinks.set(id, graph.isDocumentSink(id));
+    }
+    sinks.stream().forEach(this::name);
+  }
+
+  /** The lines that define the numbered operators, each before its first use. */
+  List<String> definitions() {
+    return definitions;
+  }
+
+  /** An operator's number, or its formula if it has none. */
+  String name(int id) {
+    String name = names.get(id);
+    if (name == null) {
+      name = formula(graph.operator(id), graph.inputs(id).stream().map(this::name).toList());
+      if (graph.isScan(id) || graph.isSink(id) || name.length() > LONGEST_INLINE) {
+        definitions.add("#" + (definitions.size() + 1) + " = " + name);
+        name = "#" + definitions.size();
+      }
+      names.put(id, name);
+    }
+    return name;
+  }
+
+  private static String formula(Operator<?> operator, List<String> inputs) {
+    String name = operator.name();
+    Object first = operator.parameters().isEmpty() ? "" : operator.parameters().getFirst();
+    if (SILENT.contains(name)) {
+      return inputs.getLast();
+    }
+    if (INFIX.contains(name)) {
+      return "(" + String.join(" " + name + " ", inputs) + ")";
+    }
+    for (Relation relation : Relation.values()) {
+      if (relation.equals(first) || relation.name().equals(name)) {
+        String symbol = io.spinecut.query.syntax.Expr.Relation.valueOf(relation.name()).symbol();
+        return String.join(" " + symbol + " ", inputs);
+      }
+    }
+    return switch (name) {
+      case "and" -> String.join(" and ", inputs);
+      case "where" -> "(" + inputs.getLast() + " where " + inputs.getFirst() + ")";
+      case "attribute" -> "@" + first;
+      case "label", "number" -> parameter(first);
+      case "value" -> "value(" + parameter(first) + ")";
+      case "string" -> "'" + first.toString().replaceAll("\\p{Cc}", " ") + "'";
+      default -> call(name, first, inputs);
+    };
+  }
+
+  private static String call(String name, Object first, List<String> inputs) {
+    String title = first instanceof Axis axis ? name + " over " + parameter(axis) : name;
+    String arguments =
+        inputs.stream().filter(input -> !FILLERS.contains(input)).distinct().collect(Collectors.joining(", "));
+    boolean bracketed = inputs.size() == 1 && arguments.matches("\\([^()]*\\)");
+    return title.replaceAll("\\p{Cc}", " ") + (arguments.isEmpty() || bracketed ? arguments : "(" + arguments + ")");
+  }
+
+  private static String parameter(Object parameter) {
+    return switch (parameter) {
+      case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+      case LabelTest test when test.refinement() instanceof Record names -> names.toString();
+      case LabelTest test ->
+          test.kinds().stream().sorted().map(Wording::parameter).collect(Collectors.joining("|"))
+              + (test.name() == null ? "" : " " + test.name());
+      default -> parameter.toString();
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package io.spinecut.query.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.Answer;
+import io.spinecut.query.Query;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a user sees of a query besides its answer: its cost, its hints and its errors. */
+class PlansTest {
+  private static final LocalDocument DOCUMENT =
+      xml("<a w='1'><b w='600'><c w='995'/><score>7</score></b><a w='950' k='x'><p:item/></a></a>");
+
+  private static LocalDocument xml(String text) {
+    return LocalIngest.inMemory(text, IngestOptions.of(Format.XML).withChunkBytes(text.length() / 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ~ ",
+      textBlock =
+          """
+          count(//a/b[@w > 500]) ~ 2
+          count(//a[@w > 900]//b) ~ 2
+          max(//*[not(*)]/sum(ancestor-or-self::*/@w)) ~ 2
+          count(//a[.//c[@w > 990]]) ~ 2
+          count(//*[sum(descendant::*/@w) > sum(ancestor::*/@w)]) ~ 4
+          count(//b[score > 5]//c) ~ 2
+          count(//*[@w > avg(//@w)]) ~ 4
+          count(//*[@w = //c/@w]) ~ 4
+          for $n in //* group by $k := $n/@k return [$k, count($n), sum($n/@w)] ~ 2
+          count(//nothing//a[. = 'x']) ~ 0
+          """)
+  void takesNoMoreSuperstepsThanItMust(String query, int supersteps) {
+    assertThat(Answers.run(query, DOCUMENT).supersteps()).isLessThanOrEqualTo(supersteps);
+  }
+
+  @Test
+  void explainsInTheQuerysOwnTerms() {
+    assertThat(Query.parse("count(//a[@w > 900]//b)").explain())
+        .startsWith("1 pass, 2 supersteps\n")
+        .contains("#1 = any over ancestor(element a and @w and @w > 900)")
+        .contains("#2 = sum(1 where element b and #1)");
+  }
+
+  @Test
+  void expandsOnlyForNodesThatHaveNoRow() {
+    assertThat(Query.parse("count(//a/@w/..//(b | c)[1])").explain()).doesNotContain("a row for");
+    assertThat(Query.parse("count(//a/text())").explain()).contains("a row for");
+  }
+
+  @Test
+  void anAnswersFormDoesNotDependOnTheDocument() {
+    assertThat(Answers.run("//nothing/name()", DOCUMENT).answer()).isInstanceOf(Answer.Table.class);
+    assertThat(Answers.run("(//nothing)[1]/name()", DOCUMENT).answer()).isInstanceOf(Answer.Scalar.class);
+  }
+
+  @Test
+  void namesColumnsAfterTheirExpressions() {
+    var table = (Answer.Table) Answers.run("for $n in //a return [$n, $n/@w, count($n/*), count($n//*)]", DOCUMENT).answer();
+    assertThat(table.columns()).containsExactly("n", "w", "count", "count_2");
+  }
+
+  @Test
+  void hintsAtNamesThatOccurNowhere() {
+    assertThat(Answers.run("count(//a[w][@score] | //item | //Score | //zebra)", DOCUMENT).hints())
+        .containsExactly(
+            "no element in this document is named w; did you mean @w?",
+            "no attribute in this document is named score; did you mean score?",
+            "no element in this document is named item; did you mean *:item?",
+            "no element in this document is named Score, but one is spelled much like it: see 'describe'",
+            "no element in this document is named zebra");
+  }
+
+  @Test
+  void anErrorNamesTheFirstNodeAndThePlaceInTheQuery() {
+    assertThatThrownBy(() -> Answers.run("1 + sum(//@v)", xml("<r v='1'><s v='two'/><t v='3x'/></r>")))
+        .hasMessage(
+            """
+            @v has to be a number here; found 'two' (at 's', position 3 in the document)
+            at line 1, column 5:
+              1 + sum(//@v)
+                  ^\
+            """);
+  }
+
+  @Test
+  void aRefusalSaysWhyAndWhatToWrite() {
+    assertThatThrownBy(() -> Query.parse("//a[@id = ancestor::a/@id]"))
+        .hasMessageContainingAll("quadratic", "ancestor::a[1]/@id", "column 9");
+    assertThatThrownBy(() -> Query.parse("cuont(//a)")).hasMessageContaining("did you mean count?");
+  }
+
+  @Test
+  void aLongValueCanBeSearchedButNotUsedWhole() {
+    String half = "<t>" + "x".repeat(Text.MAX_BYTES / 2) + "</t>";
+    LocalDocument document = xml("<r><fits>" + half + half + "</fits>y</r>");
+    assertThat(Answers.of("contains(/r, 'xy'), string-length(/r) - string-length(lower-case(//fits))", document))
+        .isEqualTo("true; 1");
+    assertThat(Answers.of("lower-case(/r)", document)).isEqualTo("error STRING_TOO_LONG");
+  }
+
+  @Test
+  void aQueryThatGrowsWhenWrittenOutIsRefused() {
+    assertTooComplex(repeat("declare function local:f%d($n) { local:f%d($n) + local:f%2$d($n) };") + "declare function local:f0($n) { 1 }; local:f40(1)");
+    assertTooComplex("let $v0 := string(/) " + repeat("let $v%d := $v%d || $v%2$d ") + "return $v40");
+    assertTooComplex("let $v0 := (1, 2) " + repeat("let $v%d := ($v%d, $v%2$d) ") + "return $v40");
+    assertTooComplex("//*[let $v0 := (a, b) " + repeat("let $v%d := ($v%d, $v%2$d) ") + "return a[$v40]]");
+    assertTooComplex("//*[let $v0 := 1 " + repeat("let $v%d := [$v%d, $v%2$d] ") + "return a[exists($v40)]]");
+    assertTooComplex("//*[let $v0 := a " + repeat("let $v%d := ($v%d/a | $v%2$d//b) ") + "return $v40]");
+  }
+
+  @Test
+  void aListOfAThousandLiteralsIsOneLookUp() {
+    String list = IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+    assertThat(Answers.of("count(//*[@w = (" + list + ")])", DOCUMENT)).isEqualTo("4");
+  }
+
+  private static String repeat(String format) {
+    return IntStream.rangeClosed(1, 40).mapToObj(level -> format.formatted(level, level - 1)).collect(Collectors.joining());
+  }
+
+  private static void assertTooComplex(String query) {
+    assertThat(Answers.of(query, DOCUMENT)).isEqualTo("error QUERY_TOO_COMPLEX");
+  }
+}
