@@ -46,11 +46,15 @@ public final class Compiler {
    * @throws SpinecutException if it is malformed, past a limit, or can't run in linear time
    */
   public static Compiler of(String text) {
-    return new Compiler(Parser.parse(text));
+    return DeepStack.run(text, () -> new Compiler(Parser.parse(text)));
   }
 
   /** The operators for one document. They depend only on the answers that the profile gives. */
   public Output compile(Profile profile) {
+    return DeepStack.run(program.source().text(), () -> specialize(profile));
+  }
+
+  private Output specialize(Profile profile) {
     Output output;
     try {
       boolean scalar = general.result() instanceof Output.Scalar;
@@ -82,6 +86,10 @@ public final class Compiler {
   }
 
   private static Output attempt(Compilation compilation, Results.Form form) {
+    return Effort.bounded(() -> output(compilation, form));
+  }
+
+  private static Output output(Compilation compilation, Results.Form form) {
     Program program = compilation.program();
     return compilation.at(
         program.body().position(),

@@ -93,6 +93,7 @@ record Labels(List<Alternative> alternatives) implements Predicate<Label> {
   private static Labels reduced(Stream<Alternative> all) {
     List<Alternative> kept = new ArrayList<>();
     all.forEachOrdered(next -> {
+      Effort.spend(4L * kept.size());
       if (kept.stream().noneMatch(other -> other.includes(next))) {
         kept.removeIf(next::includes);
         kept.add(next);
@@ -119,6 +120,7 @@ record Labels(List<Alternative> alternatives) implements Predicate<Label> {
   }
 
   boolean includes(Labels other) {
+    Effort.spend(1 + (long) alternatives.size() * other.alternatives.size());
     return other.alternatives.stream()
         .allMatch(theirs -> alternatives.stream().anyMatch(mine -> mine.includes(theirs)));
   }

@@ -159,6 +159,7 @@ final class Mask {
   }
 
   private static boolean alike(Operator<?> left, Operator<?> right, int depth) {
+    Effort.spend(1);
     if (left.equals(right)) {
       return true;
     }

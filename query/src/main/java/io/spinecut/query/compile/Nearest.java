@@ -25,7 +25,8 @@ abstract class Nearest implements Gather<Operator<Picks>> {
   /** The string on the target of a route that has at most one. */
   static Operator<Texts> text(Route route, Operator<Texts> text) {
     return Picking.text(
-        route.backward(new OnlyText(), candidates(Mask.ALL, text, Arithmetic.NONE)));
+        route.backward(
+            new OnlyText(route.isFunctional()), candidates(Mask.ALL, text, Arithmetic.NONE)));
   }
 
   /** The number on the row that each row picks. */
@@ -82,8 +83,12 @@ abstract class Nearest implements Gather<Operator<Picks>> {
 
   /** With one target order doesn't matter, so a row on the way can stand in for it. */
   private static final class OnlyText extends Nearest {
-    OnlyText() {
+    /** Whether no two rows on the way compete, so that none has to prove it leads to a target. */
+    private final boolean uncontested;
+
+    OnlyText(boolean uncontested) {
       super(false);
+      this.uncontested = uncontested;
     }
 
     @Override
@@ -97,9 +102,10 @@ abstract class Nearest implements Gather<Operator<Picks>> {
 
     @Override
     public Operator<Picks> picked(Pick pick, Operator<Picks> values) {
-      return keep(
-          Gathers.ANY.picked(pick, Mask.of(Picking.valid(values))),
-          follow(pick, Picking.text(values), Arithmetic.NONE));
+      Operator<Picks> found = follow(pick, Picking.text(values), Arithmetic.NONE);
+      return uncontested
+          ? found
+          : keep(Gathers.ANY.picked(pick, Mask.of(Picking.valid(values))), found);
     }
   }
 }

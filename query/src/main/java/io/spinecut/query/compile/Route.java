@@ -114,6 +114,7 @@ record Route(List<Link> links) {
 
   private int size() {
     int size = links.size();
+    Effort.spend(size);
     for (Link link : links) {
       if (link instanceof Pick pick) {
         size += pick.among().size();

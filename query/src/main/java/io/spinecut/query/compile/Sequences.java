@@ -343,13 +343,15 @@ final class Sequences {
     return switch (atoms) {
       case Atom atom -> atom;
       case Each(Nodes over, Value body) -> {
-        Atom there = anyOne(context.enter(over), body);
-        yield over.route().links().isEmpty()
-            ? there
-            : new Remote(
-                over.along(over.route().keep(there.present())),
-                Atoms.alwaysPresent(there),
-                Atoms.ABSENT);
+        Atom item = anyOne(context.enter(over), body);
+        if (over.route().links().isEmpty()) {
+          yield item;
+        }
+        Atom there = item.here();
+        yield new Remote(
+            over.along(over.route().keep(there.present())),
+            Atoms.alwaysPresent(there),
+            Atoms.ABSENT);
       }
       case Items items ->
           items.items().stream()

@@ -13,7 +13,7 @@ final class Spelling {
   private Spelling() {}
 
   static Optional<String> closest(String written, Stream<String> names) {
-    int allowed = Math.min(MAX_EDITS, written.length() / 3);
+    int allowed = Math.min(MAX_EDITS, (written.length() + 1) / 3);
     return names
         .filter(name -> Math.abs(name.length() - written.length()) <= allowed)
         .filter(name -> edits(written, name) <= allowed)

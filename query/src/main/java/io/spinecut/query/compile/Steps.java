@@ -44,6 +44,14 @@ final class Steps {
               Route.SELF
                   .keep(compilation.isExpanded() ? keeping(from, Labels.CHILDREN) : Mask.ALL)
                   .then(toward(Reach.valueOf(axis.name()), others));
+          // A document has one root element.
+          case CHILD ->
+              Route.SELF
+                  .then(
+                      new Link.Move(
+                          Reach.CHILD,
+                          Labels.DOCUMENT.includes(from) && Labels.ELEMENTS.includes(others)))
+                  .keep(Mask.of(others));
           default -> toward(Reach.valueOf(axis.name()), others);
         };
     return new Nodes(route, null);

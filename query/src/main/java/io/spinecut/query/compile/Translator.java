@@ -15,7 +15,7 @@ import java.util.List;
 final class Translator {
   private static final int MAX_PARTS = 2_000;
 
-private final Program program;
+  private final Program program;
   private final CallGraph calls;
   private final Paths paths = new Paths(this);
 
@@ -29,32 +29,32 @@ private final Program program;
   }
 
   /** Variables can double a value at each step, and everything that takes one walks all of it. */
-private static Value bounded(Value value) {
-  if (room(value, MAX_PARTS) < 0) {
-    throw Refusal.tooComplex("a sequence is put together from more than " + MAX_PARTS + " parts");
+  private static Value bounded(Value value) {
+    if (room(value, MAX_PARTS) < 0) {
+      throw Refusal.tooComplex("a sequence is put together from more than " + MAX_PARTS + " parts");
+    }
+    return value;
   }
-  return value;
-}
 
-/** How many parts are left after the value's, or a negative number. */
-private static int room(Value value, int parts) {
-  List<Value> inner =
-    switch (value) {
-      case Items items -> items.items();
-      case Value.Row row -> row.members();
-      case Value.Each each -> List.of(each.body());
-      case Value.Table table -> List.of(table.body());
-      case Value.Members members -> List.of(members.body());
-      case Atom _, Value.Nodes _ -> List.of();
-    };
-  int left = parts - 1;
-  for (int i = 0; i < inner.size() && left >= 0; i++) {
-    left = room(inner.get(i), left);
+  /** How many parts are left after the value's, or a negative number. */
+  private static int room(Value value, int parts) {
+    List<Value> inner =
+        switch (value) {
+          case Items items -> items.items();
+          case Value.Row row -> row.members();
+          case Value.Each each -> List.of(each.body());
+          case Value.Table table -> List.of(table.body());
+          case Value.Members members -> List.of(members.body());
+          case Atom _, Value.Nodes _ -> List.of();
+        };
+    int left = parts - 1;
+    for (int i = 0; i < inner.size() && left >= 0; i++) {
+      left = room(inner.get(i), left);
+    }
+    return left;
   }
-  return left;
-}
 
-/** The rows on which an expression is true. */
+  /** The rows on which an expression is true. */
   Mask test(Context context, Expr expr) {
     return context
         .compilation()

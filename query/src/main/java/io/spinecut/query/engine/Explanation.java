@@ -25,7 +25,8 @@ public final class Explanation {
     text.append(plan.isExpanded() ? ", with a row for every attribute and text node\n" : "\n");
     int superstep = 1;
     for (Pass pass : plan.passes()) {
-      int[] guessed = IntStream.range(0, plan.graph().size()).filter(pass.guesses()::covers).toArray();
+      int[] guessed =
+          IntStream.range(0, plan.graph().size()).filter(pass.guesses()::covers).toArray();
       text.append("superstep ").append(superstep++).append(", workers:\n");
       line("apply the boundaries of", pass.known());
       line("summarize each piece for", pass.summarized());
@@ -38,7 +39,9 @@ public final class Explanation {
     }
     if (passes > 0) {
       text.append("where\n");
-      wording.definitions().forEach(definition -> text.append("  ").append(definition).append('\n'));
+      wording
+          .definitions()
+          .forEach(definition -> text.append("  ").append(definition).append('\n'));
     }
   }
 

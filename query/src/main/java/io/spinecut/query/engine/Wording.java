@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Writes the operators that workers evaluate as formulas. Scans, sinks and long formulas get a number
- * and a line of their own, and the rest are written out where they are used.
+ * Writes the operators that workers evaluate as formulas. Scans, sinks and long formulas get a
+ * number and a line of their own, and the rest are written out where they are used.
  */
 final class Wording {
   private static final int LONGEST_INLINE = 70;
@@ -78,6 +78,8 @@ final class Wording {
     return switch (name) {
       case "and" -> String.join(" and ", inputs);
       case "where" -> "(" + inputs.getLast() + " where " + inputs.getFirst() + ")";
+      case "choose number", "choose string" ->
+          "(if %s then %s else %s)".formatted(inputs.toArray());
       case "attribute" -> "@" + first;
       case "label", "number" -> parameter(first);
       case "value" -> "value(" + parameter(first) + ")";
@@ -87,17 +89,34 @@ final class Wording {
   }
 
   private static String call(String name, Object first, List<String> inputs) {
-    String title = first instanceof Axis axis ? name + " over " + parameter(axis) : name;
+    String verb = name.matches("[A-Z]+") ? name.toLowerCase(Locale.ROOT) : name;
+    String title = first instanceof Axis axis ? verb + " over " + parameter(axis) : verb;
     String arguments =
-        inputs.stream().filter(input -> !FILLERS.contains(input)).distinct().collect(Collectors.joining(", "));
-    boolean bracketed = inputs.size() == 1 && arguments.matches("\\([^()]*\\)");
-    return title.replaceAll("\\p{Cc}", " ") + (arguments.isEmpty() || bracketed ? arguments : "(" + arguments + ")");
+        inputs.stream()
+            .filter(input -> !FILLERS.contains(input))
+            .distinct()
+            .collect(Collectors.joining(", "));
+    boolean bracketed = inputs.size() == 1 && arguments.startsWith("(") && isOneBracket(arguments);
+    return title.replaceAll("\\p{Cc}", " ")
+        + (arguments.isEmpty() || bracketed ? arguments : "(" + arguments + ")");
+  }
+
+  /** Whether the bracket that opens the text is closed only by its last character. */
+  private static boolean isOneBracket(String text) {
+    int depth = 0;
+    for (int at = 0; at < text.length() - 1; at++) {
+      depth += text.charAt(at) == '(' ? 1 : text.charAt(at) == ')' ? -1 : 0;
+      if (depth == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static String parameter(Object parameter) {
     return switch (parameter) {
       case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
-      case LabelTest test when test.refinement() instanceof Record names -> names.toString();
+      case LabelTest test when test.refinement() instanceof Record names -> "(" + names + ")";
       case LabelTest test ->
           test.kinds().stream().sorted().map(Wording::parameter).collect(Collectors.joining("|"))
               + (test.name() == null ? "" : " " + test.name());

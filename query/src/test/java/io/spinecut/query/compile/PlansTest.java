@@ -9,6 +9,7 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Answer;
 import io.spinecut.query.Query;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,8 @@ class PlansTest {
       xml("<a w='1'><b w='600'><c w='995'/><score>7</score></b><a w='950' k='x'><p:item/></a></a>");
 
   private static LocalDocument xml(String text) {
-    return LocalIngest.inMemory(text, IngestOptions.of(Format.XML).withChunkBytes(text.length() / 3));
+    return LocalIngest.inMemory(
+        text, IngestOptions.of(Format.XML).withChunkBytes(text.length() / 3));
   }
 
   @ParameterizedTest
@@ -61,12 +63,16 @@ class PlansTest {
   @Test
   void anAnswersFormDoesNotDependOnTheDocument() {
     assertThat(Answers.run("//nothing/name()", DOCUMENT).answer()).isInstanceOf(Answer.Table.class);
-    assertThat(Answers.run("(//nothing)[1]/name()", DOCUMENT).answer()).isInstanceOf(Answer.Scalar.class);
+    assertThat(Answers.run("(//nothing)[1]/name()", DOCUMENT).answer())
+        .isInstanceOf(Answer.Scalar.class);
   }
 
   @Test
   void namesColumnsAfterTheirExpressions() {
-    var table = (Answer.Table) Answers.run("for $n in //a return [$n, $n/@w, count($n/*), count($n//*)]", DOCUMENT).answer();
+    var table =
+        (Answer.Table)
+            Answers.run("for $n in //a return [$n, $n/@w, count($n/*), count($n//*)]", DOCUMENT)
+                .answer();
     assertThat(table.columns()).containsExactly("n", "w", "count", "count_2");
   }
 
@@ -83,7 +89,8 @@ class PlansTest {
 
   @Test
   void anErrorNamesTheFirstNodeAndThePlaceInTheQuery() {
-    assertThatThrownBy(() -> Answers.run("1 + sum(//@v)", xml("<r v='1'><s v='two'/><t v='3x'/></r>")))
+    assertThatThrownBy(
+            () -> Answers.run("1 + sum(//@v)", xml("<r v='1'><s v='two'/><t v='3x'/></r>")))
         .hasMessage(
             """
             @v has to be a number here; found 'two' (at 's', position 3 in the document)
@@ -104,29 +111,53 @@ class PlansTest {
   void aLongValueCanBeSearchedButNotUsedWhole() {
     String half = "<t>" + "x".repeat(Text.MAX_BYTES / 2) + "</t>";
     LocalDocument document = xml("<r><fits>" + half + half + "</fits>y</r>");
-    assertThat(Answers.of("contains(/r, 'xy'), string-length(/r) - string-length(lower-case(//fits))", document))
+    assertThat(
+            Answers.of(
+                "contains(/r, 'xy'), string-length(/r) - string-length(lower-case(//fits))",
+                document))
         .isEqualTo("true; 1");
     assertThat(Answers.of("lower-case(/r)", document)).isEqualTo("error STRING_TOO_LONG");
   }
 
   @Test
   void aQueryThatGrowsWhenWrittenOutIsRefused() {
-    assertTooComplex(repeat("declare function local:f%d($n) { local:f%d($n) + local:f%2$d($n) };") + "declare function local:f0($n) { 1 }; local:f40(1)");
-    assertTooComplex("let $v0 := string(/) " + repeat("let $v%d := $v%d || $v%2$d ") + "return $v40");
+    assertTooComplex(
+        repeat("declare function local:f%d($n) { local:f%d($n) + local:f%2$d($n) };")
+            + "declare function local:f0($n) { 1 }; local:f40(1)");
+    assertTooComplex(
+        "//*"
+            + IntStream.range(0, 1500).mapToObj("[@a%d]"::formatted).collect(Collectors.joining()));
+    assertTooComplex("1 + a" + " ! *".repeat(40));
+    assertTooComplex(
+        "let $v0 := string(/) " + repeat("let $v%d := $v%d || $v%2$d ") + "return $v40");
     assertTooComplex("let $v0 := (1, 2) " + repeat("let $v%d := ($v%d, $v%2$d) ") + "return $v40");
-    assertTooComplex("//*[let $v0 := (a, b) " + repeat("let $v%d := ($v%d, $v%2$d) ") + "return a[$v40]]");
-    assertTooComplex("//*[let $v0 := 1 " + repeat("let $v%d := [$v%d, $v%2$d] ") + "return a[exists($v40)]]");
-    assertTooComplex("//*[let $v0 := a " + repeat("let $v%d := ($v%d/a | $v%2$d//b) ") + "return $v40]");
+    assertTooComplex(
+        "//*[let $v0 := (a, b) " + repeat("let $v%d := ($v%d, $v%2$d) ") + "return a[$v40]]");
+    assertTooComplex(
+        "//*[let $v0 := 1 " + repeat("let $v%d := [$v%d, $v%2$d] ") + "return a[exists($v40)]]");
+    assertTooComplex(
+        "//*[let $v0 := a " + repeat("let $v%d := ($v%d/a | $v%2$d//b) ") + "return $v40]");
+  }
+
+  @Test
+  void aDeepQueryRunsOnASmallStack() throws Exception {
+    FutureTask<String> deep =
+        new FutureTask<>(() -> Answers.of("count(/a" + "/.".repeat(190) + ")", DOCUMENT));
+    Thread.ofPlatform().stackSize(256 << 10).start(deep);
+    assertThat(deep.get()).isEqualTo("1");
   }
 
   @Test
   void aListOfAThousandLiteralsIsOneLookUp() {
-    String list = IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+    String list =
+        IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(","));
     assertThat(Answers.of("count(//*[@w = (" + list + ")])", DOCUMENT)).isEqualTo("4");
   }
 
   private static String repeat(String format) {
-    return IntStream.rangeClosed(1, 40).mapToObj(level -> format.formatted(level, level - 1)).collect(Collectors.joining());
+    return IntStream.rangeClosed(1, 40)
+        .mapToObj(level -> format.formatted(level, level - 1))
+        .collect(Collectors.joining());
   }
 
   private static void assertTooComplex(String query) {
