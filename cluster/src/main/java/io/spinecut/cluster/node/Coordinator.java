@@ -49,8 +49,7 @@ final class Coordinator {
     view = new CatalogView(catalog);
     channels = parts.add(new Channels(identity));
     dispatcher = parts.add(new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT));
-    // Bulk data has connections of its own, so that no task queues behind it.
-    Channels transfers = parts.add(new Channels(identity));
+    Channels transfers = parts.add(Channels.forTransfers(identity));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
 

@@ -161,6 +161,7 @@ final class Monitor {
       dueNanos = nextDueNanos;
       pending = true;
       HeartbeatsGrpc.newStub(channel)
+          .withExecutor(Runnable::run)
           .withDeadlineAfter(PING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .ping(
               PingRequest.newBuilder()

@@ -27,7 +27,7 @@ final class Worker {
       Catalog catalog,
       UnaryOperator<TaskService.Engine> faults,
       Parts parts) {
-    Channels transfers = parts.add(new Channels(identity));
+    Channels transfers = parts.add(Channels.forTransfers(identity));
     WorkerStorage storage = parts.add(WorkerStorage.start(config.dir().resolve("data"), transfers));
     WorkerStore store = storage.store();
     if (config.warmup()) {

@@ -7,6 +7,7 @@ import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import io.spinecut.cluster.security.NodeIdentity;
+import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,7 +22,11 @@ import javax.net.ssl.SSLException;
 public final class Channels implements AutoCloseable {
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** gRPC takes 30 days or more to mean never. */
+  private static final Duration FOR_EVER = Duration.ofDays(31);
+
   private final ChannelCredentials credentials;
+  private final Duration idleTimeout;
   private final ConcurrentHashMap<String, Entry> entries = new ConcurrentHashMap<>();
   private final ExecutorService callbacks =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc-reply").factory());
@@ -35,7 +40,21 @@ public final class Channels implements AutoCloseable {
     }
   }
 
+  /** Connections that stay open, so that no call waits for a handshake. */
   public Channels(NodeIdentity identity) {
+    this(identity, FOR_EVER);
+  }
+
+  /**
+   * Connections for bulk data, apart from the others so that no task queues behind it. They close
+   * when idle: over time a worker exchanges files with every other.
+   */
+  public static Channels forTransfers(NodeIdentity identity) {
+    return new Channels(identity, Duration.ofSeconds(15));
+  }
+
+  private Channels(NodeIdentity identity, Duration idleTimeout) {
+    this.idleTimeout = idleTimeout;
     try {
       credentials =
           NettySslContextChannelCredentials.create(
@@ -83,7 +102,7 @@ public final class Channels implements AutoCloseable {
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()
             .disableRetry()
-            .idleTimeout(31, TimeUnit.DAYS)
+            .idleTimeout(idleTimeout.toMillis(), TimeUnit.MILLISECONDS)
             .keepAliveTime(10, TimeUnit.SECONDS)
             .keepAliveTimeout(10, TimeUnit.SECONDS)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)

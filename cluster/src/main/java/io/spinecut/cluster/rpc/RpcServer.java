@@ -1,7 +1,10 @@
 package io.spinecut.cluster.rpc;
 
 import io.grpc.BindableService;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.spinecut.cluster.security.NodeIdentity;
@@ -9,15 +12,24 @@ import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * A node's port for other nodes. Only a caller with the cluster's certificate gets past the
  * handshake. Handlers run on virtual threads, so they may block.
  */
 public final class RpcServer implements AutoCloseable {
+  /**
+   * Marks a service whose handlers only hand work over. They run on the network's own thread, so
+   * they never wait for a virtual thread's carrier that file work is holding.
+   */
+  public interface NonBlocking {}
+
   /** The largest message, either way. */
   public static final int MAX_MESSAGE_BYTES = 256 << 20;
 
@@ -38,6 +50,11 @@ public final class RpcServer implements AutoCloseable {
       String host, int port, NodeIdentity identity, List<? extends BindableService> services) {
     ExecutorService handlers =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
+    Set<String> nonBlocking =
+        services.stream()
+            .filter(NonBlocking.class::isInstance)
+            .map(service -> service.bindService().getServiceDescriptor().getName())
+            .collect(Collectors.toSet());
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(host, port),
@@ -46,7 +63,15 @@ public final class RpcServer implements AutoCloseable {
                     .trustManager(identity.trustManager())
                     .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                     .build())
-            .executor(handlers)
+            .directExecutor()
+            .callExecutor(
+                new ServerCallExecutorSupplier() {
+                  @Override
+                  public <Q, R> Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
+                    String service = call.getMethodDescriptor().getServiceName();
+                    return nonBlocking.contains(service) ? Runnable::run : handlers;
+                  }
+                })
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(MAX_METADATA_BYTES)
             .keepAliveTime(60, TimeUnit.SECONDS)

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
@@ -21,7 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A worker's end of a call: runs its tasks on a fixed pool and streams the results in batches. */
-public final class TaskService extends TasksGrpc.TasksImplBase implements AutoCloseable {
+public final class TaskService extends TasksGrpc.TasksImplBase
+    implements RpcServer.NonBlocking, AutoCloseable {
   /** Runs one task on this worker's copy of a chunk. */
   public interface Engine {
     byte[] run(String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled);
