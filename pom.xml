@@ -16,6 +16,7 @@
     <module>client</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>checker</module>
     <module>bench</module>
   </modules>
 

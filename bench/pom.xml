@@ -14,6 +14,13 @@
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-cli</artifactId>
     </dependency>
+    <!-- So that the jars gathered below include the one that `spinecut check` runs. -->
+    <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-checker</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml</groupId>
       <artifactId>aalto-xml</artifactId>

@@ -1,0 +1,26 @@
+package io.spinecut.checker;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+import io.spinecut.checker.nemesis.Fault;
+import java.util.Locale;
+/** {@code spinecut check}. The exit status is 0 if every promise was kept, and 1 if not. */
+@Command(
+    name = "spinecut check",
+    description = "Check the promises against real processes under faults.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {FaultsCommand.class, PairsCommand.class, StragglersCommand.class, LoadCommand.class, VerifyCommand.class})
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(arguments));
+  }
+
+  static int run(String... arguments) {
+    return new CommandLine(new Main())
+        .registerConverter(Fault.class, name -> Fault.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
+        .execute(arguments);
+  }
+}

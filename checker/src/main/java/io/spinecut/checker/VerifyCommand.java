@@ -1,0 +1,27 @@
+package io.spinecut.checker;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.spinecut.checker.verify.Verdict;
+import io.spinecut.checker.verify.Verifier;
+@Command(name = "verify", description = "Check recorded histories again, and total them.")
+final class VerifyCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "HISTORY", arity = "1..*")
+  List<Path> files = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    return report(files);
+  }
+
+  static int report(List<Path> files) throws IOException {
+    Verdict verdict = Verifier.verify(files);
+    System.out.println(verdict);
+    return verdict.broken().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,42 @@
+package io.spinecut.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** A request and its reply. */
+  sealed interface Exchange extends Event {
+    String document();
+
+    Reply reply();
+  }
+
+  /** One attempt to store a document. Only the reply 201 acknowledges it. */
+  record Ingest(String document, String key, Recipe recipe, Reply reply) implements Exchange {}
+
+  /**
+   * One PUT of a query, or a GET of it.
+   *
+   * @param version the version asked for, or 0 for the latest
+   */
+  record Query(String document, String id, Question question, long version, boolean put, Reply reply)
+      implements Exchange {}
+
+  /** One attempt to cancel a query. */
+  record Cancel(String document, String id, Reply reply) implements Exchange {}
+
+  /** One attempt to remove a version, or with version 0 the whole document. */
+  record Remove(String document, long version, Reply reply) implements Exchange {}
+
+  /** A description of a document, which lists its versions. */
+  record Listing(String document, Reply reply) implements Exchange {}
+
+  /** A fault, with the observation that shows whether it took hold. */
+  record Injection(String fault, String target, long start, long end, boolean fired, String evidence)
+      implements Event {}
+
+  /** Something seen on the machines, or waited for, that bears directly on a promise. */
+  record Observation(Promise promise, long time, boolean kept, String detail) implements Event {}
+}

@@ -1,0 +1,21 @@
+package io.spinecut.checker.history;
+
+import java.util.Locale;
+/** What a history is checked for. docs/promises.md states each in full. */
+public enum Promise {
+  DURABLE,
+  EXACT,
+  FRESH,
+  ONCE,
+  ONLY_RETRYABLE_ERRORS,
+  NO_SECOND_VERSION,
+  BACK_TO_THREE_COPIES,
+  RECOVERS_UNATTENDED,
+  ONLY_LOST_TASKS_RUN_AGAIN,
+  /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
+  RUN_IS_MEANINGFUL;
+
+  public String title() {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

@@ -1,0 +1,40 @@
+package io.spinecut.checker.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+/**
+ * What came of one HTTP request.
+ *
+ * @param start when it was sent, in microseconds of the history's clock
+ * @param status 0 if no reply came; the request may then still take effect, at any later time
+ */
+public record Reply(String coordinator, long start, long end, int status, JsonNode body) {
+  public boolean succeeded() {
+    return status == 200 || status == 201;
+  }
+
+  /** Whether sending the request again is the right response. */
+  public boolean undecided() {
+    return status == 0
+        || status == 202
+        || ((status == 429 || status == 503) && body.at("/error/retryable").asBoolean());
+  }
+
+  public String code() {
+    return body.at("/error/code").asText();
+  }
+
+  /** 0 if it names none. */
+  public long version() {
+    return body.path("version").asLong();
+  }
+
+  public String answer() {
+    return body.path("answer").asText();
+  }
+
+  /** The versions that a listing or a removal names. */
+  public List<Long> versions() {
+    return body.path("versions").valueStream().map(JsonNode::asLong).toList();
+  }
+}

@@ -1,0 +1,193 @@
+package io.spinecut.checker.load;
+
+import java.security.cert.CertificateFactory;
+import java.time.format.DateTimeFormatter;
+import java.time.Duration;
+import io.spinecut.checker.history.Event;
+import java.util.concurrent.ExecutionException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import io.spinecut.checker.history.History;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.security.KeyStore;
+import java.util.List;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.history.Reply;
+import javax.net.ssl.SSLContext;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.TrustManagerFactory;
+import java.net.URI;
+import java.time.ZonedDateTime;
+/** The HTTP API. Each call is one request to one coordinator: nothing here retries. */
+public final class Api implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final Duration INGEST_PATIENCE = Duration.ofSeconds(40);
+
+  /** What a resumable upload stores. */
+ record Upload(String document, String key, Recipe recipe) {}
+
+ private final List<String> urls;
+  private final String token;
+  private final History history;
+  private final HttpClient http;
+
+  /** {@code secrets} holds the cluster's {@code ca.pem} and {@code admin.token}. */
+  public Api(List<String> urls, Path secrets, History history) throws IOException {
+    this.urls = List.copyOf(urls);
+    this.history = history;
+    token = Files.readString(secrets.resolve("admin.token")).strip();
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(3))
+            .sslContext(trusting(secrets.resolve("ca.pem")))
+            .build();
+  }
+
+  private static SSLContext trusting(Path authority) throws IOException {
+    try (InputStream in = Files.newInputStream(authority)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot trust " + authority, e);
+    }
+  }
+
+  public List<String> urls() {
+    return urls;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** Sends the document in one request, which breaks off after {@code sent} bytes. */
+  Reply put(String url, String document, String key, Recipe recipe, byte[] text, int sent)
+      throws InterruptedException {
+    var body =
+        HttpRequest.BodyPublishers.fromPublisher(
+            HttpRequest.BodyPublishers.ofByteArray(text, 0, sent), text.length);
+    String path = "/v1/documents/" + document + "?format=" + recipe.format();
+    Reply reply = send(url, request(url, path).header("Idempotency-Key", key).PUT(body), INGEST_PATIENCE);
+    history.add(new Event.Ingest(document, key, recipe, reply));
+    return reply;
+  }
+
+  /** One request of a resumable upload. */
+  Reply upload(String url, Upload of, String method, String path, byte[] body)
+      throws InterruptedException {
+    var request =
+        request(url, "/v1/uploads" + path)
+            .header("Idempotency-Key", of.key())
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    Reply reply = send(url, request, INGEST_PATIENCE);
+    history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), reply));
+    return reply;
+  }
+
+  /** A PUT of the query, or a GET of it. */
+  public Reply ask(String url, Ask ask, boolean put, int waitMillis) throws InterruptedException {
+    var request = request(url, "/v1/queries/" + ask.id() + "?wait=" + waitMillis);
+    if (put) {
+      ObjectNode body = JSON.createObjectNode().put("document", ask.document());
+      body.put("query", ask.question().text(ask.json()));
+      if (ask.version() != 0) {
+        body.put("version", ask.version());
+      }
+      request.PUT(HttpRequest.BodyPublishers.ofString(body.toString()));
+    }
+    Reply reply = send(url, request, PATIENCE);
+    history.add(new Event.Query(ask.document(), ask.id(), ask.question(), ask.version(), put, reply));
+    return reply;
+  }
+
+  void cancel(String url, Ask ask) throws InterruptedException {
+    Reply reply = send(url, request(url, "/v1/queries/" + ask.id()).DELETE(), PATIENCE);
+    history.add(new Event.Cancel(ask.document(), ask.id(), reply));
+  }
+
+  Reply remove(String url, String document, long version) throws InterruptedException {
+    String path = "/v1/documents/" + document + (version == 0 ? "" : "?version=" + version);
+    Reply reply = send(url, request(url, path).DELETE(), PATIENCE);
+    history.add(new Event.Remove(document, version, reply));
+    return reply;
+  }
+
+  Reply list(String url, String document) throws InterruptedException {
+    Reply reply = send(url, request(url, "/v1/documents/" + document), PATIENCE);
+    history.add(new Event.Listing(document, reply));
+    return reply;
+  }
+
+  /** Not recorded. */
+  public Reply status(String url) throws InterruptedException {
+    return send(url, request(url, "/v1/status"), PATIENCE);
+  }
+
+  /** The coordinator's status, unless it says that no data is at risk. */
+public Optional<String> risk(String url) throws InterruptedException {
+JsonNode status = status(url).body();
+return status.path("dataAtRisk").asBoolean(true) ? Optional.of(url + " reports " + status) : Optional.empty();
+}
+
+/** The coordinator's wall clock, from the header of a reply. */
+  public Optional<Instant> clock(String url) throws InterruptedException {
+    try {
+      return http.send(request(url, "/health").timeout(PATIENCE).build(), HttpResponse.BodyHandlers.discarding())
+          .headers()
+          .firstValue("Date")
+          .map(date -> ZonedDateTime.parse(date, DateTimeFormatter.RFC_1123_DATE_TIME).toInstant());
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  private HttpRequest.Builder request(String url, String path) {
+    return HttpRequest.newBuilder(URI.create(url + path)).header("Authorization", "Bearer " + token);
+  }
+
+  private Reply send(String url, HttpRequest.Builder request, Duration patience)
+      throws InterruptedException {
+    long start = history.now();
+    var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    try {
+      HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return new Reply(url, start, history.now(), response.statusCode(), parse(response.body()));
+    } catch (ExecutionException | TimeoutException e) {
+      return new Reply(url, start, history.now(), 0, JSON.valueToTree(e.toString()));
+    } finally {
+      pending.cancel(true);
+    }
+  }
+
+  private static JsonNode parse(String body) {
+    try {
+      return JSON.readTree(body);
+    } catch (IOException notJson) {
+      return JSON.valueToTree(body);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

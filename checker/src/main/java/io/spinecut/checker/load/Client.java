@@ -1,0 +1,89 @@
+package io.spinecut.checker.load;
+
+import java.util.Optional;
+import io.spinecut.checker.model.Question;
+import java.util.Random;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Tree;
+import java.util.UUID;
+/**
+ * One user, who does as the docs say: sends a request again, under the same ID and to any
+ * coordinator, until its reply is final.
+ */
+public final class Client {
+  private final Api api;
+  private final Random random;
+
+  /** One try at a request. */
+  interface Attempt {
+    Reply at(String url) throws InterruptedException;
+  }
+
+  public Client(Api api, Random random) {
+    this.api = api;
+    this.random = random;
+  }
+
+  String anyUrl() {
+    return api.urls().get(random.nextInt(api.urls().size()));
+  }
+
+  Reply persist(Attempt attempt) throws InterruptedException {
+    while (true) {
+      Reply reply = attempt.at(anyUrl());
+      if (!reply.undecided()) {
+        return reply;
+      }
+      Thread.sleep(reply.status() == 202 ? 10 : 150);
+    }
+  }
+
+  /** Stores the document in one request. Empty if it was refused for good. */
+  public Optional<Saved> ingest(String document, String key, Recipe recipe)
+      throws InterruptedException {
+    byte[] text = new Tree(recipe).text();
+    return saved(document, key, recipe, persist(url -> api.put(url, document, key, recipe, text, text.length)));
+  }
+
+  /** Stores the document in steps, each through any coordinator. */
+  Optional<Saved> upload(String document, String key, Recipe recipe) throws InterruptedException {
+    byte[] text = new Tree(recipe).text();
+    return saved(document, key, recipe, persist(url -> uploadOnce(url, document, key, recipe, text)));
+  }
+
+  private Reply uploadOnce(String url, String document, String key, Recipe recipe, byte[] text)
+      throws InterruptedException {
+    Api.Upload upload = new Api.Upload(document, key, recipe);
+    String begin = "?document=" + document + "&format=" + recipe.format() + "&size=" + text.length;
+    Reply reply = api.upload(url, upload, "POST", begin, new byte[0]);
+    String path = "/" + reply.body().path("upload").asText();
+    if (reply.succeeded() && reply.body().path("state").asText().equals("open")) {
+      reply = api.upload(url, upload, "PUT", path, text);
+    }
+    return reply.succeeded() ? api.upload(url, upload, "POST", path + "/commit", new byte[0]) : reply;
+  }
+
+  private static Optional<Saved> saved(String document, String key, Recipe recipe, Reply reply) {
+    return reply.status() == 201 ? Optional.of(Saved.of(document, key, recipe, reply)) : Optional.empty();
+  }
+
+  public Reply query(Ask ask) throws InterruptedException {
+    return persist(url -> api.ask(url, ask, true, 3_000));
+  }
+
+  /** Asks every kind of question of one version. */
+  public void examine(Saved saved) throws InterruptedException {
+    for (Question.Kind kind : Question.Kind.values()) {
+      query(newAsk(saved.document(), saved.recipe().json(), new Question(kind, -100), saved.version()));
+    }
+  }
+
+  public Reply list(String document) throws InterruptedException {
+    return persist(url -> api.list(url, document));
+  }
+
+  public static Ask newAsk(String document, boolean json, Question question, long version) {
+    return new Ask(UUID.randomUUID().toString(), document, json, question, version);
+  }
+}

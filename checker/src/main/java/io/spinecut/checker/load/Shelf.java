@@ -1,0 +1,39 @@
+package io.spinecut.checker.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+/** What the clients share: the versions that should exist, and the queries asked so far. */
+public final class Shelf {
+  private final List<Saved> versions = new ArrayList<>();
+  private final List<Ask> asks = new ArrayList<>();
+
+  /** The acknowledged versions that nobody has begun to remove. */
+  public synchronized List<Saved> versions() {
+    return List.copyOf(versions);
+  }
+
+  synchronized List<Saved> versions(String document) {
+    return versions.stream().filter(saved -> saved.document().equals(document)).toList();
+  }
+
+  public synchronized void add(Saved saved) {
+    versions.add(saved);
+  }
+
+  synchronized void add(Ask ask) {
+    asks.add(ask);
+  }
+
+  /** Returns whether it was there. */
+  synchronized boolean withdraw(Saved saved) {
+    return versions.remove(saved);
+  }
+
+  /** Most often one of the last few, which may still be running. */
+  synchronized Optional<Ask> earlierAsk(Random random) {
+    int reach = Math.min(asks.size(), random.nextBoolean() ? 4 : random.nextBoolean() ? 100 : 5_000);
+    return reach == 0 ? Optional.empty() : Optional.of(asks.get(asks.size() - 1 - random.nextInt(reach)));
+  }
+}

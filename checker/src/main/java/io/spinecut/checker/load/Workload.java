@@ -1,0 +1,180 @@
+package io.spinecut.checker.load;
+
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.model.Question;
+import java.util.Random;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Tree;
+import java.util.UUID;
+/**
+ * Concurrent writers and readers. Two documents gain versions and lose old ones; a third is also
+ * removed whole, at any moment, and so shows less about durability.
+ */
+public final class Workload implements AutoCloseable {
+  private static final int WRITERS = 3;
+  private static final int READERS = 8;
+  private static final int KEPT_VERSIONS = 5;
+
+  private record Document(String name, boolean json, boolean removable) {}
+
+  private interface Step {
+    void take(Client client, Random random) throws InterruptedException;
+  }
+
+  private final Api api;
+  private final Duration pause;
+  private final List<Document> documents;
+  private final Shelf shelf = new Shelf();
+  private final List<Thread> threads = new ArrayList<>();
+  private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
+
+  /** Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. */
+  public Workload(Api api, long seed, Duration pause) {
+    this.api = api;
+    this.pause = pause;
+    documents =
+        List.of(
+            new Document("xml-" + seed, false, false),
+            new Document("json-" + seed, true, false),
+            new Document("scratch-" + seed, false, true));
+    Random seeds = new Random(seed);
+    for (int i = 0; i < WRITERS + READERS; i++) {
+      Random random = new Random(seeds.nextLong());
+      boolean writes = i < WRITERS;
+      Step step = writes ? this::write : this::read;
+      threads.add(
+          Thread.ofPlatform().name("client-" + i).daemon().start(() -> repeat(step, random, writes ? 20 : 1)));
+    }
+  }
+
+  public Shelf shelf() {
+    return shelf;
+  }
+
+  /** Whether every operation begun before this time has had a final reply. */
+  public boolean hasFinishedAllBefore(long time) {
+    return busySince.values().stream().allMatch(since -> since >= time);
+  }
+
+  private void repeat(Step step, Random random, int restFactor) {
+    Client client = new Client(api, random);
+    try {
+      while (!stopping) {
+        busySince.put(Thread.currentThread(), api.history().now());
+        step.take(client, random);
+        busySince.remove(Thread.currentThread());
+        Thread.sleep(random.nextLong(pause.toMillis() * restFactor + 1));
+      }
+    } catch (InterruptedException closed) {
+      busySince.remove(Thread.currentThread());
+    }
+  }
+
+  private void write(Client client, Random random) throws InterruptedException {
+    Document document = any(documents, random);
+    Recipe recipe =
+        new Recipe(
+            any(List.of(Recipe.Shape.values()), random), document.json(), random.nextInt(3_000, 12_000), random.nextLong());
+    String key = UUID.randomUUID().toString();
+    int style = random.nextInt(8);
+    if (style == 0) {
+      byte[] text = new Tree(recipe).text();
+      api.put(client.anyUrl(), document.name(), key, recipe, text, random.nextInt(text.length));
+    }
+    Optional<Saved> saved =
+        style < 6 ? client.ingest(document.name(), key, recipe) : client.upload(document.name(), key, recipe);
+    if (saved.isPresent() && !document.removable()) {
+      shelf.add(saved.get());
+    }
+    client.query(fresh(document, random, 0));
+    List<Saved> versions = shelf.versions(document.name());
+    if (!versions.isEmpty() && random.nextInt(3) == 0) {
+      Saved earlier = any(versions, random);
+      client.ingest(earlier.document(), earlier.key(), earlier.recipe());
+    }
+    if (document.removable() && random.nextInt(3) == 0) {
+      client.persist(url -> api.remove(url, document.name(), 0));
+    }
+    if (versions.size() > KEPT_VERSIONS) {
+      // The first version is never removed, so that one lives through every fault.
+      Saved old = versions.get(1);
+      if (shelf.withdraw(old)) {
+        client.persist(url -> api.remove(url, old.document(), old.version()));
+      }
+    }
+  }
+
+  private void read(Client client, Random random) throws InterruptedException {
+    Document document = any(documents, random);
+    List<Saved> versions = shelf.versions(document.name());
+    Optional<Ask> earlier = shelf.earlierAsk(random);
+    int choice = random.nextInt(100);
+    if (choice < 3) {
+      client.list(document.name());
+    } else if (choice < 28 && earlier.isPresent()) {
+      revisit(client, earlier.get(), random);
+    } else {
+      long version = choice < 50 && !versions.isEmpty() ? any(versions, random).version() : 0;
+      Ask ask = fresh(document, random, version);
+      if (random.nextInt(5) == 0) {
+        // Leaves it running on one coordinator while another is asked for the same ID.
+        api.ask(client.anyUrl(), ask, true, 0);
+      }
+      client.query(ask);
+    }
+  }
+
+  private void revisit(Client client, Ask ask, Random random) throws InterruptedException {
+    switch (random.nextInt(10)) {
+      case 0 -> api.cancel(client.anyUrl(), ask);
+      case 1 -> client.query(new Ask(ask.id(), ask.document(), ask.json(), Question.draw(random), ask.version()));
+      case 2, 3, 4 -> api.ask(client.anyUrl(), ask, false, 3_000);
+      default -> client.query(ask);
+    }
+  }
+
+  private Ask fresh(Document document, Random random, long version) {
+    Ask ask = Client.newAsk(document.name(), document.json(), Question.draw(random), version);
+    shelf.add(ask);
+    return ask;
+  }
+
+  private static <T> T any(List<T> items, Random random) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  /** Lets the clients finish, then reads back everything that should have survived. */
+  public void finish(Duration limit) throws InterruptedException {
+    stopping = true;
+    Deadline.observe(
+        api.history(),
+        Promise.RECOVERS_UNATTENDED,
+        "the last requests get their replies",
+        limit,
+        () -> {
+          for (Thread thread : threads) {
+            thread.join();
+          }
+          Client client = new Client(api, new Random(0));
+          for (Document document : documents) {
+            client.list(document.name());
+          }
+          for (Saved saved : shelf.versions()) {
+            client.examine(saved);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    threads.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,50 @@
+package io.spinecut.checker.nemesis;
+
+import io.spinecut.checker.rig.Isolation;
+import java.util.Locale;
+/** What can go wrong. Each hits one machine, except the two that hit them all. */
+public enum Fault {
+  KILL(false),
+  KILL_VOTER(false),
+  KILL_WORKER(false),
+  PAUSE(false),
+  PAUSE_VOTER(false),
+  PAUSE_WORKER(false),
+  /** For longer than a minute, which outlasts the leases of running queries. */
+  LONG_PAUSE(false),
+  WIPE(false),
+  /** Both folders go back to a copy taken in an earlier round. */
+  ROLL_BACK(false),
+  FLIP_WORKER_BITS(false),
+  FLIP_VOTER_BITS(false),
+  KILL_ALL(false),
+  PARTITION(true),
+  DEAF(true),
+  MUTE(true),
+  POWER_LOSS(true),
+  FULL_DISK(true),
+  CLOCK_JUMP(true),
+  POWER_CUT_ALL(true);
+
+  private final boolean needsIsolation;
+
+  Fault(boolean needsIsolation) {
+    this.needsIsolation = needsIsolation;
+  }
+
+  public boolean isPossible() {
+    return !needsIsolation || Isolation.isActive();
+  }
+
+  boolean hitsAll() {
+    return this == KILL_ALL || this == POWER_CUT_ALL;
+  }
+
+  boolean cutsNetwork() {
+    return this == PARTITION || this == DEAF || this == MUTE;
+  }
+
+  String title() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,110 @@
+package io.spinecut.checker.rig;
+
+import java.util.ArrayList;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.zip.CRC32C;
+import java.util.Collections;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import io.spinecut.checker.load.Saved;
+import java.util.Set;
+import java.nio.file.SimpleFileVisitor;
+/**
+ * Counts good copies by reading the workers' folders, whatever the cluster says of itself. A stored
+ * file's name gives its length and CRC-32C, and its folder's name starts with its upload's ID.
+ */
+public final class Copies {
+  private static final Pattern STORED = Pattern.compile("(chunk|manifest)-(\\d+)-(\\d+)-([0-9a-f]{8})");
+
+  /** For each upload and file name, the machines with a good copy. */
+  private final Map<String, Map<String, Set<Integer>>> holders = new HashMap<>();
+
+  public Copies(List<Machine> machines) throws IOException {
+    for (Machine machine : machines) {
+      for (Path file : storedFiles(machine)) {
+        if (isGood(file)) {
+          String upload = file.resolveSibling("").getFileName().toString().split("-")[0];
+          holders
+              .computeIfAbsent(upload, _ -> new HashMap<>())
+              .computeIfAbsent(file.getFileName().toString(), _ -> new HashSet<>())
+              .add(machine.number());
+        }
+      }
+    }
+  }
+
+  /** A worker's chunks and manifests. */
+  public static List<Path> storedFiles(Machine machine) throws IOException {
+    return files(machine.worker().dir()).stream()
+        .filter(file -> STORED.matcher(file.getFileName().toString()).matches())
+        .toList();
+  }
+
+  /** The files under a folder that a running process may be changing, in order. */
+  public static List<Path> files(Path folder) throws IOException {
+    List<Path> files = new ArrayList<>();
+    Files.walkFileTree(
+        folder,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            files.add(file);
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException gone) {
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException gone) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    Collections.sort(files);
+    return files;
+  }
+
+  private static boolean isGood(Path file) throws IOException {
+    try {
+      byte[] content = Files.readAllBytes(file);
+      CRC32C checksum = new CRC32C();
+      checksum.update(content);
+      return file.toString().endsWith("-%d-%08x".formatted(content.length, checksum.getValue()));
+    } catch (NoSuchFileException deleted) {
+      return false;
+    }
+  }
+
+  /** The first of the versions that has a file on fewer than three machines. */
+  public Optional<String> shortage(List<Saved> versions) {
+    return versions.stream()
+        .filter(saved -> holders.values().stream().noneMatch(files -> isWhole(files, saved)))
+        .findFirst()
+        .map(saved -> saved + " has a file with fewer than three good copies");
+  }
+
+  /** The API names no folders, so a version is known by the number and the size of its chunks. */
+  private static boolean isWhole(Map<String, Set<Integer>> files, Saved saved) {
+    List<String[]> safe =
+        files.entrySet().stream()
+            .filter(file -> file.getValue().size() >= 3)
+            .map(file -> file.getKey().split("-"))
+            .toList();
+    List<String[]> chunks = safe.stream().filter(name -> name[0].equals("chunk")).toList();
+    return safe.size() > chunks.size()
+        && chunks.size() == saved.chunks()
+        && chunks.stream().mapToLong(name -> Long.parseLong(name[2])).sum() == saved.storedBytes();
+  }
+}

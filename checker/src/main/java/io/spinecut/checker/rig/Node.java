@@ -1,0 +1,71 @@
+package io.spinecut.checker.rig;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+/** One Spinecut process, started as an operator would start it. */
+public final class Node {
+  private final String id;
+  private final Path dir;
+  private final ProcessBuilder command;
+  private @Nullable Process process;
+
+  Node(String id, Path dir, ProcessBuilder command) {
+    this.id = id;
+    this.dir = dir;
+    this.command = command;
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** Does nothing if it runs. */
+  public synchronized void start() throws IOException {
+    if (process == null || !process.isAlive()) {
+      process = command.start();
+    }
+  }
+
+  /** Whether it ended without having been killed. */
+  public synchronized boolean hasExited() {
+    return process != null && !process.isAlive();
+  }
+
+  /** Sends SIGKILL and waits for the end. Returns whether that signal is what ended it. */
+  public synchronized boolean kill() throws InterruptedException {
+    Process killed = process;
+    process = null;
+    return killed != null && killed.destroyForcibly().waitFor() == 128 + 9;
+  }
+
+  /** Sends SIGSTOP. Returns whether the system then shows the process as stopped. */
+  public boolean pause() throws IOException, InterruptedException {
+    signal("STOP");
+    for (int tries = 0; tries < 100; tries++) {
+      if (Shell.run("ps", "-o", "state=", "-p", pid()).strip().startsWith("T")) {
+        return true;
+      }
+      Thread.sleep(20);
+    }
+    return false;
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    Shell.run("sh", "-c", "kill -s " + name + " " + pid());
+  }
+
+  private synchronized long pid() {
+    return Objects.requireNonNull(process, id + " is not running").pid();
+  }
+
+  @Override
+  public String toString() {
+    return id;
+  }
+}

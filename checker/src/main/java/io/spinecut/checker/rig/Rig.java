@@ -1,0 +1,184 @@
+package io.spinecut.checker.rig;
+
+import io.spinecut.checker.load.Api;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.util.HashSet;
+import io.spinecut.checker.history.History;
+import java.io.IOException;
+import java.net.InetAddress;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.Random;
+import java.net.ServerSocket;
+import java.util.Set;
+/** Five machines on this host, each with a voter and a worker, set up as docs/deployment.md says. */
+public final class Rig implements AutoCloseable {
+  private static final int MACHINES = 5;
+
+  /** Small chunks, and healing fast enough to overlap the faults. Nothing else is changed. */
+  private static final List<String> NODE_FLAGS =
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Xmx320m",
+          "-XX:ActiveProcessorCount=2",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Dspinecut.storage.healIntervalMillis=1000",
+          "-Dspinecut.storage.repairDelayMillis=3000",
+          "-Dspinecut.storage.scrubIntervalMillis=5000");
+
+  private final Path dir;
+  private final int sliceBytes;
+  private final boolean isolated = Isolation.isActive();
+  private final List<Machine> machines = new ArrayList<>();
+  private final Set<Integer> ports = new HashSet<>();
+  private final Thread stopAtExit = new Thread(this::killAll, "stop-nodes");
+  private final Api api;
+
+  /** Makes a new cluster in the folder and starts it. {@link #trouble} tells when it is ready. */
+  public Rig(Path folder, int sliceBytes, History history) throws IOException, InterruptedException {
+    this.dir = Files.createDirectories(folder).toAbsolutePath();
+    this.sliceBytes = sliceBytes;
+    if (isolated) {
+      Isolation.buildNetwork(MACHINES);
+    }
+    List<String> hosts = new ArrayList<>();
+    List<String> voters = new ArrayList<>();
+    for (int i = 1; i <= MACHINES; i++) {
+      hosts.add(isolated ? Isolation.address(i) : "127.0.0.1");
+      voters.add("c" + i + "@" + hosts.getLast() + ":" + port(7401));
+    }
+    Path secrets = dir.resolve("secrets");
+    Shell.run(spinecut("init", secrets.toString(), "--host", String.join(",", Set.copyOf(hosts))).toArray());
+    for (int i = 1; i <= MACHINES; i++) {
+      machines.add(define(i, hosts.get(i - 1), String.join(",", voters)));
+    }
+    api = new Api(machines.stream().map(Machine::url).toList(), secrets, history);
+    Runtime.getRuntime().addShutdownHook(stopAtExit);
+    for (Machine machine : machines) {
+      machine.start();
+    }
+  }
+
+  private Machine define(int number, String host, String voters) throws IOException, InterruptedException {
+    Path disk = Files.createDirectory(dir.resolve("m" + number));
+    Path clock = Files.writeString(dir.resolve("m" + number + ".clock"), "+0\n");
+    if (isolated) {
+      Isolation.makeDisk(disk);
+    }
+    int apiPort = port(7400);
+    String common = "machine=m%d\nsecrets=secrets\ncatalog=%s\nwarmup=off\n".formatted(number, voters);
+    Node voter = node("c" + number, number, clock, common + "role=catalog\napi.port=" + apiPort);
+    Node worker = node("w" + number, number, clock, common + "role=worker\nhost=" + host + "\nport=" + port(7410));
+    Shell.run(spinecut("node", "--config", config("c" + number).toString(), "--bootstrap").toArray());
+    String url = (isolated ? "https://" : "http://") + host + ":" + apiPort;
+    return new Machine(number, url, disk, clock, voter, worker);
+  }
+
+  private Node node(String id, int machine, Path clock, String settings) throws IOException {
+    String folder = "m" + machine + "/" + id;
+    Files.writeString(config(id), "id=%s\ndir=%s\n%s\n".formatted(id, folder, settings));
+    List<String> words = new ArrayList<>(isolated ? Isolation.inside(machine) : List.of());
+    if (isolated) {
+      words.add("env");
+      Isolation.shiftedClock(clock).forEach((name, value) -> words.add(name + "=" + value));
+    }
+    words.addAll(spinecut("node", "--config", config(id).toString()));
+    ProcessBuilder command =
+        new ProcessBuilder(words)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(id + ".log").toFile()));
+    command.environment().put("MALLOC_ARENA_MAX", "2");
+    return new Node(id, dir.resolve(folder), command);
+  }
+
+  private Path config(String id) {
+    return dir.resolve(id + ".properties");
+  }
+
+  private List<String> spinecut(String... arguments) {
+    List<String> flags = new ArrayList<>(NODE_FLAGS);
+    flags.add("-Dspinecut.storage.maxSliceBytes=" + sliceBytes);
+    List<String> words = Shell.java(flags, "io.spinecut.cli.Main");
+    words.addAll(List.of(arguments));
+    return words;
+  }
+
+  /** On a shared loopback, a free port below those that outgoing connections take. */
+  private int port(int usual) {
+    if (isolated) {
+      return usual;
+    }
+    Random random = new Random();
+    while (true) {
+      int port = random.nextInt(10_000, 16_384);
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        if (ports.add(port)) {
+          return port;
+        }
+      } catch (IOException inUse) {
+        ports.add(port);
+      }
+    }
+  }
+
+  public List<Machine> machines() {
+    return List.copyOf(machines);
+  }
+
+  public Api api() {
+    return api;
+  }
+
+  /** A folder that no fault touches. */
+  public Path dir() {
+    return dir;
+  }
+
+  /** The machine whose voter leads, if a coordinator knows one. */
+  public Optional<Machine> leader() throws InterruptedException {
+    String leader = api.status(machines.getFirst().url()).body().at("/catalog/leader").asText();
+    return machines.stream().filter(machine -> machine.voter().toString().equals(leader)).findFirst();
+  }
+
+  /** What keeps these machines from being well, by each one's own status. */
+  public Optional<String> trouble(List<Machine> expected) throws InterruptedException {
+    for (Machine machine : expected) {
+      JsonNode status = api.status(machine.url()).body();
+      long workersUp =
+          status
+              .path("nodes")
+              .valueStream()
+              .filter(node -> node.path("role").asText().equals("worker") && node.path("state").asText().equals("up"))
+              .count();
+      if (status.at("/catalog/leader").asText().isEmpty()
+          || status.at("/catalog/votersUp").asInt() < expected.size()
+          || workersUp < expected.size()) {
+        return Optional.of(machine + " reports " + status);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void killAll() {
+    try {
+      for (Machine machine : machines) {
+        machine.kill();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Ends the processes, and keeps their folders and logs. */
+  @Override
+  public void close() {
+    api.close();
+    killAll();
+    Runtime.getRuntime().removeShutdownHook(stopAtExit);
+  }
+}

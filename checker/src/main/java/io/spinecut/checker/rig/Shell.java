@@ -1,0 +1,44 @@
+package io.spinecut.checker.rig;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.io.IOException;
+import java.util.List;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+/** Runs system commands. No shell reads the words. */
+public final class Shell {
+  private Shell() {}
+
+  /** Returns the output, and throws if the command fails. */
+  public static String run(Object... words) throws IOException, InterruptedException {
+    Process process = start(words);
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException(Arrays.toString(words) + " failed: " + output);
+    }
+    return output;
+  }
+
+  public static boolean succeeds(Object... words) throws IOException, InterruptedException {
+    Process process = start(words);
+    process.getInputStream().transferTo(OutputStream.nullOutputStream());
+    return process.waitFor() == 0;
+  }
+
+  private static Process start(Object... words) throws IOException {
+    return new ProcessBuilder(Stream.of(words).map(String::valueOf).toList()).redirectErrorStream(true).start();
+  }
+
+  /** The words that run a class of this build in a new JVM. */
+  public static List<String> java(List<String> flags, String mainClass) {
+    List<String> words = new ArrayList<>();
+    words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    words.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
+    words.addAll(flags);
+    words.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    return words;
+  }
+}

@@ -1,0 +1,88 @@
+package io.spinecut.checker.verify;
+
+import io.spinecut.checker.history.Event;
+import java.util.List;
+import java.util.NavigableMap;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.history.Reply;
+/** Checks ingests, removals and listings. */
+final class DocumentChecks {
+  private final Facts facts;
+  private final Verdict verdict;
+
+  DocumentChecks(Facts facts, Verdict verdict) {
+    this.facts = facts;
+    this.verdict = verdict;
+  }
+
+  void run() {
+    facts.ingests().forEach(this::checkIngest);
+    facts.all(Event.Listing.class).forEach(this::checkListing);
+    for (Event.Remove remove : facts.all(Event.Remove.class)) {
+      Verifier.requireExplained(verdict, remove, Verifier.saysMissing(remove.reply()));
+    }
+  }
+
+  private void checkIngest(List<Event.Ingest> attempts) {
+    Event.Ingest first = null;
+    for (Event.Ingest attempt : attempts) {
+      Reply reply = attempt.reply();
+      long version = first == null ? 0 : first.reply().version();
+      boolean closed = reply.code().equals("UPLOAD_CLOSED") && facts.mayBeRemoved(attempt, version, reply.end());
+      boolean raced = reply.code().equals("UPLOAD_SUPERSEDED") && overlapsAnother(attempt, attempts);
+      Verifier.requireExplained(verdict, attempt, closed || raced);
+      if (reply.status() != 201) {
+        continue;
+      }
+      if (first == null) {
+        first = attempt;
+        verdict.count(Verifier.ACKNOWLEDGED);
+        checkNumber(attempt);
+      } else {
+        verdict.require(
+            Promise.NO_SECOND_VERSION, reply.version() == version, "its key had made version " + version, attempt);
+      }
+    }
+  }
+
+  /** Whether the client itself had a second request under way for this upload. */
+  private static boolean overlapsAnother(Event.Ingest attempt, List<Event.Ingest> attempts) {
+    return attempts.stream()
+        .anyMatch(other -> other.reply().start() > attempt.reply().start() && other.reply().start() < attempt.reply().end());
+  }
+
+  private void checkNumber(Event.Ingest ingest) {
+    long version = ingest.reply().version();
+    long begun = facts.begun(ingest);
+    NavigableMap<Long, Event.Ingest> versions = facts.acknowledged(ingest.document());
+    verdict.require(Promise.DURABLE, ingest.equals(versions.get(version)), "two ingests got one version", ingest);
+    verdict.require(
+        Promise.FRESH,
+        versions.tailMap(version, false).values().stream().allMatch(later -> later.reply().end() > begun),
+        "a higher version was acknowledged before it began",
+        ingest);
+  }
+
+  private void checkListing(Event.Listing listing) {
+    Reply reply = listing.reply();
+    String document = listing.document();
+    Verifier.requireExplained(verdict, listing, Verifier.saysMissing(reply));
+    if (!reply.succeeded() && !Verifier.saysMissing(reply)) {
+      return;
+    }
+    List<Long> listed = reply.versions();
+    List<Long> certain = facts.certain(document, reply.start(), reply.end());
+    verdict.require(Promise.DURABLE, listed.containsAll(certain), "it should list " + certain, listing);
+    verdict.require(
+        Promise.FRESH,
+        listed.stream().noneMatch(version -> facts.wasRemoved(document, version, reply.start())),
+        "it lists a removed version",
+        listing);
+    long strangers = listed.stream().filter(version -> !facts.acknowledged(document).containsKey(version)).count();
+    verdict.require(
+        Promise.NO_SECOND_VERSION,
+        strangers == 0 || strangers <= facts.unacknowledged(document).size(),
+        "it lists more versions than there were ingests",
+        listing);
+  }
+}

@@ -1,0 +1,128 @@
+package io.spinecut.checker.verify;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import io.spinecut.checker.history.Event;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.history.Reply;
+import java.util.Set;
+import io.spinecut.checker.model.Tree;
+import java.util.TreeMap;
+/** What a history says happened to each document, arranged for look-up. */
+final class Facts {
+  private final List<Event> events;
+private final Set<String> jsonDocuments = new HashSet<>();
+  private final Map<String, List<Event.Ingest>> attempts = new LinkedHashMap<>();
+  private final Map<String, NavigableMap<Long, Event.Ingest>> acknowledged = new HashMap<>();
+  private final Map<String, List<Event.Remove>> removals = new HashMap<>();
+  private final Map<Recipe, Tree> trees =
+      new LinkedHashMap<>(16, 0.75f, true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Recipe, Tree> eldest) {
+          return size() > 64;
+        }
+      };
+
+  Facts(List<Event> events) {
+    this.events = events;
+    for (Event.Ingest ingest : all(Event.Ingest.class)) {
+      attempts.computeIfAbsent(ingest.key(), _ -> new ArrayList<>()).add(ingest);
+      if (ingest.recipe().json()) { jsonDocuments.add(ingest.document()); }
+if (ingest.reply().status() == 201) {
+        acknowledged(ingest.document()).putIfAbsent(ingest.reply().version(), ingest);
+      }
+    }
+    for (Event.Remove remove : all(Event.Remove.class)) {
+      removals(remove.document()).add(remove);
+    }
+  }
+
+  /** In the order of their replies. */
+  <T extends Event.Exchange> List<T> all(Class<T> type) {
+    return events.stream()
+        .filter(type::isInstance)
+        .map(type::cast)
+        .sorted(Comparator.comparingLong(exchange -> exchange.reply().end()))
+        .toList();
+  }
+
+  /** Each ingest's attempts. */
+  Collection<List<Event.Ingest>> ingests() {
+    return attempts.values();
+  }
+
+  /** The first acknowledgement of each version. */
+  NavigableMap<Long, Event.Ingest> acknowledged(String document) {
+    return acknowledged.computeIfAbsent(document, _ -> new TreeMap<>());
+  }
+
+  private List<Event.Remove> removals(String document) {
+    return removals.computeIfAbsent(document, _ -> new ArrayList<>());
+  }
+
+  long begun(Event.Ingest ingest) {
+    return attempts.getOrDefault(ingest.key(), List.of(ingest)).stream()
+        .mapToLong(attempt -> attempt.reply().start())
+        .min()
+        .orElseThrow();
+  }
+
+  /** Ingests that may have committed without anyone hearing of it. */
+  List<Event.Ingest> unacknowledged(String document) {
+    return attempts.values().stream()
+        .filter(tries -> tries.stream().noneMatch(attempt -> attempt.reply().status() == 201))
+        .map(List::getFirst)
+        .filter(ingest -> ingest.document().equals(document))
+        .toList();
+  }
+
+  /** The versions acknowledged before {@code from} that no removal could have taken by {@code to}. */
+  List<Long> certain(String document, long from, long to) {
+    return acknowledged(document).values().stream()
+        .filter(ingest -> ingest.reply().end() < from && !mayBeRemoved(ingest, ingest.reply().version(), to))
+        .map(ingest -> ingest.reply().version())
+        .toList();
+  }
+
+  /** Whether a removal sent by this time could have taken the upload, or the version it became. */
+  boolean mayBeRemoved(Event.Ingest ingest, long version, long time) {
+    for (Event.Remove remove : removals(ingest.document())) {
+      Reply reply = remove.reply();
+      boolean covers =
+          remove.version() == 0 ? reply.undecided() || reply.end() > begun(ingest) : remove.version() == version;
+      if (covers && reply.start() < time) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the version's removal was acknowledged before this time. */
+  boolean wasRemoved(String document, long version, long time) {
+    Event.Ingest ingest = acknowledged(document).get(version);
+    for (Event.Remove remove : removals(document)) {
+      Reply reply = remove.reply();
+      boolean followsIngest = remove.version() == 0 && ingest != null && ingest.reply().end() < reply.start();
+      if (reply.succeeded() && reply.end() < time && (followsIngest || reply.versions().contains(version))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isJson(String document) {
+return jsonDocuments.contains(document);
+}
+
+String answer(Event.Ingest ingest, Question question) {
+    return question.answer(trees.computeIfAbsent(ingest.recipe(), Tree::new));
+  }
+}

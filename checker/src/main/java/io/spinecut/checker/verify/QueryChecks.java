@@ -1,0 +1,137 @@
+package io.spinecut.checker.verify;
+
+import java.util.stream.Collectors;
+import io.spinecut.checker.history.Event;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.history.Reply;
+/** Checks everything that was said about each query ID. */
+final class QueryChecks {
+  private final Facts facts;
+  private final Verdict verdict;
+  private final Map<String, List<Event.Cancel>> cancels;
+
+  QueryChecks(Facts facts, Verdict verdict) {
+    this.facts = facts;
+    this.verdict = verdict;
+    cancels = facts.all(Event.Cancel.class).stream().collect(Collectors.groupingBy(Event.Cancel::id));
+  }
+
+  void run() {
+    facts.all(Event.Query.class).stream()
+        .collect(Collectors.groupingBy(Event.Query::id, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .forEach(this::checkId);
+    for (Event.Cancel cancel : facts.all(Event.Cancel.class)) {
+      Verifier.requireExplained(verdict, cancel, cancel.reply().code().equals("NO_SUCH_QUERY"));
+    }
+  }
+
+  private void checkId(List<Event.Query> requests) {
+    long submitted = requests.stream().mapToLong(query -> query.reply().start()).min().orElseThrow();
+    List<Event.Cancel> cancelled = cancels.getOrDefault(requests.getFirst().id(), List.of());
+    Event.Query pinned = null;
+    Event.Query answered = null;
+    for (Event.Query query : requests) {
+      Reply reply = query.reply();
+      Verifier.requireExplained(verdict, query, isExplained(query, requests, cancelled));
+      if (reply.status() == 200 || (reply.status() == 202 && reply.version() != 0)) {
+        if (pinned == null) {
+          pinned = query;
+          checkFresh(query, submitted);
+        } else {
+          verdict.require(
+              Promise.ONCE,
+              reply.version() == pinned.reply().version() && text(reply).equals(text(pinned.reply())),
+              "its ID was pinned by " + pinned,
+              query);
+        }
+      }
+      if (reply.status() == 200) {
+        checkExact(query, requests);
+        if (answered == null) {
+          answered = query;
+          verdict.count(Verifier.ANSWERED);
+        } else {
+          verdict.require(Promise.ONCE, reply.answer().equals(answered.reply().answer()), "its ID had " + answered, query);
+        }
+      } else if (answered != null && answered.reply().end() < reply.start()) {
+        boolean refused = reply.code().equals("QUERY_ID_IN_USE") && !text(query).equals(text(answered.reply()));
+        verdict.require(Promise.ONCE, reply.undecided() || refused, "the answer is forgotten: " + answered, query);
+      } else if (pinned != null && pinned.reply().end() < reply.start()) {
+        verdict.require(Promise.ONCE, !reply.code().equals("NO_SUCH_QUERY"), "the ID is forgotten", query);
+      }
+      if (Verifier.saysMissing(reply)) {
+        checkMissing(query, submitted, pinned == null ? query.version() : pinned.reply().version());
+      }
+    }
+    for (Event.Cancel cancel : cancelled) {
+      boolean wasCancelled = cancel.reply().body().path("state").asText().equals("cancelled");
+      verdict.require(Promise.ONCE, !wasCancelled || answered == null, "it was cancelled, yet has " + answered, cancel);
+    }
+  }
+
+  private static String text(Reply reply) {
+    return reply.body().path("query").asText();
+  }
+
+  private String text(Event.Query query) {
+    return query.question().text(facts.isJson(query.document()));
+  }
+
+  private static boolean isExplained(Event.Query query, List<Event.Query> requests, List<Event.Cancel> cancels) {
+    long end = query.reply().end();
+    return switch (query.reply().code()) {
+      case "QUERY_CANCELLED" -> cancels.stream().anyMatch(cancel -> cancel.reply().start() < end);
+      case "QUERY_ID_IN_USE" ->
+          requests.stream().anyMatch(other -> other.reply().start() < end && !other.question().equals(query.question()));
+      case "NO_SUCH_QUERY" -> !query.put();
+      default -> Verifier.saysMissing(query.reply());
+    };
+  }
+
+  private void checkFresh(Event.Query query, long submitted) {
+    long version = query.reply().version();
+    if (query.version() == 0) {
+      List<Long> certain = facts.certain(query.document(), submitted, query.reply().end());
+      verdict.require(
+          Promise.FRESH, certain.isEmpty() || version >= certain.getLast(), "it came after versions " + certain, query);
+    } else {
+      verdict.require(Promise.EXACT, version == query.version(), "it read another version", query);
+    }
+    verdict.require(
+        Promise.FRESH, !facts.wasRemoved(query.document(), version, submitted), "its version had been removed", query);
+  }
+
+  private void checkExact(Event.Query query, List<Event.Query> requests) {
+    Reply reply = query.reply();
+    // A GET shows whichever of the queries sent under its ID won.
+    Question question =
+        requests.stream()
+            .filter(other -> !query.put() && text(other).equals(text(reply)))
+            .findFirst()
+            .orElse(query)
+            .question();
+    Predicate<Event.Ingest> matches =
+        ingest -> facts.begun(ingest) < reply.end() && facts.answer(ingest, question).equals(reply.answer());
+    Event.Ingest source = facts.acknowledged(query.document()).get(reply.version());
+    if (source != null) {
+      verdict.require(Promise.EXACT, matches.test(source), "the answer is " + facts.answer(source, question), query);
+    } else if (facts.unacknowledged(query.document()).stream().anyMatch(matches)) {
+      verdict.count("answers from a version whose acknowledgement was lost");
+    } else {
+      boolean twice = facts.acknowledged(query.document()).values().stream().anyMatch(matches);
+      verdict.require(twice ? Promise.NO_SECOND_VERSION : Promise.EXACT, false, "no ingest made its version", query);
+    }
+  }
+
+  private void checkMissing(Event.Query query, long submitted, long version) {
+    List<Long> certain = facts.certain(query.document(), submitted, query.reply().end());
+    verdict.require(
+        Promise.DURABLE, version == 0 ? certain.isEmpty() : !certain.contains(version), "there are versions " + certain, query);
+  }
+}
