@@ -1,0 +1,2 @@
+/** The record of a run. */
+package io.spinecut.checker.history;

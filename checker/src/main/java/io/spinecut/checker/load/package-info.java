@@ -1,0 +1,2 @@
+/** The clients, which use only the HTTP API. */
+package io.spinecut.checker.load;

@@ -1,0 +1,2 @@
+/** Faults, and their seeded schedule. */
+package io.spinecut.checker.nemesis;

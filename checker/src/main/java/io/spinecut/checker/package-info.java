@@ -1,0 +1,2 @@
+/** The commands of the black-box checker. */
+package io.spinecut.checker;

@@ -1,0 +1,2 @@
+/** Checks a history against each promise. */
+package io.spinecut.checker.verify;

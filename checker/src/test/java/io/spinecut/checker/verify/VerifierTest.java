@@ -1,0 +1,207 @@
+package io.spinecut.checker.verify;
+
+import java.util.ArrayList;
+import io.spinecut.checker.history.Event;
+import java.io.IOException;
+import java.util.List;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.history.Reply;
+import org.junit.jupiter.api.Test;
+import io.spinecut.checker.model.Tree;
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Each test spoils a good history in one way, and expects exactly that promise to be named. */
+class VerifierTest {
+  private static final Question QUESTION = new Question(Question.Kind.UP_AND_DOWN, 0);
+
+  private final List<Event> events = new ArrayList<>();
+  private long time;
+
+  VerifierTest() {
+    ingest(1, 1);
+    query("first", 0, answer(1, 1));
+    ingest(2, 2);
+  }
+
+  @Test
+  void acceptsRetriesLostRepliesAndOldVersions() {
+    ingest(2, 2);
+    query("first", 0, reply(0, ""));
+    query("first", 0, error(503, "CATALOG_UNAVAILABLE", true));
+    query("first", 0, answer(1, 1));
+    query("old", 1, answer(1, 1));
+    events.add(new Event.Ingest("d", "key3", recipe(3), reply(0, "")));
+    query("unacknowledged", 0, answer(3, 3));
+    events.add(new Event.Listing("d", reply(200, "'versions': [1, 2, 3]")));
+    assertBroken();
+  }
+
+  @Test
+  void acceptsAnOldVersionForAQuerySubmittedBeforeTheIngest() {
+    query("slow", 0, reply(0, ""));
+    ingest(3, 3);
+    query("slow", 0, answer(2, 2));
+    assertBroken();
+  }
+
+  @Test
+  void acceptsTheLossOfAVersionWhoseRemovalGotNoReply() {
+    events.add(new Event.Remove("d", 1, reply(0, "")));
+    query("q", 1, error(404, "NO_SUCH_VERSION", false));
+    assertBroken();
+  }
+
+  @Test
+  void findsALostVersion() {
+    query("q", 1, error(404, "NO_SUCH_VERSION", false));
+    assertBroken(Promise.DURABLE);
+  }
+
+  @Test
+  void findsALostDocumentThatWasStoredAgainAfterItsRemoval() {
+    events.add(new Event.Remove("d", 0, reply(200, "'versions': [1, 2]")));
+    ingest(3, 3);
+    query("q", 0, error(404, "NO_SUCH_DOCUMENT", false));
+    assertBroken(Promise.DURABLE);
+  }
+
+  @Test
+  void findsAVersionMissingFromAListing() {
+    events.add(new Event.Listing("d", reply(200, "'versions': [2]")));
+    assertBroken(Promise.DURABLE);
+  }
+
+  @Test
+  void findsANumberGivenTwice() {
+    ingest(3, 2);
+    assertBroken(Promise.DURABLE);
+  }
+
+  @Test
+  void findsAnAnswerFromOtherContent() {
+    query("q", 0, answer(2, 1));
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void findsAnotherVersionThanWasAskedFor() {
+    query("q", 1, answer(2, 2));
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void findsAStaleAnswer() {
+    query("q", 0, answer(1, 1));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void findsARemovedVersionThatCameBack() {
+    events.add(new Event.Remove("d", 1, reply(200, "'versions': [1]")));
+    query("q", 1, answer(1, 1));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void findsVersionsThatFall() {
+    ingest(5, 5);
+    ingest(4, 4);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void findsASecondAnswer() {
+    query("first", 0, answer(2, 2));
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void findsAForgottenId() {
+    events.add(new Event.Query("d", "first", QUESTION, 0, false, error(404, "NO_SUCH_QUERY", false)));
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void findsAnAnswerToACancelledQuery() {
+    events.add(new Event.Cancel("d", "first", reply(200, "'state': 'cancelled'")));
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void findsAServerError() {
+    query("q", 0, error(500, "INTERNAL", false));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+  }
+
+  @Test
+  void findsAnUploadClosedWithoutARemoval() {
+    events.add(new Event.Ingest("d", "key3", recipe(3), error(409, "UPLOAD_CLOSED", false)));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+  }
+
+  @Test
+  void findsTwoAcknowledgedVersionsOfOneKey() {
+    ingest(2, 3);
+    assertBroken(Promise.NO_SECOND_VERSION);
+  }
+
+  @Test
+  void findsASecondVersionThatNobodyWasToldOf() {
+    query("q", 0, answer(3, 2));
+    assertBroken(Promise.NO_SECOND_VERSION);
+  }
+
+  @Test
+  void reportsFailedObservationsAndFaultsThatMissed() {
+    events.add(new Event.Observation(Promise.BACK_TO_THREE_COPIES, time, false, "two copies"));
+    events.add(new Event.Injection("kill", "m1", time, time, false, "it was not running"));
+    assertBroken(Promise.BACK_TO_THREE_COPIES, Promise.RUN_IS_MEANINGFUL);
+  }
+
+  @Test
+  void failsAnEmptyHistory() {
+    events.clear();
+    assertBroken(Promise.RUN_IS_MEANINGFUL);
+  }
+
+  private void assertBroken(Promise... promises) {
+    Verdict verdict = new Verdict();
+    Verifier.verify(events, verdict);
+    assertThat(verdict.broken()).as("%s", verdict).containsExactlyInAnyOrder(promises);
+  }
+
+  private static Recipe recipe(int content) {
+    return new Recipe(Recipe.Shape.CATERPILLAR, false, 200, content);
+  }
+
+  private void ingest(int content, long version) {
+    events.add(new Event.Ingest("d", "key" + content, recipe(content), reply(201, "'version': " + version)));
+  }
+
+  private void query(String id, long version, Reply reply) {
+    events.add(new Event.Query("d", id, QUESTION, version, true, reply));
+  }
+
+  private Reply answer(long version, int content) {
+    return reply(
+        200,
+        "'version': %d, 'query': '%s', 'answer': '%s'"
+            .formatted(version, QUESTION.text(false), QUESTION.answer(new Tree(recipe(content)))));
+  }
+
+  private Reply error(int status, String code, boolean retryable) {
+    return reply(status, "'error': {'code': '%s', 'retryable': %s}".formatted(code, retryable));
+  }
+
+  private Reply reply(int status, String fields) {
+    try {
+      time += 10;
+      return new Reply("c1", time, time + 5, status, new ObjectMapper().readTree("{" + fields.replace('\'', '"') + "}"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
