@@ -1,24 +1,27 @@
 package io.spinecut.checker;
 
-import java.util.ArrayList;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import io.spinecut.checker.load.Deadline;
-import java.time.Duration;
-import io.spinecut.checker.nemesis.Fault;
 import io.spinecut.checker.history.History;
-import java.io.IOException;
-import io.spinecut.checker.rig.Isolation;
-import java.util.List;
-import io.spinecut.checker.nemesis.Nemesis;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.spinecut.checker.history.Promise;
-import io.spinecut.checker.rig.Rig;
-import java.util.stream.Stream;
+import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Workload;
-@Command(name = "faults", description = "Ingest and query on five machines while two at a time fail.")
+import io.spinecut.checker.nemesis.Fault;
+import io.spinecut.checker.nemesis.Nemesis;
+import io.spinecut.checker.rig.Isolation;
+import io.spinecut.checker.rig.Rig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "faults",
+    description = "Ingest and query on five machines while two at a time fail.")
 final class FaultsCommand extends RecordingCommand {
   @CommandLine.Spec CommandLine.Model.CommandSpec spec;
 
@@ -28,10 +31,17 @@ final class FaultsCommand extends RecordingCommand {
   @Option(names = "--minutes", description = "Begin no round after this long.")
   int minutes = 24 * 60;
 
-  @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "The kinds of fault. Default: all that are possible.")
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "The kinds of fault. Default: all that are possible.")
   List<Fault> only = new ArrayList<>();
 
-  @Option(names = "--rest", paramLabel = "MILLIS", description = "A reader's longest rest. Default: 200.")
+  @Option(
+      names = "--rest",
+      paramLabel = "MILLIS",
+      description = "A reader's longest rest. Default: 200.")
   int restMillis = 200;
 
   @Option(
@@ -44,17 +54,20 @@ final class FaultsCommand extends RecordingCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isolate && !Isolation.isActive()) {
-      return Isolation.enter(Main.class.getName(), spec.root().commandLine().getParseResult().originalArgs());
+      return Isolation.enter(
+          Main.class.getName(), spec.root().commandLine().getParseResult().originalArgs());
     }
     if (!only.stream().allMatch(Fault::isPossible)) {
-      throw new CommandLine.ParameterException(spec.commandLine(), "one of these faults needs --isolate");
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "one of these faults needs --isolate");
     }
     return super.call();
   }
 
   @Override
   void record(Path folder, History history) throws IOException, InterruptedException {
-    List<Fault> kinds = only.isEmpty() ? Stream.of(Fault.values()).filter(Fault::isPossible).toList() : only;
+    List<Fault> kinds =
+        only.isEmpty() ? Stream.of(Fault.values()).filter(Fault::isPossible).toList() : only;
     try (Rig rig = new Rig(folder, SMALL_SLICE_BYTES, history)) {
       if (!awaitStart(rig)) {
         return;
@@ -62,8 +75,12 @@ final class FaultsCommand extends RecordingCommand {
       try (Workload workload = new Workload(rig.api(), seed, Duration.ofMillis(restMillis))) {
         Nemesis nemesis = new Nemesis(rig, workload, kinds, seed);
         Deadline.Trouble empty =
-            () -> workload.shelf().versions().size() < 3 ? Optional.of("nothing is stored") : Optional.empty();
-        if (Deadline.await(history, Promise.RECOVERS_UNATTENDED, "after the first ingest began", empty)
+            () ->
+                workload.shelf().versions().size() < 3
+                    ? Optional.of("nothing is stored")
+                    : Optional.empty();
+        if (Deadline.await(
+                history, Promise.RECOVERS_UNATTENDED, "after the first ingest began", empty)
             && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)) {
           workload.finish(Deadline.LIMIT);
         }

@@ -1,16 +1,23 @@
 package io.spinecut.checker;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
 import io.spinecut.checker.nemesis.Fault;
 import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
 /** {@code spinecut check}. The exit status is 0 if every promise was kept, and 1 if not. */
 @Command(
     name = "spinecut check",
     description = "Check the promises against real processes under faults.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {FaultsCommand.class, PairsCommand.class, StragglersCommand.class, LoadCommand.class, VerifyCommand.class})
+    subcommands = {
+      FaultsCommand.class,
+      PairsCommand.class,
+      StragglersCommand.class,
+      LoadCommand.class,
+      VerifyCommand.class
+    })
 public final class Main {
   private Main() {}
 
@@ -20,7 +27,8 @@ public final class Main {
 
   static int run(String... arguments) {
     return new CommandLine(new Main())
-        .registerConverter(Fault.class, name -> Fault.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
+        .registerConverter(
+            Fault.class, name -> Fault.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
         .execute(arguments);
   }
 }

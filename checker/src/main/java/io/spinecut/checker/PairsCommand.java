@@ -1,29 +1,35 @@
 package io.spinecut.checker;
 
-import java.util.ArrayList;
-import io.spinecut.checker.load.Client;
-import picocli.CommandLine.Command;
-import io.spinecut.checker.rig.Copies;
-import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
-import java.io.IOException;
-import java.util.List;
-import io.spinecut.checker.rig.Machine;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.spinecut.checker.history.Promise;
-import java.util.Random;
-import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.rig.Rig;
+import io.spinecut.checker.load.Client;
+import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Saved;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.rig.Copies;
+import io.spinecut.checker.rig.Machine;
+import io.spinecut.checker.rig.Rig;
 import io.spinecut.checker.rig.Shell;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 @Command(
     name = "pairs",
-    description = "Destroy each pair of five machines, on a new cluster, right after an acknowledgement.")
+    description =
+        "Destroy each pair of five machines, on a new cluster, right after an acknowledgement.")
 final class PairsCommand extends RecordingCommand {
-  @Option(names = "--only", split = ",", paramLabel = "PAIR", description = "Such as 1+2,3+5. Default: all ten.")
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "PAIR",
+      description = "Such as 1+2,3+5. Default: all ten.")
   List<String> only = new ArrayList<>();
 
   @Override
@@ -46,8 +52,14 @@ final class PairsCommand extends RecordingCommand {
   private void destroy(Rig rig, int first, int second) throws IOException, InterruptedException {
     History history = rig.api().history();
     List<Machine> victims = List.of(rig.machines().get(first - 1), rig.machines().get(second - 1));
-    List<Machine> survivors = rig.machines().stream().filter(machine -> !victims.contains(machine)).toList();
-    Recipe recipe = new Recipe(Recipe.Shape.CATERPILLAR, (first + second) % 2 == 0, 40_000, seed + first * 10L + second);
+    List<Machine> survivors =
+        rig.machines().stream().filter(machine -> !victims.contains(machine)).toList();
+    Recipe recipe =
+        new Recipe(
+            Recipe.Shape.CATERPILLAR,
+            (first + second) % 2 == 0,
+            40_000,
+            seed + first * 10L + second);
     Optional<Saved> saved = store(rig, "pair-" + first + "-" + second, recipe);
     if (saved.isEmpty()) {
       return;
@@ -56,17 +68,31 @@ final class PairsCommand extends RecordingCommand {
     boolean killed = victims.getFirst().kill();
     killed &= victims.getLast().kill();
     Optional<String> shortage = new Copies(rig.machines()).shortage(List.of(saved.get()));
-    history.observe(Promise.DURABLE, shortage.isEmpty(), "at the acknowledgement: " + shortage.orElse("three copies"));
+    history.observe(
+        Promise.DURABLE,
+        shortage.isEmpty(),
+        "at the acknowledgement: " + shortage.orElse("three copies"));
     Shell.run("rm", "-rf", victims.getFirst().disk(), victims.getLast().disk());
     boolean hurt = new Copies(survivors).shortage(List.of(saved.get())).isPresent();
     history.add(
-        new Event.Injection("destroy-pair", victims.toString(), start, history.now(), killed && hurt, "the survivors lack copies"));
+        new Event.Injection(
+            "destroy-pair",
+            victims.toString(),
+            start,
+            history.now(),
+            killed && hurt,
+            "the survivors lack copies"));
     String when = "after " + victims + " were destroyed";
     Client client = new Client(rig.api(), new Random(seed));
     Deadline.Work examine = () -> client.examine(saved.get());
     if (Deadline.observe(history, Promise.DURABLE, "it answers " + when, Deadline.LIMIT, examine)) {
-      Deadline.await(history, Promise.BACK_TO_THREE_COPIES, when, () -> new Copies(survivors).shortage(List.of(saved.get())));
-      Deadline.observe(history, Promise.DURABLE, "it answers after the repair", Deadline.LIMIT, examine);
+      Deadline.await(
+          history,
+          Promise.BACK_TO_THREE_COPIES,
+          when,
+          () -> new Copies(survivors).shortage(List.of(saved.get())));
+      Deadline.observe(
+          history, Promise.DURABLE, "it answers after the repair", Deadline.LIMIT, examine);
     }
   }
 }

@@ -1,29 +1,32 @@
 package io.spinecut.checker;
 
-import java.util.concurrent.Callable;
-import io.spinecut.checker.load.Client;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.spinecut.checker.load.Deadline;
-import java.nio.file.Files;
 import io.spinecut.checker.history.History;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.spinecut.checker.history.Promise;
-import java.util.Random;
+import io.spinecut.checker.load.Client;
+import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Saved;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.rig.Rig;
-import io.spinecut.checker.load.Saved;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** Records a history, and then checks the file. */
 abstract class RecordingCommand implements Callable<Integer> {
   /** Cuts the workload's documents into 5 to 25 chunks. */
   static final int SMALL_SLICE_BYTES = 16_384;
 
-  @Option(names = "--dir", description = "A new folder for the history and the logs. Default: a temporary one.")
+  @Option(
+      names = "--dir",
+      description = "A new folder for the history and the logs. Default: a temporary one.")
   @Nullable Path dir;
 
   @Option(names = "--seed", description = "Decides the documents, queries and faults. Default: 1.")
@@ -33,7 +36,8 @@ abstract class RecordingCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path folder = dir == null ? Files.createTempDirectory("spinecut-check") : Files.createDirectories(dir);
+    Path folder =
+        dir == null ? Files.createTempDirectory("spinecut-check") : Files.createDirectories(dir);
     Path file = folder.resolve("history.jsonl");
     System.err.println("recording to " + file);
     try (History history = new History(file)) {
@@ -44,11 +48,15 @@ abstract class RecordingCommand implements Callable<Integer> {
 
   static boolean awaitStart(Rig rig) throws IOException, InterruptedException {
     return Deadline.await(
-        rig.api().history(), Promise.RECOVERS_UNATTENDED, "after the start", () -> rig.trouble(rig.machines()));
+        rig.api().history(),
+        Promise.RECOVERS_UNATTENDED,
+        "after the start",
+        () -> rig.trouble(rig.machines()));
   }
 
   /** Stores a document on a cluster that is well. Empty, and a violation, if that fails. */
-  static Optional<Saved> store(Rig rig, String document, Recipe recipe) throws InterruptedException {
+  static Optional<Saved> store(Rig rig, String document, Recipe recipe)
+      throws InterruptedException {
     List<Saved> saved = new CopyOnWriteArrayList<>();
     Client client = new Client(rig.api(), new Random(recipe.seed()));
     Deadline.observe(

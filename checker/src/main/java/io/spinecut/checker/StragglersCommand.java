@@ -1,28 +1,31 @@
 package io.spinecut.checker;
 
-import io.spinecut.checker.load.Ask;
-import io.spinecut.checker.load.Client;
-import picocli.CommandLine.Command;
-import io.spinecut.checker.load.Deadline;
-import io.spinecut.checker.history.Event;
-import io.spinecut.checker.history.History;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.spinecut.checker.rig.Node;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
+import io.spinecut.checker.history.Event;
+import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.load.Ask;
+import io.spinecut.checker.load.Client;
+import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.rig.Node;
 import io.spinecut.checker.rig.Rig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /**
  * Aims at the third superstep of a query that has four, by watching its progress, and reads from
  * its {@code stats} what ran again. A blow that lands too late hurts no task, and is aimed again.
  */
-@Command(name = "stragglers", description = "Kill a worker in superstep 3, and wake a paused one after its hedge.")
+@Command(
+    name = "stragglers",
+    description = "Kill a worker in superstep 3, and wake a paused one after its hedge.")
 final class StragglersCommand extends RecordingCommand {
   private static final int AIMS = 10;
   private static final String DOCUMENT = "large";
@@ -33,7 +36,9 @@ final class StragglersCommand extends RecordingCommand {
   @Override
   void record(Path folder, History history) throws IOException, InterruptedException {
     try (Rig rig = new Rig(folder, 1 << 20, history)) {
-      if (awaitStart(rig) && store(rig, DOCUMENT, new Recipe(Recipe.Shape.CATERPILLAR, false, nodes, seed)).isPresent()) {
+      if (awaitStart(rig)
+          && store(rig, DOCUMENT, new Recipe(Recipe.Shape.CATERPILLAR, false, nodes, seed))
+              .isPresent()) {
         Deadline.observe(
             history,
             Promise.RECOVERS_UNATTENDED,
@@ -52,10 +57,12 @@ final class StragglersCommand extends RecordingCommand {
 
   /** Returns the superstep in which it hurt the worker, or nothing if it missed. */
   private interface Blow {
-    Optional<JsonNode> strike(Rig rig, Node worker, Ask ask) throws IOException, InterruptedException;
+    Optional<JsonNode> strike(Rig rig, Node worker, Ask ask)
+        throws IOException, InterruptedException;
   }
 
-  private static void aim(Rig rig, String name, Blow blow) throws IOException, InterruptedException {
+  private static void aim(Rig rig, String name, Blow blow)
+      throws IOException, InterruptedException {
     History history = rig.api().history();
     long start = history.now();
     Optional<JsonNode> hit = Optional.empty();
@@ -65,10 +72,13 @@ final class StragglersCommand extends RecordingCommand {
     }
     String evidence = hit.map(JsonNode::toString).orElse("it missed " + AIMS + " times");
     System.err.println(name + ": " + evidence);
-    history.add(new Event.Injection(name, worker.toString(), start, history.now(), hit.isPresent(), evidence));
+    history.add(
+        new Event.Injection(
+            name, worker.toString(), start, history.now(), hit.isPresent(), evidence));
   }
 
-  private Optional<JsonNode> killInThirdSuperstep(Rig rig, Node worker, Ask ask) throws IOException, InterruptedException {
+  private Optional<JsonNode> killInThirdSuperstep(Rig rig, Node worker, Ask ask)
+      throws IOException, InterruptedException {
     awaitSuperstep(rig, ask, 3);
     worker.kill();
     JsonNode stats = finish(rig, ask);
@@ -78,7 +88,10 @@ final class StragglersCommand extends RecordingCommand {
     if (victim.path("failures").asInt() == 0) {
       return Optional.empty();
     }
-    int held = victim.path("tasks").asInt() + victim.path("hedges").asInt() - victim.path("results").asInt();
+    int held =
+        victim.path("tasks").asInt()
+            + victim.path("hedges").asInt()
+            - victim.path("results").asInt();
     int again = stats.path("retriedTasks").asInt();
     rig.api()
         .history()
@@ -93,17 +106,20 @@ final class StragglersCommand extends RecordingCommand {
   }
 
   /** The first superstep can only end by hedges; the worker wakes while the third is running. */
-  private Optional<JsonNode> wakeAfterHedge(Rig rig, Node worker, Ask ask) throws IOException, InterruptedException {
+  private Optional<JsonNode> wakeAfterHedge(Rig rig, Node worker, Ask ask)
+      throws IOException, InterruptedException {
     worker.pause();
     boolean running = awaitSuperstep(rig, ask, 2);
     worker.resume();
     JsonNode first = superstep(finish(rig, ask), 1);
-    boolean hedged = share(first, worker).path("tasks").asInt() > 0 && first.path("hedgedTasks").asInt() > 0;
+    boolean hedged =
+        share(first, worker).path("tasks").asInt() > 0 && first.path("hedgedTasks").asInt() > 0;
     return running && hedged ? Optional.of(first) : Optional.empty();
   }
 
   /** Returns whether the query is still running. */
-  private static boolean awaitSuperstep(Rig rig, Ask ask, int superstep) throws InterruptedException {
+  private static boolean awaitSuperstep(Rig rig, Ask ask, int superstep)
+      throws InterruptedException {
     while (true) {
       Reply reply = rig.api().ask(rig.machines().getFirst().url(), ask, true, 5);
       if (!reply.undecided() || reply.body().at("/progress/superstep").asInt() >= superstep) {
@@ -120,7 +136,12 @@ final class StragglersCommand extends RecordingCommand {
     } while (reply.undecided());
     JsonNode stats = reply.body().path("stats");
     for (JsonNode step : stats.path("timeline")) {
-      rig.api().history().observe(Promise.ONCE, total(step, "results") == step.path("tasks").asInt(), "one result a task in " + step);
+      rig.api()
+          .history()
+          .observe(
+              Promise.ONCE,
+              total(step, "results") == step.path("tasks").asInt(),
+              "one result a task in " + step);
     }
     return stats;
   }
@@ -138,10 +159,18 @@ final class StragglersCommand extends RecordingCommand {
   }
 
   private static JsonNode find(JsonNode array, String field, String value) {
-    return array.valueStream().filter(item -> item.path(field).asText().equals(value)).findFirst().orElse(MissingNode.getInstance());
+    return array
+        .valueStream()
+        .filter(item -> item.path(field).asText().equals(value))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
   }
 
   private static int total(JsonNode superstep, String field) {
-    return superstep.path("workers").valueStream().mapToInt(worker -> worker.path(field).asInt()).sum();
+    return superstep
+        .path("workers")
+        .valueStream()
+        .mapToInt(worker -> worker.path(field).asInt())
+        .sum();
   }
 }

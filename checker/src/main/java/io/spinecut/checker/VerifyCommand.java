@@ -1,14 +1,15 @@
 package io.spinecut.checker;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 import io.spinecut.checker.verify.Verdict;
 import io.spinecut.checker.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "verify", description = "Check recorded histories again, and total them.")
 final class VerifyCommand implements Callable<Integer> {
   @Parameters(paramLabel = "HISTORY", arity = "1..*")

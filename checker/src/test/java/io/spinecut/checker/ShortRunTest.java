@@ -1,21 +1,28 @@
 package io.spinecut.checker;
 
-import org.junit.jupiter.api.io.CleanupMode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.spinecut.checker.verify.Verifier;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
 class ShortRunTest {
   @Test
-  void keepsEveryPromiseUnderTheFaultsThatNeedNoRoot(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws IOException {
+  void keepsEveryPromiseUnderTheFaultsThatNeedNoRoot(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
     int status =
-        Main.run("faults", "--dir=" + dir, "--faults=4", "--only=pause,wipe,roll-back,flip-worker-bits", "--rest=400");
+        Main.run(
+            "faults",
+            "--dir=" + dir,
+            "--faults=4",
+            "--only=pause,wipe,roll-back,flip-worker-bits",
+            "--rest=400");
 
     Path history = dir.resolve("history.jsonl");
     assertThat(status).as("%s:%n%s", history, Verifier.verify(List.of(history))).isZero();

@@ -1,10 +1,21 @@
 package io.spinecut.checker.history;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
+
 /** One line of a history. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Ingest.class),
+  @JsonSubTypes.Type(Event.Query.class),
+  @JsonSubTypes.Type(Event.Cancel.class),
+  @JsonSubTypes.Type(Event.Remove.class),
+  @JsonSubTypes.Type(Event.Listing.class),
+  @JsonSubTypes.Type(Event.Injection.class),
+  @JsonSubTypes.Type(Event.Observation.class)
+})
 public sealed interface Event {
   /** A request and its reply. */
   sealed interface Exchange extends Event {
@@ -21,7 +32,8 @@ public sealed interface Event {
    *
    * @param version the version asked for, or 0 for the latest
    */
-  record Query(String document, String id, Question question, long version, boolean put, Reply reply)
+  record Query(
+      String document, String id, Question question, long version, boolean put, Reply reply)
       implements Exchange {}
 
   /** One attempt to cancel a query. */
@@ -34,7 +46,8 @@ public sealed interface Event {
   record Listing(String document, Reply reply) implements Exchange {}
 
   /** A fault, with the observation that shows whether it took hold. */
-  record Injection(String fault, String target, long start, long end, boolean fired, String evidence)
+  record Injection(
+      String fault, String target, long start, long end, boolean fired, String evidence)
       implements Event {}
 
   /** Something seen on the machines, or waited for, that bears directly on a promise. */

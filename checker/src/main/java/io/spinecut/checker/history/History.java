@@ -1,14 +1,15 @@
 package io.spinecut.checker.history;
 
-import java.util.ArrayList;
-import java.io.BufferedWriter;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Writes events as JSON lines, after a line that names the format. Any thread may add to it. */
 public final class History implements AutoCloseable {
   private static final String HEADER = "{\"format\":\"spinecut history\",\"version\":1}";

@@ -2,6 +2,7 @@ package io.spinecut.checker.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+
 /**
  * What came of one HTTP request.
  *

@@ -1,34 +1,35 @@
 package io.spinecut.checker.load;
 
-import java.security.cert.CertificateFactory;
-import java.time.format.DateTimeFormatter;
-import java.time.Duration;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.spinecut.checker.history.Event;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
 import io.spinecut.checker.history.History;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Recipe;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.security.KeyStore;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Optional;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.history.Reply;
-import javax.net.ssl.SSLContext;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import java.net.URI;
-import java.time.ZonedDateTime;
+
 /** The HTTP API. Each call is one request to one coordinator: nothing here retries. */
 public final class Api implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -36,9 +37,9 @@ public final class Api implements AutoCloseable {
   private static final Duration INGEST_PATIENCE = Duration.ofSeconds(40);
 
   /** What a resumable upload stores. */
- record Upload(String document, String key, Recipe recipe) {}
+  record Upload(String document, String key, Recipe recipe) {}
 
- private final List<String> urls;
+  private final List<String> urls;
   private final String token;
   private final History history;
   private final HttpClient http;
@@ -60,7 +61,8 @@ public final class Api implements AutoCloseable {
     try (InputStream in = Files.newInputStream(authority)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
-      store.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      store.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(store);
       SSLContext context = SSLContext.getInstance("TLS");
@@ -86,7 +88,8 @@ public final class Api implements AutoCloseable {
         HttpRequest.BodyPublishers.fromPublisher(
             HttpRequest.BodyPublishers.ofByteArray(text, 0, sent), text.length);
     String path = "/v1/documents/" + document + "?format=" + recipe.format();
-    Reply reply = send(url, request(url, path).header("Idempotency-Key", key).PUT(body), INGEST_PATIENCE);
+    Reply reply =
+        send(url, request(url, path).header("Idempotency-Key", key).PUT(body), INGEST_PATIENCE);
     history.add(new Event.Ingest(document, key, recipe, reply));
     return reply;
   }
@@ -115,7 +118,8 @@ public final class Api implements AutoCloseable {
       request.PUT(HttpRequest.BodyPublishers.ofString(body.toString()));
     }
     Reply reply = send(url, request, PATIENCE);
-    history.add(new Event.Query(ask.document(), ask.id(), ask.question(), ask.version(), put, reply));
+    history.add(
+        new Event.Query(ask.document(), ask.id(), ask.question(), ask.version(), put, reply));
     return reply;
   }
 
@@ -143,15 +147,19 @@ public final class Api implements AutoCloseable {
   }
 
   /** The coordinator's status, unless it says that no data is at risk. */
-public Optional<String> risk(String url) throws InterruptedException {
-JsonNode status = status(url).body();
-return status.path("dataAtRisk").asBoolean(true) ? Optional.of(url + " reports " + status) : Optional.empty();
-}
+  public Optional<String> risk(String url) throws InterruptedException {
+    JsonNode status = status(url).body();
+    return status.path("dataAtRisk").asBoolean(true)
+        ? Optional.of(url + " reports " + status)
+        : Optional.empty();
+  }
 
-/** The coordinator's wall clock, from the header of a reply. */
+  /** The coordinator's wall clock, from the header of a reply. */
   public Optional<Instant> clock(String url) throws InterruptedException {
     try {
-      return http.send(request(url, "/health").timeout(PATIENCE).build(), HttpResponse.BodyHandlers.discarding())
+      return http.send(
+              request(url, "/health").timeout(PATIENCE).build(),
+              HttpResponse.BodyHandlers.discarding())
           .headers()
           .firstValue("Date")
           .map(date -> ZonedDateTime.parse(date, DateTimeFormatter.RFC_1123_DATE_TIME).toInstant());
@@ -161,7 +169,8 @@ return status.path("dataAtRisk").asBoolean(true) ? Optional.of(url + " reports "
   }
 
   private HttpRequest.Builder request(String url, String path) {
-    return HttpRequest.newBuilder(URI.create(url + path)).header("Authorization", "Bearer " + token);
+    return HttpRequest.newBuilder(URI.create(url + path))
+        .header("Authorization", "Bearer " + token);
   }
 
   private Reply send(String url, HttpRequest.Builder request, Duration patience)

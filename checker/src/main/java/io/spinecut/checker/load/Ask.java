@@ -1,6 +1,7 @@
 package io.spinecut.checker.load;
 
 import io.spinecut.checker.model.Question;
+
 /**
  * A query under its ID.
  *

@@ -1,12 +1,13 @@
 package io.spinecut.checker.load;
 
-import java.util.Optional;
-import io.spinecut.checker.model.Question;
-import java.util.Random;
-import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Tree;
+import java.util.Optional;
+import java.util.Random;
 import java.util.UUID;
+
 /**
  * One user, who does as the docs say: sends a request again, under the same ID and to any
  * coordinator, until its reply is final.
@@ -43,13 +44,18 @@ public final class Client {
   public Optional<Saved> ingest(String document, String key, Recipe recipe)
       throws InterruptedException {
     byte[] text = new Tree(recipe).text();
-    return saved(document, key, recipe, persist(url -> api.put(url, document, key, recipe, text, text.length)));
+    return saved(
+        document,
+        key,
+        recipe,
+        persist(url -> api.put(url, document, key, recipe, text, text.length)));
   }
 
   /** Stores the document in steps, each through any coordinator. */
   Optional<Saved> upload(String document, String key, Recipe recipe) throws InterruptedException {
     byte[] text = new Tree(recipe).text();
-    return saved(document, key, recipe, persist(url -> uploadOnce(url, document, key, recipe, text)));
+    return saved(
+        document, key, recipe, persist(url -> uploadOnce(url, document, key, recipe, text)));
   }
 
   private Reply uploadOnce(String url, String document, String key, Recipe recipe, byte[] text)
@@ -61,11 +67,15 @@ public final class Client {
     if (reply.succeeded() && reply.body().path("state").asText().equals("open")) {
       reply = api.upload(url, upload, "PUT", path, text);
     }
-    return reply.succeeded() ? api.upload(url, upload, "POST", path + "/commit", new byte[0]) : reply;
+    return reply.succeeded()
+        ? api.upload(url, upload, "POST", path + "/commit", new byte[0])
+        : reply;
   }
 
   private static Optional<Saved> saved(String document, String key, Recipe recipe, Reply reply) {
-    return reply.status() == 201 ? Optional.of(Saved.of(document, key, recipe, reply)) : Optional.empty();
+    return reply.status() == 201
+        ? Optional.of(Saved.of(document, key, recipe, reply))
+        : Optional.empty();
   }
 
   public Reply query(Ask ask) throws InterruptedException {
@@ -75,7 +85,9 @@ public final class Client {
   /** Asks every kind of question of one version. */
   public void examine(Saved saved) throws InterruptedException {
     for (Question.Kind kind : Question.Kind.values()) {
-      query(newAsk(saved.document(), saved.recipe().json(), new Question(kind, -100), saved.version()));
+      query(
+          newAsk(
+              saved.document(), saved.recipe().json(), new Question(kind, -100), saved.version()));
     }
   }
 

@@ -1,15 +1,16 @@
 package io.spinecut.checker.load;
 
+import io.spinecut.checker.history.History;
+import io.spinecut.checker.history.Promise;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import io.spinecut.checker.history.History;
-import java.io.IOException;
-import java.util.Optional;
-import io.spinecut.checker.history.Promise;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+
 /** Turns a hang into a broken promise. */
 public final class Deadline {
   /** Generous, since it must hold on an overloaded host: this finds hangs, not slowness. */
@@ -28,16 +29,16 @@ public final class Deadline {
   }
 
   /** Records, and returns, whether the work ended in time. */
-  public static boolean observe(History history, Promise promise, String what, Duration limit, Work work)
+  public static boolean observe(
+      History history, Promise promise, String what, Duration limit, Work work)
       throws InterruptedException {
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try {
       thread
-          .submit(
-              () -> {
-                work.run();
-                return what;
-              })
+          .submit(() -> {
+            work.run();
+            return what;
+          })
           .get(limit.toMillis(), TimeUnit.MILLISECONDS);
       return history.observe(promise, true, what);
     } catch (TimeoutException e) {
@@ -57,7 +58,8 @@ public final class Deadline {
       Optional<String> left = trouble.look();
       long millis = (history.now() - start) / 1_000;
       if (left.isEmpty() || millis > LIMIT.toMillis()) {
-        return history.observe(promise, left.isEmpty(), millis + " ms " + when + ": " + left.orElse("well"));
+        return history.observe(
+            promise, left.isEmpty(), millis + " ms " + when + ": " + left.orElse("well"));
       }
       Thread.sleep(300);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+
 /** What the clients share: the versions that should exist, and the queries asked so far. */
 public final class Shelf {
   private final List<Saved> versions = new ArrayList<>();
@@ -33,7 +34,10 @@ public final class Shelf {
 
   /** Most often one of the last few, which may still be running. */
   synchronized Optional<Ask> earlierAsk(Random random) {
-    int reach = Math.min(asks.size(), random.nextBoolean() ? 4 : random.nextBoolean() ? 100 : 5_000);
-    return reach == 0 ? Optional.empty() : Optional.of(asks.get(asks.size() - 1 - random.nextInt(reach)));
+    int reach =
+        Math.min(asks.size(), random.nextBoolean() ? 4 : random.nextBoolean() ? 100 : 5_000);
+    return reach == 0
+        ? Optional.empty()
+        : Optional.of(asks.get(asks.size() - 1 - random.nextInt(reach)));
   }
 }

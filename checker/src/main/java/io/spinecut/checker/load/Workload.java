@@ -1,17 +1,18 @@
 package io.spinecut.checker.load;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Tree;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.spinecut.checker.history.Promise;
-import io.spinecut.checker.model.Question;
 import java.util.Random;
-import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.model.Tree;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Concurrent writers and readers. Two documents gain versions and lose old ones; a third is also
  * removed whole, at any moment, and so shows less about durability.
@@ -50,7 +51,10 @@ public final class Workload implements AutoCloseable {
       boolean writes = i < WRITERS;
       Step step = writes ? this::write : this::read;
       threads.add(
-          Thread.ofPlatform().name("client-" + i).daemon().start(() -> repeat(step, random, writes ? 20 : 1)));
+          Thread.ofPlatform()
+              .name("client-" + i)
+              .daemon()
+              .start(() -> repeat(step, random, writes ? 20 : 1)));
     }
   }
 
@@ -81,7 +85,10 @@ public final class Workload implements AutoCloseable {
     Document document = any(documents, random);
     Recipe recipe =
         new Recipe(
-            any(List.of(Recipe.Shape.values()), random), document.json(), random.nextInt(3_000, 12_000), random.nextLong());
+            any(List.of(Recipe.Shape.values()), random),
+            document.json(),
+            random.nextInt(3_000, 12_000),
+            random.nextLong());
     String key = UUID.randomUUID().toString();
     int style = random.nextInt(8);
     if (style == 0) {
@@ -89,7 +96,9 @@ public final class Workload implements AutoCloseable {
       api.put(client.anyUrl(), document.name(), key, recipe, text, random.nextInt(text.length));
     }
     Optional<Saved> saved =
-        style < 6 ? client.ingest(document.name(), key, recipe) : client.upload(document.name(), key, recipe);
+        style < 6
+            ? client.ingest(document.name(), key, recipe)
+            : client.upload(document.name(), key, recipe);
     if (saved.isPresent() && !document.removable()) {
       shelf.add(saved.get());
     }
@@ -134,7 +143,9 @@ public final class Workload implements AutoCloseable {
   private void revisit(Client client, Ask ask, Random random) throws InterruptedException {
     switch (random.nextInt(10)) {
       case 0 -> api.cancel(client.anyUrl(), ask);
-      case 1 -> client.query(new Ask(ask.id(), ask.document(), ask.json(), Question.draw(random), ask.version()));
+      case 1 ->
+          client.query(
+              new Ask(ask.id(), ask.document(), ask.json(), Question.draw(random), ask.version()));
       case 2, 3, 4 -> api.ask(client.anyUrl(), ask, false, 3_000);
       default -> client.query(ask);
     }

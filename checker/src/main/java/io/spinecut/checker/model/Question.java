@@ -1,9 +1,10 @@
 package io.spinecut.checker.model;
 
 import java.util.Arrays;
+import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.Random;
+
 /**
  * A query and the arithmetic that answers it. Most are sums of large random tails, so that a chunk
  * that is missing, counted twice or taken from another version changes the answer.
@@ -25,7 +26,8 @@ public record Question(Kind kind, int threshold) {
   }
 
   public static Question draw(Random random) {
-    return new Question(Kind.values()[random.nextInt(Kind.values().length)], random.nextInt(-100, 90));
+    return new Question(
+        Kind.values()[random.nextInt(Kind.values().length)], random.nextInt(-100, 90));
   }
 
   public String text(boolean json) {

@@ -1,7 +1,8 @@
 package io.spinecut.checker.model;
 
-import java.util.Random;
 import java.nio.charset.StandardCharsets;
+import java.util.Random;
+
 /**
  * A document as arrays in preorder. Each node has a weight, written before its children, and a
  * tail, written after them.

@@ -2,6 +2,7 @@ package io.spinecut.checker.nemesis;
 
 import io.spinecut.checker.rig.Isolation;
 import java.util.Locale;
+
 /** What can go wrong. Each hits one machine, except the two that hit them all. */
 public enum Fault {
   KILL(false),

@@ -1,24 +1,25 @@
 package io.spinecut.checker.nemesis;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.load.Deadline;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
+import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Isolation;
-import java.util.List;
 import io.spinecut.checker.rig.Machine;
-import java.nio.file.NoSuchFileException;
 import io.spinecut.checker.rig.Node;
-import java.nio.file.Path;
-import java.util.Random;
 import io.spinecut.checker.rig.Rig;
 import io.spinecut.checker.rig.Shell;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
 /** Causes faults, and looks for evidence that each took hold. */
 final class Injector {
   private static final long[] JUMPS_SECONDS = {-40 * 86_400, -7_200, -90, 90, 7_200, 40 * 86_400};
@@ -35,7 +36,8 @@ final class Injector {
   }
 
   /** {@code others} are the machines that a network fault cuts it off from. */
-  Injected inject(Fault fault, Machine machine, List<Machine> others) throws IOException, InterruptedException {
+  Injected inject(Fault fault, Machine machine, List<Machine> others)
+      throws IOException, InterruptedException {
     return switch (fault) {
       case KILL -> kill(machine.nodes());
       case KILL_VOTER -> kill(List.of(machine.voter()));
@@ -96,7 +98,10 @@ final class Injector {
     machine.kill();
     int files = Copies.files(machine.disk()).size();
     Shell.run("rm", "-rf", machine.voter().dir(), machine.worker().dir());
-    return new Injected(files > 0 && Copies.files(machine.disk()).isEmpty(), files + " files deleted", machine::start);
+    return new Injected(
+        files > 0 && Copies.files(machine.disk()).isEmpty(),
+        files + " files deleted",
+        machine::start);
   }
 
   /** Copies the machine's folders as a snapshot of its disk would: at one instant. */
@@ -131,7 +136,10 @@ final class Injector {
       Shell.run("cp", "-a", old, node.dir());
     }
     long lost = before.stream().filter(Files::notExists).count();
-    return new Injected(differs, "the voter's folder went back, and the worker lost " + lost + " files", machine::start);
+    return new Injected(
+        differs,
+        "the voter's folder went back, and the worker lost " + lost + " files",
+        machine::start);
   }
 
   private Injected flipWorkerBits(Machine machine) throws IOException {
@@ -165,7 +173,8 @@ final class Injector {
     Random bits = new Random(random.nextLong());
     int flipped = 0;
     for (Path path : files) {
-      try (var file = Files.newByteChannel(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      try (var file =
+          Files.newByteChannel(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         if (file.size() > 0) {
           long position = bits.nextLong(Math.min(within, file.size()));
           var one = ByteBuffer.allocate(1);
@@ -204,7 +213,8 @@ final class Injector {
         });
   }
 
-  private static Injected cutPower(List<Machine> machines) throws IOException, InterruptedException {
+  private static Injected cutPower(List<Machine> machines)
+      throws IOException, InterruptedException {
     // A dead machine does nothing more, so the processes must not see their disk fail.
     pause(nodes(machines));
     for (Machine machine : machines) {
@@ -230,10 +240,13 @@ final class Injector {
     long free = Files.getFileStore(machine.disk()).getUsableSpace();
     Shell.succeeds("fallocate", "--length", Math.max(1, free - (1 << 20)), filler);
     boolean refused =
-        !Shell.succeeds("dd", "if=/dev/zero", "of=" + filler, "bs=4096", "oflag=append", "conv=notrunc");
+        !Shell.succeeds(
+            "dd", "if=/dev/zero", "of=" + filler, "bs=4096", "oflag=append", "conv=notrunc");
     return new Injected(
         refused,
-        "a write failed with " + Files.getFileStore(machine.disk()).getUsableSpace() + " bytes free",
+        "a write failed with "
+            + Files.getFileStore(machine.disk()).getUsableSpace()
+            + " bytes free",
         () -> {
           Files.delete(filler);
           machine.start();
@@ -246,8 +259,15 @@ final class Injector {
     long seen = 0;
     for (int tries = 0; tries < 20 && Math.abs(seen - jump) > 30; tries++) {
       Thread.sleep(300);
-      seen = rig.api().clock(machine.url()).map(time -> Duration.between(Instant.now(), time).toSeconds()).orElse(0L);
+      seen =
+          rig.api()
+              .clock(machine.url())
+              .map(time -> Duration.between(Instant.now(), time).toSeconds())
+              .orElse(0L);
     }
-    return new Injected(Math.abs(seen - jump) <= 30, "its Date header is off by " + seen + " s", () -> machine.setClock(0));
+    return new Injected(
+        Math.abs(seen - jump) <= 30,
+        "its Date header is off by " + seen + " s",
+        () -> machine.setClock(0));
   }
 }

@@ -1,29 +1,30 @@
 package io.spinecut.checker.nemesis;
 
+import io.spinecut.checker.history.Event;
+import io.spinecut.checker.history.History;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Saved;
+import io.spinecut.checker.load.Workload;
+import io.spinecut.checker.rig.Copies;
+import io.spinecut.checker.rig.Machine;
+import io.spinecut.checker.rig.Node;
+import io.spinecut.checker.rig.Rig;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.Consumer;
-import io.spinecut.checker.rig.Copies;
-import io.spinecut.checker.load.Deadline;
 import java.util.Deque;
-import java.time.Duration;
-import io.spinecut.checker.history.Event;
-import io.spinecut.checker.history.History;
-import java.io.IOException;
 import java.util.List;
-import io.spinecut.checker.rig.Machine;
-import io.spinecut.checker.rig.Node;
 import java.util.Optional;
-import io.spinecut.checker.history.Promise;
 import java.util.Random;
-import io.spinecut.checker.rig.Rig;
-import io.spinecut.checker.load.Saved;
-import io.spinecut.checker.load.Workload;
+import java.util.function.Consumer;
+
 /**
- * Injects faults in rounds, within the budget of two machines. A round hits two, holds, repairs, and
- * waits until the cluster is whole again. Faults are dealt from a shuffled deck, so every kind comes
- * up before any repeats.
+ * Injects faults in rounds, within the budget of two machines. A round hits two, holds, repairs,
+ * and waits until the cluster is whole again. Faults are dealt from a shuffled deck, so every kind
+ * comes up before any repeats.
  */
 public final class Nemesis {
   private final Rig rig;
@@ -94,14 +95,19 @@ public final class Nemesis {
         holdAndRepair(blows);
         Thread.sleep(random.nextLong(3_000));
         if (!fault.hitsAll() || titles.getFirst().startsWith(Fault.FLIP_VOTER_BITS.title())) {
-          Deadline.await(history, Promise.RECOVERS_UNATTENDED, "after " + titles, () -> rig.trouble(rig.machines()));
+          Deadline.await(
+              history,
+              Promise.RECOVERS_UNATTENDED,
+              "after " + titles,
+              () -> rig.trouble(rig.machines()));
         }
       }
       Thread.sleep(random.nextLong(1_500));
       Machine machine = machines.get(i);
       // Two machines that are both cut off still reach each other: a minority side.
       List<Machine> others = new ArrayList<>(machines);
-      others.removeAll(i == 1 && faults.getFirst().cutsNetwork() ? machines.subList(0, 2) : List.of(machine));
+      others.removeAll(
+          i == 1 && faults.getFirst().cutsNetwork() ? machines.subList(0, 2) : List.of(machine));
       if (i == 0 && faults.getLast().cutsNetwork()) {
         others.remove(machines.get(1));
       }
@@ -120,12 +126,20 @@ public final class Nemesis {
       injected.repair().run();
       String target = blow.fault().hitsAll() ? "all" : blow.machine().toString();
       history.add(
-          new Event.Injection(blow.fault().title(), target, blow.start(), history.now(), injected.fired(), injected.evidence()));
+          new Event.Injection(
+              blow.fault().title(),
+              target,
+              blow.start(),
+              history.now(),
+              injected.fired(),
+              injected.evidence()));
     }
     blows.clear();
   }
 
-  /** Waits for five voters, five workers, replies to all requests, and three copies on the disks. */
+  /**
+   * Waits for five voters, five workers, replies to all requests, and three copies on the disks.
+   */
   public boolean awaitWhole(String when) throws IOException, InterruptedException {
     long repaired = history.now();
     return Deadline.await(history, Promise.RECOVERS_UNATTENDED, when, () -> trouble(repaired))
@@ -138,8 +152,10 @@ public final class Nemesis {
               Copies copies = new Copies(rig.machines());
               versions.retainAll(workload.shelf().versions());
               Optional<String> shortage = copies.shortage(versions);
-// The cluster's own word covers the versions that the clients don't track.
-return shortage.isPresent() ? shortage : rig.api().risk(rig.machines().getFirst().url());
+              // The cluster's own word covers the versions that the clients don't track.
+              return shortage.isPresent()
+                  ? shortage
+                  : rig.api().risk(rig.machines().getFirst().url());
             });
   }
 
@@ -147,16 +163,17 @@ return shortage.isPresent() ? shortage : rig.api().risk(rig.machines().getFirst(
     for (Machine machine : rig.machines()) {
       for (Node node : machine.nodes()) {
         if (node.hasExited()) {
-          history.observe(Promise.RECOVERS_UNATTENDED, false, node + " exited by itself; see its log");
+          history.observe(
+              Promise.RECOVERS_UNATTENDED, false, node + " exited by itself; see its log");
           node.start();
           Thread.sleep(5_000);
         }
       }
     }
     if (!workload.hasFinishedAllBefore(repaired)) {
-      return Optional.of("a request has no final reply; " + rig.trouble(rig.machines()).orElse("status is well"));
+      return Optional.of(
+          "a request has no final reply; " + rig.trouble(rig.machines()).orElse("status is well"));
     }
     return rig.trouble(rig.machines());
   }
-
 }

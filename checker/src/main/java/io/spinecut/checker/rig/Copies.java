@@ -1,30 +1,32 @@
 package io.spinecut.checker.rig;
 
-import java.util.ArrayList;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.zip.CRC32C;
-import java.util.Collections;
+import io.spinecut.checker.load.Saved;
+import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.spinecut.checker.load.Saved;
 import java.util.Set;
-import java.nio.file.SimpleFileVisitor;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Counts good copies by reading the workers' folders, whatever the cluster says of itself. A stored
  * file's name gives its length and CRC-32C, and its folder's name starts with its upload's ID.
  */
 public final class Copies {
-  private static final Pattern STORED = Pattern.compile("(chunk|manifest)-(\\d+)-(\\d+)-([0-9a-f]{8})");
+  private static final Pattern STORED =
+      Pattern.compile("(chunk|manifest)-(\\d+)-(\\d+)-([0-9a-f]{8})");
 
   /** For each upload and file name, the machines with a good copy. */
   private final Map<String, Map<String, Set<Integer>>> holders = new HashMap<>();

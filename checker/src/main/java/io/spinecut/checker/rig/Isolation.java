@@ -1,20 +1,21 @@
 package io.spinecut.checker.rig;
 
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.lang.foreign.FunctionDescriptor;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.lang.invoke.MethodHandle;
-import java.nio.file.Path;
 import java.util.stream.Stream;
-import java.lang.foreign.ValueLayout;
+
 /**
- * Gives each machine a network namespace, an ext4 file system in a file, and a clock of its own.
- * It needs root on Linux, and works inside the checker's own namespaces, so the host's network and
+ * Gives each machine a network namespace, an ext4 file system in a file, and a clock of its own. It
+ * needs root on Linux, and works inside the checker's own namespaces, so the host's network and
  * mounts never change and everything goes when the checker ends.
  */
 public final class Isolation {
@@ -34,7 +35,9 @@ public final class Isolation {
   public static int enter(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
     List<String> words = new ArrayList<>(List.of("unshare", "--mount", "--net"));
-    words.addAll(Shell.java(List.of("-D" + INSIDE + "=true", "-Xmx768m", "-XX:ActiveProcessorCount=2"), mainClass));
+    words.addAll(
+        Shell.java(
+            List.of("-D" + INSIDE + "=true", "-Xmx768m", "-XX:ActiveProcessorCount=2"), mainClass));
     words.addAll(arguments);
     Process inner = new ProcessBuilder(words).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy, "stop-checker"));
@@ -68,7 +71,14 @@ public final class Isolation {
 
   /** Silently drops what one machine sends to another, by addressing it to nobody. */
   public static void cut(Machine from, Machine to) throws IOException, InterruptedException {
-    ip("-n " + from + " neighbour replace " + address(to.number()) + " lladdr " + NOBODY + " nud permanent dev eth0");
+    ip(
+        "-n "
+            + from
+            + " neighbour replace "
+            + address(to.number())
+            + " lladdr "
+            + NOBODY
+            + " nud permanent dev eth0");
   }
 
   public static void mend(Machine from, Machine to) throws IOException, InterruptedException {
@@ -76,9 +86,11 @@ public final class Isolation {
   }
 
   /** Whether a connection gets no response at all, where even a closed port would refuse it. */
-  public static boolean isSilent(Machine from, Machine to) throws IOException, InterruptedException {
+  public static boolean isSilent(Machine from, Machine to)
+      throws IOException, InterruptedException {
     List<String> words = new ArrayList<>(inside(from.number()));
-    words.addAll(List.of("timeout", "1", "bash", "-c", ": </dev/tcp/" + address(to.number()) + "/7400"));
+    words.addAll(
+        List.of("timeout", "1", "bash", "-c", ": </dev/tcp/" + address(to.number()) + "/7400"));
     return new ProcessBuilder(words).start().waitFor() == 124;
   }
 
@@ -113,16 +125,19 @@ public final class Isolation {
     try (Arena arena = Arena.ofConfined()) {
       MethodHandle open =
           linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("open"), FunctionDescriptor.of(integer, ValueLayout.ADDRESS, integer));
+              linker.defaultLookup().findOrThrow("open"),
+              FunctionDescriptor.of(integer, ValueLayout.ADDRESS, integer));
       MethodHandle ioctl =
           linker.downcallHandle(
               linker.defaultLookup().findOrThrow("ioctl"),
               FunctionDescriptor.of(integer, integer, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS),
               Linker.Option.firstVariadicArg(2));
       MethodHandle close =
-          linker.downcallHandle(linker.defaultLookup().findOrThrow("close"), FunctionDescriptor.of(integer, integer));
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("close"), FunctionDescriptor.of(integer, integer));
       int file = (int) open.invoke(arena.allocateFrom(disk.toString()), 0);
-      int result = (int) ioctl.invoke(file, EXT4_SHUTDOWN, arena.allocateFrom(integer, WITHOUT_FLUSHING));
+      int result =
+          (int) ioctl.invoke(file, EXT4_SHUTDOWN, arena.allocateFrom(integer, WITHOUT_FLUSHING));
       close.invoke(file);
       if (result != 0) {
         throw new IOException("the kernel refused");
@@ -148,8 +163,11 @@ public final class Isolation {
     if (given != null) {
       return Path.of(given);
     }
-    try (Stream<Path> found = Files.find(Path.of("/usr/lib"), 3, (path, _) -> path.endsWith("libfaketimeMT.so.1"))) {
-      return found.findFirst().orElseThrow(() -> new IOException("install libfaketime, or name it in LIBFAKETIME"));
+    try (Stream<Path> found =
+        Files.find(Path.of("/usr/lib"), 3, (path, _) -> path.endsWith("libfaketimeMT.so.1"))) {
+      return found
+          .findFirst()
+          .orElseThrow(() -> new IOException("install libfaketime, or name it in LIBFAKETIME"));
     }
   }
 }

@@ -1,10 +1,11 @@
 package io.spinecut.checker.rig;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+
 /**
  * A voter, which also coordinates, and a worker, sharing a disk and an address.
  *
@@ -28,7 +29,8 @@ public record Machine(int number, String url, Path disk, Path clock, Node voter,
 
   /** Returns once the file has changed; the processes read it within a second. */
   public void setClock(long offsetSeconds) throws IOException {
-    Path next = Files.writeString(clock.resolveSibling(this + ".next"), "%+d\n".formatted(offsetSeconds));
+    Path next =
+        Files.writeString(clock.resolveSibling(this + ".next"), "%+d\n".formatted(offsetSeconds));
     Files.move(next, clock, StandardCopyOption.ATOMIC_MOVE);
   }
 

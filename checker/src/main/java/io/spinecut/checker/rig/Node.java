@@ -1,9 +1,10 @@
 package io.spinecut.checker.rig;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One Spinecut process, started as an operator would start it. */
 public final class Node {
   private final String id;

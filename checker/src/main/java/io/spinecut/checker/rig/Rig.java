@@ -1,20 +1,23 @@
 package io.spinecut.checker.rig;
 
-import io.spinecut.checker.load.Api;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HashSet;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.checker.history.History;
+import io.spinecut.checker.load.Api;
 import java.io.IOException;
 import java.net.InetAddress;
-import com.fasterxml.jackson.databind.JsonNode;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.Random;
-import java.net.ServerSocket;
 import java.util.Set;
-/** Five machines on this host, each with a voter and a worker, set up as docs/deployment.md says. */
+
+/**
+ * Five machines on this host, each with a voter and a worker, set up as docs/deployment.md says.
+ */
 public final class Rig implements AutoCloseable {
   private static final int MACHINES = 5;
 
@@ -40,7 +43,8 @@ public final class Rig implements AutoCloseable {
   private final Api api;
 
   /** Makes a new cluster in the folder and starts it. {@link #trouble} tells when it is ready. */
-  public Rig(Path folder, int sliceBytes, History history) throws IOException, InterruptedException {
+  public Rig(Path folder, int sliceBytes, History history)
+      throws IOException, InterruptedException {
     this.dir = Files.createDirectories(folder).toAbsolutePath();
     this.sliceBytes = sliceBytes;
     if (isolated) {
@@ -53,7 +57,9 @@ public final class Rig implements AutoCloseable {
       voters.add("c" + i + "@" + hosts.getLast() + ":" + port(7401));
     }
     Path secrets = dir.resolve("secrets");
-    Shell.run(spinecut("init", secrets.toString(), "--host", String.join(",", Set.copyOf(hosts))).toArray());
+    Shell.run(
+        spinecut("init", secrets.toString(), "--host", String.join(",", Set.copyOf(hosts)))
+            .toArray());
     for (int i = 1; i <= MACHINES; i++) {
       machines.add(define(i, hosts.get(i - 1), String.join(",", voters)));
     }
@@ -64,17 +70,25 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  private Machine define(int number, String host, String voters) throws IOException, InterruptedException {
+  private Machine define(int number, String host, String voters)
+      throws IOException, InterruptedException {
     Path disk = Files.createDirectory(dir.resolve("m" + number));
     Path clock = Files.writeString(dir.resolve("m" + number + ".clock"), "+0\n");
     if (isolated) {
       Isolation.makeDisk(disk);
     }
     int apiPort = port(7400);
-    String common = "machine=m%d\nsecrets=secrets\ncatalog=%s\nwarmup=off\n".formatted(number, voters);
+    String common =
+        "machine=m%d\nsecrets=secrets\ncatalog=%s\nwarmup=off\n".formatted(number, voters);
     Node voter = node("c" + number, number, clock, common + "role=catalog\napi.port=" + apiPort);
-    Node worker = node("w" + number, number, clock, common + "role=worker\nhost=" + host + "\nport=" + port(7410));
-    Shell.run(spinecut("node", "--config", config("c" + number).toString(), "--bootstrap").toArray());
+    Node worker =
+        node(
+            "w" + number,
+            number,
+            clock,
+            common + "role=worker\nhost=" + host + "\nport=" + port(7410));
+    Shell.run(
+        spinecut("node", "--config", config("c" + number).toString(), "--bootstrap").toArray());
     String url = (isolated ? "https://" : "http://") + host + ":" + apiPort;
     return new Machine(number, url, disk, clock, voter, worker);
   }
@@ -142,7 +156,9 @@ public final class Rig implements AutoCloseable {
   /** The machine whose voter leads, if a coordinator knows one. */
   public Optional<Machine> leader() throws InterruptedException {
     String leader = api.status(machines.getFirst().url()).body().at("/catalog/leader").asText();
-    return machines.stream().filter(machine -> machine.voter().toString().equals(leader)).findFirst();
+    return machines.stream()
+        .filter(machine -> machine.voter().toString().equals(leader))
+        .findFirst();
   }
 
   /** What keeps these machines from being well, by each one's own status. */
@@ -153,7 +169,9 @@ public final class Rig implements AutoCloseable {
           status
               .path("nodes")
               .valueStream()
-              .filter(node -> node.path("role").asText().equals("worker") && node.path("state").asText().equals("up"))
+              .filter(node ->
+                  node.path("role").asText().equals("worker")
+                      && node.path("state").asText().equals("up"))
               .count();
       if (status.at("/catalog/leader").asText().isEmpty()
           || status.at("/catalog/votersUp").asInt() < expected.size()

@@ -1,13 +1,14 @@
 package io.spinecut.checker.rig;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.io.IOException;
 import java.util.List;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
+
 /** Runs system commands. No shell reads the words. */
 public final class Shell {
   private Shell() {}
@@ -29,14 +30,17 @@ public final class Shell {
   }
 
   private static Process start(Object... words) throws IOException {
-    return new ProcessBuilder(Stream.of(words).map(String::valueOf).toList()).redirectErrorStream(true).start();
+    return new ProcessBuilder(Stream.of(words).map(String::valueOf).toList())
+        .redirectErrorStream(true)
+        .start();
   }
 
   /** The words that run a class of this build in a new JVM. */
   public static List<String> java(List<String> flags, String mainClass) {
     List<String> words = new ArrayList<>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    words.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
+    words.addAll(
+        List.of("--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
     words.addAll(flags);
     words.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     return words;

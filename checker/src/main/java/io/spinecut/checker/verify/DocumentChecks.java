@@ -1,10 +1,11 @@
 package io.spinecut.checker.verify;
 
 import io.spinecut.checker.history.Event;
-import java.util.List;
-import java.util.NavigableMap;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
+import java.util.List;
+import java.util.NavigableMap;
+
 /** Checks ingests, removals and listings. */
 final class DocumentChecks {
   private final Facts facts;
@@ -28,8 +29,10 @@ final class DocumentChecks {
     for (Event.Ingest attempt : attempts) {
       Reply reply = attempt.reply();
       long version = first == null ? 0 : first.reply().version();
-      boolean closed = reply.code().equals("UPLOAD_CLOSED") && facts.mayBeRemoved(attempt, version, reply.end());
-      boolean raced = reply.code().equals("UPLOAD_SUPERSEDED") && overlapsAnother(attempt, attempts);
+      boolean closed =
+          reply.code().equals("UPLOAD_CLOSED") && facts.mayBeRemoved(attempt, version, reply.end());
+      boolean raced =
+          reply.code().equals("UPLOAD_SUPERSEDED") && overlapsAnother(attempt, attempts);
       Verifier.requireExplained(verdict, attempt, closed || raced);
       if (reply.status() != 201) {
         continue;
@@ -40,7 +43,10 @@ final class DocumentChecks {
         checkNumber(attempt);
       } else {
         verdict.require(
-            Promise.NO_SECOND_VERSION, reply.version() == version, "its key had made version " + version, attempt);
+            Promise.NO_SECOND_VERSION,
+            reply.version() == version,
+            "its key had made version " + version,
+            attempt);
       }
     }
   }
@@ -48,17 +54,24 @@ final class DocumentChecks {
   /** Whether the client itself had a second request under way for this upload. */
   private static boolean overlapsAnother(Event.Ingest attempt, List<Event.Ingest> attempts) {
     return attempts.stream()
-        .anyMatch(other -> other.reply().start() > attempt.reply().start() && other.reply().start() < attempt.reply().end());
+        .anyMatch(other ->
+            other.reply().start() > attempt.reply().start()
+                && other.reply().start() < attempt.reply().end());
   }
 
   private void checkNumber(Event.Ingest ingest) {
     long version = ingest.reply().version();
     long begun = facts.begun(ingest);
     NavigableMap<Long, Event.Ingest> versions = facts.acknowledged(ingest.document());
-    verdict.require(Promise.DURABLE, ingest.equals(versions.get(version)), "two ingests got one version", ingest);
+    verdict.require(
+        Promise.DURABLE,
+        ingest.equals(versions.get(version)),
+        "two ingests got one version",
+        ingest);
     verdict.require(
         Promise.FRESH,
-        versions.tailMap(version, false).values().stream().allMatch(later -> later.reply().end() > begun),
+        versions.tailMap(version, false).values().stream()
+            .allMatch(later -> later.reply().end() > begun),
         "a higher version was acknowledged before it began",
         ingest);
   }
@@ -72,13 +85,17 @@ final class DocumentChecks {
     }
     List<Long> listed = reply.versions();
     List<Long> certain = facts.certain(document, reply.start(), reply.end());
-    verdict.require(Promise.DURABLE, listed.containsAll(certain), "it should list " + certain, listing);
+    verdict.require(
+        Promise.DURABLE, listed.containsAll(certain), "it should list " + certain, listing);
     verdict.require(
         Promise.FRESH,
         listed.stream().noneMatch(version -> facts.wasRemoved(document, version, reply.start())),
         "it lists a removed version",
         listing);
-    long strangers = listed.stream().filter(version -> !facts.acknowledged(document).containsKey(version)).count();
+    long strangers =
+        listed.stream()
+            .filter(version -> !facts.acknowledged(document).containsKey(version))
+            .count();
     verdict.require(
         Promise.NO_SECOND_VERSION,
         strangers == 0 || strangers <= facts.unacknowledged(document).size(),

@@ -1,25 +1,26 @@
 package io.spinecut.checker.verify;
 
+import io.spinecut.checker.history.Event;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Tree;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import io.spinecut.checker.history.Event;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.spinecut.checker.model.Question;
-import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.history.Reply;
 import java.util.Set;
-import io.spinecut.checker.model.Tree;
 import java.util.TreeMap;
+
 /** What a history says happened to each document, arranged for look-up. */
 final class Facts {
   private final List<Event> events;
-private final Set<String> jsonDocuments = new HashSet<>();
+  private final Set<String> jsonDocuments = new HashSet<>();
   private final Map<String, List<Event.Ingest>> attempts = new LinkedHashMap<>();
   private final Map<String, NavigableMap<Long, Event.Ingest>> acknowledged = new HashMap<>();
   private final Map<String, List<Event.Remove>> removals = new HashMap<>();
@@ -35,8 +36,10 @@ private final Set<String> jsonDocuments = new HashSet<>();
     this.events = events;
     for (Event.Ingest ingest : all(Event.Ingest.class)) {
       attempts.computeIfAbsent(ingest.key(), _ -> new ArrayList<>()).add(ingest);
-      if (ingest.recipe().json()) { jsonDocuments.add(ingest.document()); }
-if (ingest.reply().status() == 201) {
+      if (ingest.recipe().json()) {
+        jsonDocuments.add(ingest.document());
+      }
+      if (ingest.reply().status() == 201) {
         acknowledged(ingest.document()).putIfAbsent(ingest.reply().version(), ingest);
       }
     }
@@ -84,10 +87,13 @@ if (ingest.reply().status() == 201) {
         .toList();
   }
 
-  /** The versions acknowledged before {@code from} that no removal could have taken by {@code to}. */
+  /**
+   * The versions acknowledged before {@code from} that no removal could have taken by {@code to}.
+   */
   List<Long> certain(String document, long from, long to) {
     return acknowledged(document).values().stream()
-        .filter(ingest -> ingest.reply().end() < from && !mayBeRemoved(ingest, ingest.reply().version(), to))
+        .filter(ingest ->
+            ingest.reply().end() < from && !mayBeRemoved(ingest, ingest.reply().version(), to))
         .map(ingest -> ingest.reply().version())
         .toList();
   }
@@ -97,7 +103,9 @@ if (ingest.reply().status() == 201) {
     for (Event.Remove remove : removals(ingest.document())) {
       Reply reply = remove.reply();
       boolean covers =
-          remove.version() == 0 ? reply.undecided() || reply.end() > begun(ingest) : remove.version() == version;
+          remove.version() == 0
+              ? reply.undecided() || reply.end() > begun(ingest)
+              : remove.version() == version;
       if (covers && reply.start() < time) {
         return true;
       }
@@ -110,8 +118,11 @@ if (ingest.reply().status() == 201) {
     Event.Ingest ingest = acknowledged(document).get(version);
     for (Event.Remove remove : removals(document)) {
       Reply reply = remove.reply();
-      boolean followsIngest = remove.version() == 0 && ingest != null && ingest.reply().end() < reply.start();
-      if (reply.succeeded() && reply.end() < time && (followsIngest || reply.versions().contains(version))) {
+      boolean followsIngest =
+          remove.version() == 0 && ingest != null && ingest.reply().end() < reply.start();
+      if (reply.succeeded()
+          && reply.end() < time
+          && (followsIngest || reply.versions().contains(version))) {
         return true;
       }
     }
@@ -119,10 +130,10 @@ if (ingest.reply().status() == 201) {
   }
 
   boolean isJson(String document) {
-return jsonDocuments.contains(document);
-}
+    return jsonDocuments.contains(document);
+  }
 
-String answer(Event.Ingest ingest, Question question) {
+  String answer(Event.Ingest ingest, Question question) {
     return question.answer(trees.computeIfAbsent(ingest.recipe(), Tree::new));
   }
 }

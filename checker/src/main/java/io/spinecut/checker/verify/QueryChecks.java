@@ -1,14 +1,15 @@
 package io.spinecut.checker.verify;
 
-import java.util.stream.Collectors;
 import io.spinecut.checker.history.Event;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Question;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import io.spinecut.checker.history.Promise;
-import io.spinecut.checker.model.Question;
-import io.spinecut.checker.history.Reply;
+import java.util.stream.Collectors;
+
 /** Checks everything that was said about each query ID. */
 final class QueryChecks {
   private final Facts facts;
@@ -18,7 +19,8 @@ final class QueryChecks {
   QueryChecks(Facts facts, Verdict verdict) {
     this.facts = facts;
     this.verdict = verdict;
-    cancels = facts.all(Event.Cancel.class).stream().collect(Collectors.groupingBy(Event.Cancel::id));
+    cancels =
+        facts.all(Event.Cancel.class).stream().collect(Collectors.groupingBy(Event.Cancel::id));
   }
 
   void run() {
@@ -32,7 +34,8 @@ final class QueryChecks {
   }
 
   private void checkId(List<Event.Query> requests) {
-    long submitted = requests.stream().mapToLong(query -> query.reply().start()).min().orElseThrow();
+    long submitted =
+        requests.stream().mapToLong(query -> query.reply().start()).min().orElseThrow();
     List<Event.Cancel> cancelled = cancels.getOrDefault(requests.getFirst().id(), List.of());
     Event.Query pinned = null;
     Event.Query answered = null;
@@ -46,7 +49,8 @@ final class QueryChecks {
         } else {
           verdict.require(
               Promise.ONCE,
-              reply.version() == pinned.reply().version() && text(reply).equals(text(pinned.reply())),
+              reply.version() == pinned.reply().version()
+                  && text(reply).equals(text(pinned.reply())),
               "its ID was pinned by " + pinned,
               query);
         }
@@ -57,13 +61,23 @@ final class QueryChecks {
           answered = query;
           verdict.count(Verifier.ANSWERED);
         } else {
-          verdict.require(Promise.ONCE, reply.answer().equals(answered.reply().answer()), "its ID had " + answered, query);
+          verdict.require(
+              Promise.ONCE,
+              reply.answer().equals(answered.reply().answer()),
+              "its ID had " + answered,
+              query);
         }
       } else if (answered != null && answered.reply().end() < reply.start()) {
-        boolean refused = reply.code().equals("QUERY_ID_IN_USE") && !text(query).equals(text(answered.reply()));
-        verdict.require(Promise.ONCE, reply.undecided() || refused, "the answer is forgotten: " + answered, query);
+        boolean refused =
+            reply.code().equals("QUERY_ID_CONFLICT") && !text(query).equals(text(answered.reply()));
+        verdict.require(
+            Promise.ONCE,
+            reply.undecided() || refused,
+            "the answer is forgotten: " + answered,
+            query);
       } else if (pinned != null && pinned.reply().end() < reply.start()) {
-        verdict.require(Promise.ONCE, !reply.code().equals("NO_SUCH_QUERY"), "the ID is forgotten", query);
+        verdict.require(
+            Promise.ONCE, !reply.code().equals("NO_SUCH_QUERY"), "the ID is forgotten", query);
       }
       if (Verifier.saysMissing(reply)) {
         checkMissing(query, submitted, pinned == null ? query.version() : pinned.reply().version());
@@ -71,7 +85,11 @@ final class QueryChecks {
     }
     for (Event.Cancel cancel : cancelled) {
       boolean wasCancelled = cancel.reply().body().path("state").asText().equals("cancelled");
-      verdict.require(Promise.ONCE, !wasCancelled || answered == null, "it was cancelled, yet has " + answered, cancel);
+      verdict.require(
+          Promise.ONCE,
+          !wasCancelled || answered == null,
+          "it was cancelled, yet has " + answered,
+          cancel);
     }
   }
 
@@ -83,12 +101,15 @@ final class QueryChecks {
     return query.question().text(facts.isJson(query.document()));
   }
 
-  private static boolean isExplained(Event.Query query, List<Event.Query> requests, List<Event.Cancel> cancels) {
+  private static boolean isExplained(
+      Event.Query query, List<Event.Query> requests, List<Event.Cancel> cancels) {
     long end = query.reply().end();
     return switch (query.reply().code()) {
       case "QUERY_CANCELLED" -> cancels.stream().anyMatch(cancel -> cancel.reply().start() < end);
-      case "QUERY_ID_IN_USE" ->
-          requests.stream().anyMatch(other -> other.reply().start() < end && !other.question().equals(query.question()));
+      case "QUERY_ID_CONFLICT" ->
+          requests.stream()
+              .anyMatch(other ->
+                  other.reply().start() < end && !other.question().equals(query.question()));
       case "NO_SUCH_QUERY" -> !query.put();
       default -> Verifier.saysMissing(query.reply());
     };
@@ -99,12 +120,18 @@ final class QueryChecks {
     if (query.version() == 0) {
       List<Long> certain = facts.certain(query.document(), submitted, query.reply().end());
       verdict.require(
-          Promise.FRESH, certain.isEmpty() || version >= certain.getLast(), "it came after versions " + certain, query);
+          Promise.FRESH,
+          certain.isEmpty() || version >= certain.getLast(),
+          "it came after versions " + certain,
+          query);
     } else {
       verdict.require(Promise.EXACT, version == query.version(), "it read another version", query);
     }
     verdict.require(
-        Promise.FRESH, !facts.wasRemoved(query.document(), version, submitted), "its version had been removed", query);
+        Promise.FRESH,
+        !facts.wasRemoved(query.document(), version, submitted),
+        "its version had been removed",
+        query);
   }
 
   private void checkExact(Event.Query query, List<Event.Query> requests) {
@@ -117,21 +144,34 @@ final class QueryChecks {
             .orElse(query)
             .question();
     Predicate<Event.Ingest> matches =
-        ingest -> facts.begun(ingest) < reply.end() && facts.answer(ingest, question).equals(reply.answer());
+        ingest ->
+            facts.begun(ingest) < reply.end()
+                && facts.answer(ingest, question).equals(reply.answer());
     Event.Ingest source = facts.acknowledged(query.document()).get(reply.version());
     if (source != null) {
-      verdict.require(Promise.EXACT, matches.test(source), "the answer is " + facts.answer(source, question), query);
+      verdict.require(
+          Promise.EXACT,
+          matches.test(source),
+          "the answer is " + facts.answer(source, question),
+          query);
     } else if (facts.unacknowledged(query.document()).stream().anyMatch(matches)) {
       verdict.count("answers from a version whose acknowledgement was lost");
     } else {
       boolean twice = facts.acknowledged(query.document()).values().stream().anyMatch(matches);
-      verdict.require(twice ? Promise.NO_SECOND_VERSION : Promise.EXACT, false, "no ingest made its version", query);
+      verdict.require(
+          twice ? Promise.NO_SECOND_VERSION : Promise.EXACT,
+          false,
+          "no ingest made its version",
+          query);
     }
   }
 
   private void checkMissing(Event.Query query, long submitted, long version) {
     List<Long> certain = facts.certain(query.document(), submitted, query.reply().end());
     verdict.require(
-        Promise.DURABLE, version == 0 ? certain.isEmpty() : !certain.contains(version), "there are versions " + certain, query);
+        Promise.DURABLE,
+        version == 0 ? certain.isEmpty() : !certain.contains(version),
+        "there are versions " + certain,
+        query);
   }
 }

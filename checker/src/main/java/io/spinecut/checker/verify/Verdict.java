@@ -1,12 +1,13 @@
 package io.spinecut.checker.verify;
 
+import io.spinecut.checker.history.Promise;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import io.spinecut.checker.history.Promise;
 import java.util.Set;
 import java.util.TreeMap;
+
 /** How often each promise was put to the test, and each time that it was broken. */
 public final class Verdict {
   private static final int SHOWN = 5;
@@ -38,14 +39,14 @@ public final class Verdict {
   public String toString() {
     StringBuilder text = new StringBuilder();
     counts.forEach((what, count) -> text.append("%8d %s%n".formatted(count, what)));
-    checks.forEach(
-        (promise, count) -> {
-          List<String> found = violations.getOrDefault(promise, List.of());
-          text.append("%-26s %8d checks, %d violations%n".formatted(promise.title(), count, found.size()));
-          for (String line : found.subList(0, Math.min(SHOWN, found.size()))) {
-            text.append("    ").append(line, 0, Math.min(line.length(), 1_200)).append('\n');
-          }
-        });
+    checks.forEach((promise, count) -> {
+      List<String> found = violations.getOrDefault(promise, List.of());
+      text.append(
+          "%-26s %8d checks, %d violations%n".formatted(promise.title(), count, found.size()));
+      for (String line : found.subList(0, Math.min(SHOWN, found.size()))) {
+        text.append("    ").append(line, 0, Math.min(line.length(), 1_200)).append('\n');
+      }
+    });
     return text.append(violations.isEmpty() ? "PASSED" : "FAILED").toString();
   }
 }

@@ -2,12 +2,13 @@ package io.spinecut.checker.verify;
 
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+
 /** Checks histories against the promises. It reads nothing but the history. */
 public final class Verifier {
   static final String ANSWERED = "queries answered";
@@ -26,18 +27,27 @@ public final class Verifier {
         case Event.Exchange exchange -> {
           Reply reply = exchange.reply();
           if (reply.status() == 0 || reply.status() >= 400) {
-            verdict.count(reply.status() == 0 ? "requests without a reply" : "replies " + reply.status() + " " + reply.code());
+            verdict.count(
+                reply.status() == 0
+                    ? "requests without a reply"
+                    : "replies " + reply.status() + " " + reply.code());
           }
         }
         case Event.Injection injection -> {
           verdict.count("faults");
           verdict.count("faults: " + injection.fault());
-          verdict.require(Promise.RUN_IS_MEANINGFUL, injection.fired(), "a fault did not fire", injection);
+          verdict.require(
+              Promise.RUN_IS_MEANINGFUL, injection.fired(), "a fault did not fire", injection);
         }
-        case Event.Observation seen -> verdict.require(seen.promise(), seen.kept(), "at " + seen.time(), seen.detail());
+        case Event.Observation seen ->
+            verdict.require(seen.promise(), seen.kept(), "at " + seen.time(), seen.detail());
       }
     }
-    verdict.require(Promise.RUN_IS_MEANINGFUL, verdict.counted(ANSWERED) > answered, "no query was answered", events.size() + " events");
+    verdict.require(
+        Promise.RUN_IS_MEANINGFUL,
+        verdict.counted(ANSWERED) > answered,
+        "no query was answered",
+        events.size() + " events");
   }
 
   public static Verdict verify(List<Path> files) throws IOException {
@@ -52,11 +62,16 @@ public final class Verifier {
   static void requireExplained(Verdict verdict, Event.Exchange exchange, boolean explained) {
     Reply reply = exchange.reply();
     if (reply.status() != 0 && reply.status() != 202 && !reply.succeeded()) {
-      verdict.require(Promise.ONLY_RETRYABLE_ERRORS, reply.undecided() || explained, "a final error with no cause", exchange);
+      verdict.require(
+          Promise.ONLY_RETRYABLE_ERRORS,
+          reply.undecided() || explained,
+          "a final error with no cause",
+          exchange);
     }
   }
 
   static boolean saysMissing(Reply reply) {
-    return reply.status() == 404 && Set.of("NO_SUCH_DOCUMENT", "NO_SUCH_VERSION").contains(reply.code());
+    return reply.status() == 404
+        && Set.of("NO_SUCH_DOCUMENT", "NO_SUCH_VERSION").contains(reply.code());
   }
 }

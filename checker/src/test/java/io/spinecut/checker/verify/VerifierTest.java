@@ -1,18 +1,20 @@
 package io.spinecut.checker.verify;
 
-import java.util.ArrayList;
-import io.spinecut.checker.history.Event;
-import java.io.IOException;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.history.Reply;
-import org.junit.jupiter.api.Test;
 import io.spinecut.checker.model.Tree;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Each test spoils a good history in one way, and expects exactly that promise to be named. */
 class VerifierTest {
   private static final Question QUESTION = new Question(Question.Kind.UP_AND_DOWN, 0);
@@ -120,7 +122,8 @@ class VerifierTest {
 
   @Test
   void findsAForgottenId() {
-    events.add(new Event.Query("d", "first", QUESTION, 0, false, error(404, "NO_SUCH_QUERY", false)));
+    events.add(
+        new Event.Query("d", "first", QUESTION, 0, false, error(404, "NO_SUCH_QUERY", false)));
     assertBroken(Promise.ONCE);
   }
 
@@ -178,7 +181,9 @@ class VerifierTest {
   }
 
   private void ingest(int content, long version) {
-    events.add(new Event.Ingest("d", "key" + content, recipe(content), reply(201, "'version': " + version)));
+    events.add(
+        new Event.Ingest(
+            "d", "key" + content, recipe(content), reply(201, "'version': " + version)));
   }
 
   private void query(String id, long version, Reply reply) {
@@ -199,7 +204,12 @@ class VerifierTest {
   private Reply reply(int status, String fields) {
     try {
       time += 10;
-      return new Reply("c1", time, time + 5, status, new ObjectMapper().readTree("{" + fields.replace('\'', '"') + "}"));
+      return new Reply(
+          "c1",
+          time,
+          time + 5,
+          status,
+          new ObjectMapper().readTree("{" + fields.replace('\'', '"') + "}"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
