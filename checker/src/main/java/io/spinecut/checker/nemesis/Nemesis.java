@@ -1,5 +1,7 @@
 package io.spinecut.checker.nemesis;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
@@ -35,7 +37,9 @@ public final class Nemesis {
   private final List<Fault> kinds;
   private final Deque<Fault> deck = new ArrayDeque<>();
 
-  private record Blow(Fault fault, Machine machine, long start, Injector.Injected injected) {}
+  private final Set<Node> exited = new HashSet<>();
+
+private record Blow(Fault fault, Machine machine, long start, Injector.Injected injected) {}
 
   public Nemesis(Rig rig, Workload workload, List<Fault> kinds, long seed) {
     this.rig = rig;
@@ -163,10 +167,11 @@ public final class Nemesis {
     for (Machine machine : rig.machines()) {
       for (Node node : machine.nodes()) {
         if (node.hasExited()) {
-          history.observe(
-              Promise.RECOVERS_UNATTENDED, false, node + " exited by itself; see its log");
+          if (exited.add(node)) {
+history.observe(Promise.RECOVERS_UNATTENDED, false, node + " exited by itself; see its log");
+}
           node.start();
-          Thread.sleep(5_000);
+return Optional.of(node + " had exited");
         }
       }
     }
