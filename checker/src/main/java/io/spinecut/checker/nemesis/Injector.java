@@ -98,7 +98,7 @@ final class Injector {
     machine.kill();
     int files = Copies.files(machine.disk()).size();
     Shell.run("rm", "-rf", machine.voter().dir(), machine.worker().dir());
-settle(machine.disk());
+    settle(machine.disk());
     return new Injected(
         files > 0 && Copies.files(machine.disk()).isEmpty(),
         files + " files deleted",
@@ -106,13 +106,13 @@ settle(machine.disk());
   }
 
   /** Syncs the checker's own changes, which a later power loss must not undo in part. */
-private static void settle(Path disk) throws IOException, InterruptedException {
-if (Isolation.isActive()) {
-Shell.run("sync", "--file-system", disk);
-}
-}
+  private static void settle(Path disk) throws IOException, InterruptedException {
+    if (Isolation.isActive()) {
+      Shell.run("sync", "--file-system", disk);
+    }
+  }
 
-/** Copies the machine's folders as a snapshot of its disk would: at one instant. */
+  /** Copies the machine's folders as a snapshot of its disk would: at one instant. */
   void snapshot(Machine machine) throws IOException, InterruptedException {
     Path snapshot = snapshotOf(machine);
     Shell.run("rm", "-rf", snapshot);
@@ -152,10 +152,10 @@ Shell.run("sync", "--file-system", disk);
   }
 
   private Injected flipWorkerBits(Machine machine) throws IOException, InterruptedException {
-// A worker that was away has given up its copies, and gets new ones only by and by.
-for (int tries = 0; tries < 60 && Copies.storedFiles(machine).size() < 6; tries++) {
-Thread.sleep(500);
-}
+    // A worker that was away has given up its copies, and gets new ones only by and by.
+    for (int tries = 0; tries < 60 && Copies.storedFiles(machine).size() < 6; tries++) {
+      Thread.sleep(500);
+    }
     List<Path> files = new ArrayList<>(Copies.storedFiles(machine));
     Collections.shuffle(files, new Random(random.nextLong()));
     int flipped = flip(files.subList(0, Math.ceilDiv(files.size(), 3)), Long.MAX_VALUE);
@@ -177,7 +177,7 @@ Thread.sleep(500);
         () -> {
           voter.kill();
           Shell.run("rm", "-rf", voter.dir());
-settle(voter.dir().resolveSibling(""));
+          settle(voter.dir().resolveSibling(""));
           voter.start();
         });
   }
@@ -263,7 +263,7 @@ settle(voter.dir().resolveSibling(""));
             + " bytes free",
         () -> {
           Files.delete(filler);
-settle(machine.disk());
+          settle(machine.disk());
           machine.start();
         });
   }

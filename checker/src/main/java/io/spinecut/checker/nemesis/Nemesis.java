@@ -1,7 +1,5 @@
 package io.spinecut.checker.nemesis;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
@@ -18,9 +16,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +39,7 @@ public final class Nemesis {
 
   private final Set<Node> exited = new HashSet<>();
 
-private record Blow(Fault fault, Machine machine, long start, Injector.Injected injected) {}
+  private record Blow(Fault fault, Machine machine, long start, Injector.Injected injected) {}
 
   public Nemesis(Rig rig, Workload workload, List<Fault> kinds, long seed) {
     this.rig = rig;
@@ -168,10 +168,11 @@ private record Blow(Fault fault, Machine machine, long start, Injector.Injected 
       for (Node node : machine.nodes()) {
         if (node.hasExited()) {
           if (exited.add(node)) {
-history.observe(Promise.RECOVERS_UNATTENDED, false, node + " exited by itself; see its log");
-}
+            history.observe(
+                Promise.RECOVERS_UNATTENDED, false, node + " exited by itself; see its log");
+          }
           node.start();
-return Optional.of(node + " had exited");
+          return Optional.of(node + " had exited");
         }
       }
     }

@@ -28,6 +28,7 @@ public final class Voter implements AutoCloseable {
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final VoterConfig config;
+  private final SpareMetadata spare;
   private final Replica replica;
   private final Seating seating;
   private final VoterService service;
@@ -38,7 +39,10 @@ public final class Voter implements AutoCloseable {
     this.config = config;
     VoterFolder folder = new VoterFolder(config);
     folder.loadLibrary();
+    spare = folder.spareMetadata();
+    spare.repair();
     replica = new Replica(config, folder, channels);
+    spare.refresh();
     seating = new Seating(replica, channels);
     service = new VoterService(replica, seating, folder.scratch());
     watcher = Thread.ofVirtual().name("voter-watcher").unstarted(() -> watch(onStop));
@@ -116,6 +120,7 @@ public final class Voter implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(WATCH_MILLIS);
+        spare.refresh();
         Optional<String> failure = replica.failure();
         if (failure.isPresent() && !Thread.currentThread().isInterrupted()) {
           onStop.accept("Voter " + config.name() + " has stopped: " + failure.get() + ".");

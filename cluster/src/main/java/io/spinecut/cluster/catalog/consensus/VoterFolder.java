@@ -48,6 +48,10 @@ final class VoterFolder {
     return raft().resolve(Replica.GROUP.getUuid().toString()).resolve("sm");
   }
 
+  SpareMetadata spareMetadata() {
+    return new SpareMetadata(snapshots().resolveSibling("current"), dir);
+  }
+
   Path scratch() {
     return dir.resolve("scratch");
   }

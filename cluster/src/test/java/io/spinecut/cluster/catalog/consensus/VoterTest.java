@@ -66,6 +66,27 @@ class VoterTest {
   }
 
   @Test
+  void votersWhoseMetadataAFullDiskEmptiedStartAgain() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      registerWorkers(voters.catalog(), 3);
+      ingest(voters.catalog(), "doc");
+      voters.awaitCaughtUp(ALL);
+      voters.stopAll();
+      for (int voter : ALL) {
+        Path current = new VoterFolder(voters.config(voter)).snapshots().resolveSibling("current");
+        for (String name : new String[] {"raft-meta", "raft-meta.conf"}) {
+          Files.delete(current.resolve(name));
+          Files.createFile(current.resolve(name));
+        }
+      }
+
+      voters.start(ALL);
+
+      assertThat(ingest(voters.catalog(), "doc").getNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void aVoterThatMissedThePurgedLogGetsASnapshotAndKeepsIt() {
     try (Voters voters = new Voters(dir, 40).found()) {
       Catalog catalog = voters.catalog();
