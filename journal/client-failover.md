@@ -20,3 +20,7 @@ coordinator adopt it in turn.
 
 `rm` is the one request that isn't safe to repeat: a late duplicate could remove a version stored
 after the first had been acknowledged. It fails over only if the connection was never made.
+
+**Measured** with `bench busy-hour --size 50MB --fault pause-coordinator,…` on 8 cores of a heavily
+loaded 32-core AMD EPYC VM, two runs: the worst extra wait was 604 and 766 ms with a coordinator
+paused, and 105 and 170 ms with one killed.

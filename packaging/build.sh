@@ -63,8 +63,8 @@ run_maven() {
   touch "$root/target/build.started"
   build=$(sources_checksum)
   lib=$dist/$build
-  if ! JAVA_HOME=$jdk MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
-    mvn -f "$root/pom.xml" -B -q -T2 -Dquick -Dmaven.test.skip -Ddist package \
+  if ! (cd "$root" && JAVA_HOME=$jdk MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
+    mvn -B -q -T2 -Dquick -Dmaven.test.skip -Ddist package) \
     </dev/null >"$log" 2>&1; then
     grep -a ERROR "$log" | head -n 10 >&2 || true
     echo "spinecut: the build failed; see $log. SPINECUT_NO_BUILD=1 runs the last good one." >&2

@@ -1,5 +1,6 @@
 package io.spinecut.bench;
 
+import io.spinecut.cli.launch.JvmSizing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +34,9 @@ class BenchTest {
   @Timeout(600)
   void measuresARunningClusterThroughAFaultAndLeavesItAsItWas()
       throws IOException, InterruptedException {
-    try (var temporary = TemporaryCluster.start(folder, ClusterPlan.ofWorkers(4).withoutWarmup())) {
+    var quickStart = new JvmSizing(2, 0, JvmSizing.DEFAULT_WORKER_HEAP_BYTES, List.of("-XX:TieredStopAtLevel=1"));
+ClusterPlan plan = ClusterPlan.ofWorkers(4).withSizing(quickStart).withoutWarmup();
+try (var temporary = TemporaryCluster.start(folder, plan)) {
       Path dir = temporary.cluster().group().dir();
       bench(dir, "shapes --shapes chain --ingest-only");
       List<String> shapes = bench(dir, "shapes --shapes balanced,chain --runs 1 --warmups 0");

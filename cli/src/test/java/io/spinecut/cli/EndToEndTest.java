@@ -30,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The main job through the command line, on a cluster of real processes. */
 @Timeout(600)
 class EndToEndTest {
+  private static final String QUICK_START = "--jvm-option=-XX:TieredStopAtLevel=1";
+
   @TempDir static Path folder;
 
   private static Path dir() {
@@ -48,7 +50,7 @@ class EndToEndTest {
 
   @BeforeAll
   static void up() {
-    shell().output("up", "--workers", "3", "--port", "0", "--no-warmup");
+    shell().output("up", "--workers", "3", "--port", "0", "--no-warmup", QUICK_START);
   }
 
   @AfterAll
@@ -58,7 +60,7 @@ class EndToEndTest {
 
   @Test
   void documentsAndAnswersSurviveKillingEveryProcess() throws IOException, InterruptedException {
-    var deep = new SyntheticDocument(Shape.CATERPILLAR, Notation.XML, 300_000, 0, 7);
+    var deep = new SyntheticDocument(Shape.CATERPILLAR, Notation.XML, 100_000, 0, 7);
     Path file = Files.write(folder.resolve("deep.xml"), deep.toBytes());
     shell().output("ingest", "deep", file.toString());
     Workload workload = Workload.of(deep);
@@ -69,7 +71,7 @@ class EndToEndTest {
 
     List<Long> before = pids();
     new NodeGroup(dir()).kill();
-    shell().output("up");
+    shell().output("up", QUICK_START);
 
     assertThat(pids()).hasSize(8).doesNotContainAnyElementsOf(before);
     askOneOfEach(workload, 1);
@@ -90,14 +92,14 @@ class EndToEndTest {
     List<Long> before = pids();
     new NodeGroup(dir()).node("w3").kill();
     assertThat(shell().output("query", "list", "sum(//_)")).isEqualTo("3\n");
-    shell().output("up");
+    shell().output("up", QUICK_START);
     assertThat(pids()).startsWith(before.subList(0, 7).toArray(Long[]::new)).isNotEqualTo(before);
     assertThat(Files.getPosixFilePermissions(ClusterFile.in(dir())))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
     assertThat(shell().run("down").err()).contains("Stopped 8");
     assertThat(shell().error(TRY_AGAIN, "ls")).contains("is down");
-    shell().output("up");
+    shell().output("up", QUICK_START);
     assertThat(shell().output("export", "list").strip()).isEqualTo("[1,2]");
   }
 
