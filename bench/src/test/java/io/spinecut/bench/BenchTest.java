@@ -1,11 +1,11 @@
 package io.spinecut.bench;
 
-import io.spinecut.cli.launch.JvmSizing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.launch.ClusterPlan;
+import io.spinecut.cli.launch.JvmSizing;
 import io.spinecut.cli.launch.TemporaryCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,9 +34,11 @@ class BenchTest {
   @Timeout(600)
   void measuresARunningClusterThroughAFaultAndLeavesItAsItWas()
       throws IOException, InterruptedException {
-    var quickStart = new JvmSizing(2, 0, JvmSizing.DEFAULT_WORKER_HEAP_BYTES, List.of("-XX:TieredStopAtLevel=1"));
-ClusterPlan plan = ClusterPlan.ofWorkers(4).withSizing(quickStart).withoutWarmup();
-try (var temporary = TemporaryCluster.start(folder, plan)) {
+    var quickStart =
+        new JvmSizing(
+            2, 0, JvmSizing.DEFAULT_WORKER_HEAP_BYTES, List.of("-XX:TieredStopAtLevel=1"));
+    ClusterPlan plan = ClusterPlan.ofWorkers(4).withSizing(quickStart).withoutWarmup();
+    try (var temporary = TemporaryCluster.start(folder, plan)) {
       Path dir = temporary.cluster().group().dir();
       bench(dir, "shapes --shapes chain --ingest-only");
       List<String> shapes = bench(dir, "shapes --shapes balanced,chain --runs 1 --warmups 0");

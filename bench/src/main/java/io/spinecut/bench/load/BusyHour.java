@@ -32,7 +32,7 @@ final class BusyHour {
 
   private static final double LATE_SECONDS = 0.1;
 
-private record Kind(Shape shape, Notation notation) {}
+  private record Kind(Shape shape, Notation notation) {}
 
   /** The most popular is the largest, and has the shape that is hardest to cut. */
   private static final List<Kind> BY_POPULARITY =
@@ -158,9 +158,10 @@ private record Kind(Shape shape, Notation notation) {}
       sleepUntil(planned);
       double from = now();
       fault.inject(victim);
-if (from - planned > LATE_SECONDS) {
-  terminal.println(fault + " came late, after the queries meant to meet it: raise --seconds.");
-}
+      if (from - planned > LATE_SECONDS) {
+        terminal.println(
+            fault + " came late, after the queries meant to meet it: raise --seconds.");
+      }
       try {
         sleepUntil(from + options.faultSeconds);
         injected.add(new Injected(fault, victim.id(), from, now()));
