@@ -120,6 +120,10 @@ final class UploadTest {
             () -> client.ingest(Upload.of("d", "xml", new Counted(edited, _ -> {})).withId("key")))
         .isInstanceOfSatisfying(
             ApiException.class, e -> assertThat(e.code()).isEqualTo("SOURCE_CHANGED"));
+    byte[] dtd = "<!ATTLIST a x CDATA 'y'>".getBytes(UTF_8);
+    assertThatThrownBy(() ->
+            client.ingest(new Upload("key", "d", "xml", new Counted(source, _ -> {}), dtd, null)))
+        .hasMessageContaining("another format or DTD");
     assertThatThrownBy(() -> rig.client("eve").call(new Request("GET", "uploads", id)))
         .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(404));
 

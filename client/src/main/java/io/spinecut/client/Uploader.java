@@ -16,6 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,11 @@ final class Uploader {
 
   DocumentVersion send() {
     Request begin = new Request("POST", "uploads").parameter("document", upload.document());
+    if (upload.dtd() != null) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(upload.dtd());
+      begin.parameter("dtdCrc32c", checksum.getValue());
+    }
     SavedRanges saved = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
     verify(saved);
     try {

@@ -54,7 +54,8 @@ public final class UploadRoutes {
 
   private void begin(Context context, Caller caller) {
     String document = Objects.requireNonNullElse(context.queryParam("document"), "");
-    UploadStatus status = uploads.begin(request(context, caller, document, 0));
+    int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", 0xffff_ffffL).orElse(0);
+    UploadStatus status = uploads.begin(request(context, caller, document, 0), dtdChecksum);
     ApiServer.audit(context, "document", document);
     ApiServer.audit(context, "upload", status.upload());
     Json.reply(context, 200, json(status));

@@ -23,8 +23,10 @@ import java.util.stream.IntStream;
 
 /** Ingest in reverse: streams a version back as text, reading its chunks from the workers. */
 public final class Exports {
-  private static final Duration HOLD = Duration.ofHours(1);
-  private static final long RENEW_NANOS = Duration.ofMinutes(1).toNanos();
+  /** Short, because a removed version's space isn't freed until its last hold has ended. */
+  private static final Duration HOLD = Duration.ofMinutes(1);
+
+  private static final long RENEW_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** The walk goes back to a chunk for the closes of its pieces, as a rule to a recent one. */
   private static final int KEPT_CHUNKS = 4;

@@ -39,6 +39,10 @@ final class OpenUpload {
     return Format.parse(source.getFormat());
   }
 
+  int dtdChecksum() {
+    return source.getDtdChecksum();
+  }
+
   long sizeHint() {
     return source.getSizeHint();
   }

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,7 @@ public final class Uploads {
 
   /** Stores a whole source, compressed or not, and returns once it is on three machines. */
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
-    Upload record = open(request);
+    Upload record = open(request, dtd == null ? 0 : checksum(dtd));
     if (record.hasVersion()) {
       return record.getVersion();
     }
@@ -126,16 +127,28 @@ public final class Uploads {
     }
   }
 
-  /** Opens the upload with the request's key, or finds it again. */
+  /** Opens the upload with the request's key, or finds it again. It has no external DTD. */
   public UploadStatus begin(Request request) {
-    return status(open(request));
+    return begin(request, 0);
   }
 
-  private Upload open(Request request) {
+  /** The same, given the CRC-32C of the external DTD, so that a resume can't bring another. */
+  public UploadStatus begin(Request request, int dtdChecksum) {
+    return status(open(request, dtdChecksum));
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
+  private Upload open(Request request, int dtdChecksum) {
     var source =
         SourceDescription.newBuilder()
             .setFormat(request.format().toString())
-            .setSizeHint(request.sizeHint());
+            .setSizeHint(request.sizeHint())
+            .setDtdChecksum(dtdChecksum);
     Upload record =
         catalog.beginUpload(
             request.user(),
@@ -145,12 +158,12 @@ public final class Uploads {
             ByteString.copyFrom(Envelope.wrap(source.build())),
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     if (!record.hasVersion()) {
-      Format first = new OpenUpload(catalog, record).format();
-      if (first != request.format()) {
+      OpenUpload first = new OpenUpload(catalog, record);
+      if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum) {
         throw new SpinecutException(
             Kind.CONFLICT,
             "SOURCE_CHANGED",
-            "this ID belongs to an upload in " + first + "; use another");
+            "this ID was begun with another format or DTD; use another ID");
       }
       services.peers().view().refresh();
     }
