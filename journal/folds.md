@@ -1,0 +1,50 @@
+# Users' recursive functions
+
+**The problem.** A plain recursive function must run on a 300-million-level chain in parallel, so the
+compiler has to find a constant-size form of "this node, with one child unknown".
+
+## The form
+
+A node has a few *totals* over its children, and gives its parent a *term* for each. If every term is
+linear in the totals over one semiring, a node is a small matrix whose cells are ordinary columns, made by
+the ordinary vectorized operators from anything that doesn't recurse. So the recursive kernel knows nothing
+about XPath, and is the same for all queries with the same pattern of non-zero cells.
+
+- Min-plus is max-plus negated, so the compiler carries a sign and there is one kernel.
+- An absent value is minus infinity, which is right for `+` and `max`. It is wrong for `sum`, which skips
+  an absent term: that isn't linear. So presence is solved first, as a Boolean recursion if it has to be,
+  and then gates the coefficients.
+- Booleans aren't restricted to the Boolean semiring. With at most four totals, a truth table fits in a long,
+  and any function will do, NOT and XOR included.
+- `f($n/left) + f($n/right)` has degree two in the totals, yet is linear in each child. Sums over children
+  that are provably different are merged into one total.
+
+## The kernel
+
+We considered finding a spine's matrix by running the plain kernel on basis vectors. That repeats the spine
+once for each total, so a chain could never be within twice a balanced tree. We generate the loop instead,
+with `java.lang.classfile`: unrolled over totals and cells, with the spine's matrix in local variables.
+
+That was still the top of the profile on a JSON caterpillar, at 44% of Q6: the path `c/_` doubles the totals
+to four, and a spine row then updates 20 cells. Two changes followed:
+
+- Leaves that give nothing aren't visited. In JSON they are most rows.
+- Products of max-plus matrices soon have rank one. After 256 rows we test whether the columns differ only
+  by constants, and from then on carry two columns, however many totals there are.
+
+The second is an observation, not a guarantee: a fold whose columns never run parallel pays for all of them.
+
+## What we could not admit
+
+| Recursion | Why |
+|---|---|
+| `2 * sum($n/*/f(.))`, or a child's result used twice | the result has as many digits as the chain has levels |
+| a variable multiplier, or division | the same, and rounding would depend on the cut |
+| `max` and `min` together, as in minimax | a spine is then a clamp, which does compose, but not as a matrix over one semiring. It would be a third kind of fold |
+| comparing a recursive number to choose a branch | a spine becomes a step function with a step for each level |
+| a diameter that recurses on heights and diameters in one cycle | two results of one child are added. As two functions, one calling the other, it is accepted |
+| an accumulating argument | it is a downward scan, which `ancestor::` already gives |
+| `f($n/*[1]) + f($n/*[2])` | it is linear, but we can't prove that the two positions differ. One sum with an `if` on the position is accepted |
+
+NaN inside a recursion is an error. Carrying it would take a Boolean recursion beside every numeric one,
+even on clean data, since a blank value is NaN under `+`.
