@@ -10,11 +10,6 @@ import java.util.List;
 
 /** An accepted query, which can run on any document. It is immutable. */
 public final class Query {
-  /**
-   * A profile that rules nothing out. The plan made with it is the longest that the query can have.
-   */
-  private static final Profile ANY_DOCUMENT = Recipe.profile(_ -> true);
-
   /** An answer, the supersteps that it took, and advice for the user. */
   public record Result(Answer answer, int supersteps, List<String> hints) {}
 
@@ -29,7 +24,7 @@ public final class Query {
   /** Throws if the query is malformed, past a limit, or can't run in linear time. */
   public static Query parse(String text) {
     Query query = new Query(text);
-    var _ = query.plan(ANY_DOCUMENT, Page.FIRST);
+    var _ = new Plan(query.compiler.forAnyDocument(), Page.FIRST);
     return query;
   }
 
@@ -39,7 +34,7 @@ public final class Query {
 
   /** The most that the query takes, on any document. */
   public String explain() {
-    return explain(ANY_DOCUMENT);
+    return Explanation.of(new Plan(compiler.forAnyDocument(), Page.FIRST));
   }
 
   /** What the query takes on one document, whose profile may let it leave out checks and passes. */

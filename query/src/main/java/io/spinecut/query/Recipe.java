@@ -53,7 +53,7 @@ record Recipe(Plan plan, byte[] bytes) {
   }
 
   /** A profile that hands every question to one function. */
-  static Profile profile(Predicate<Predicate<Profile>> answerer) {
+  private static Profile profile(Predicate<Predicate<Profile>> answerer) {
     return new Profile() {
       @Override
       public boolean mayOccur(LabelTest test) {

@@ -37,6 +37,24 @@ public final class ChosenTexts extends Texts {
   }
 
   @Override
+  public int codes(long[] rows, int[] into) {
+    long[] first = scratch.and(rows, mask);
+    long[] rest = scratch.andNot(rows, mask);
+    if (scratch.isEmpty(first) || scratch.isEmpty(rest)) {
+      return (scratch.isEmpty(first) ? others : chosen).codes(rows, into);
+    }
+    int[] codes = scratch.ints();
+    int offset = chosen.codes(first, into);
+    int bound = offset < 0 ? -1 : others.codes(rest, codes);
+    for (int row = scratch.next(rest, 0);
+        bound >= 0 && row >= 0;
+        row = scratch.next(rest, row + 1)) {
+      into[row] = offset + codes[row];
+    }
+    return bound < 0 ? -1 : offset + bound;
+  }
+
+  @Override
   public Numbers numbers(long[] rows) {
     return NumberMath.choose(
         mask, chosen.numbers(scratch.and(rows, mask)), others.numbers(scratch.andNot(rows, mask)));

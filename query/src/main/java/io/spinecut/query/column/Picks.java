@@ -4,6 +4,7 @@ import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param positions asked for only if some row is valid
  */
-public record Picks(long[] valid, Supplier<Numbers> positions, LongFunction<Picked> lookup) {
+public record Picks(
+    long[] valid,
+    Supplier<Numbers> positions,
+    LongFunction<Picked> lookup,
+    @Nullable Provenance provenance) {
+  /** Where the strings are: in one column of this tile, but for a few nodes known by a boundary. */
+  public record Provenance(Supplier<Texts> texts, long[] visitors) {
+    /** The index among the visitors of the node at a position, or -1. */
+    public int visitor(long position) {
+      int index = visitors.length - 1;
+      while (index >= 0 && visitors[index] != position) {
+        index--;
+      }
+      return index;
+    }
+
+    public Provenance with(LongStream more) {
+      return new Provenance(texts, LongStream.concat(LongStream.of(visitors), more).toArray());
+    }
+  }
+
+  public Picks(long[] valid, Supplier<Numbers> positions, LongFunction<Picked> lookup) {
+    this(valid, positions, lookup, null);
+  }
+
   /** A node and its values. */
   public record Picked(long position, Slice text, @Nullable BigDecimal number) {}
 

@@ -66,12 +66,12 @@ public final class StoredTexts extends Texts {
   }
 
   @Override
-  public int codes(int[] into) {
+  public int codes(long[] rows, int[] into) {
     int bound = column == null ? 0 : column.codes(into);
     if (bound < 0) {
       return -1;
     }
-    long[] absent = scratch.andNot(scratch.all(), present());
+    long[] absent = scratch.andNot(rows, present());
     for (int row = scratch.next(absent, 0); row >= 0; row = scratch.next(absent, row + 1)) {
       into[row] = bound;
     }

@@ -78,7 +78,7 @@ public abstract class Texts {
       }
 
       @Override
-      public int codes(int[] into) {
+      public int codes(long[] rows, int[] into) {
         System.arraycopy(codes, 0, into, 0, scratch.rows());
         return bound;
       }
@@ -115,8 +115,8 @@ public abstract class Texts {
       }
 
       @Override
-      public int codes(int[] into) {
-        return source.codes(into);
+      public int codes(long[] rows, int[] into) {
+        return source.codes(rows, into);
       }
     };
   }
@@ -157,10 +157,10 @@ public abstract class Texts {
   }
 
   /**
-   * If strings repeat, writes a code for every row and returns a bound on the codes; rows with the
-   * same code have the same string. Otherwise returns -1.
+   * If strings repeat, writes a code for each of the rows and returns a bound on the codes; rows
+   * with the same code have the same string. Otherwise returns -1.
    */
-  public int codes(int[] into) {
+  public int codes(long[] rows, int[] into) {
     return -1;
   }
 

@@ -175,12 +175,19 @@ final class Compilation {
     return start.replaceAll("\\p{Cc}", " ") + (start.length() < text.length() ? "..." : "");
   }
 
-  /** Translates something whose errors are checked elsewhere. */
-  <T> T withoutChecks(Supplier<T> part) {
-    int before = checks.size();
-    T translated = part.get();
-    checks.subList(before, checks.size()).clear();
-    return translated;
+  int checkCount() {
+    return checks.size();
+  }
+
+  /**
+   * Takes back the checks after the first so many, and returns the constant that says if any fails.
+   */
+  Mask withdrawChecks(int kept) {
+    List<Output.Check> later = checks.subList(kept, checks.size());
+    Mask failing =
+        later.stream().map(check -> Mask.of(check.failing()).any()).reduce(Mask.NONE, Mask::or);
+    later.clear();
+    return failing;
   }
 
   List<Output.Check> checks() {

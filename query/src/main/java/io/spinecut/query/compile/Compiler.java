@@ -49,6 +49,11 @@ public final class Compiler {
     return DeepStack.run(text, () -> new Compiler(Parser.parse(text)));
   }
 
+  /** The operators for a document about which nothing is known: the most that the query needs. */
+  public Output forAnyDocument() {
+    return general;
+  }
+
   /** The operators for one document. They depend only on the answers that the profile gives. */
   public Output compile(Profile profile) {
     return DeepStack.run(program.source().text(), () -> specialize(profile));

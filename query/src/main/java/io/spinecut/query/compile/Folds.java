@@ -50,14 +50,19 @@ final class Folds {
 
   private Atom call(Context context, int function, Nodes node) {
     // The value is worked out for all nodes, which is the same for every call. Errors only count
-    // where this call can get to.
-    Atom there = compilation.withoutChecks(() -> onEveryNode(function));
-    Mask starts = context.enter(node).live();
-    Context reached = rows(starts.or(cycle.entered().and(starts.scan(Axis.ANCESTOR))));
-    var _ =
-        givesBooleans
-            ? bodies(reached, new Formulas(cycle)::body)
-            : bodies(reached, new Terms(cycle)::body);
+    // where this call can get to, which takes passes to find: those do nothing on clean data.
+    int checks = compilation.checkCount();
+    Atom there = onEveryNode(function);
+    Mask suspect = compilation.withdrawChecks(checks);
+    if (!suspect.isNone()) {
+      Mask starts = suspect.and(context.enter(node).live());
+      Context reached =
+          rows(suspect.and(starts.or(cycle.entered().and(starts.scan(Axis.ANCESTOR)))));
+      var _ =
+          givesBooleans
+              ? bodies(reached, new Formulas(cycle)::body)
+              : bodies(reached, new Terms(cycle)::body);
+    }
     if (node.route().links().isEmpty()) {
       return there;
     }

@@ -57,7 +57,12 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
         List.of(axis),
         List.of(marks, Nodes.PARENTS),
         (frame, rows) -> {
-          long[] marked = frame.among(frame.get(Nodes.PARENTS), marks);
+          // Stored marks, such as the document node's, are often absent: no need for the shape
+          // then.
+          long[] marked =
+              marks instanceof Filter
+                  ? frame.among(frame.get(Nodes.PARENTS), marks)
+                  : frame.get(marks);
           if (frame.scratch().isEmpty(marked)) {
             Arrays.fill(rows, 0);
           } else {

@@ -92,7 +92,7 @@ final class FieldReader {
       }
       int count =
           switch (field.cases().get(at)) {
-            case Field.StringCase it -> frame.get(it.column()).codes(codes);
+            case Field.StringCase it -> frame.get(it.column()).codes(mask, codes);
             case Field.NumberCase it -> frame.get(it.column()).codes(mask, codes);
             default -> -1;
           };

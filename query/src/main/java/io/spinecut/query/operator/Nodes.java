@@ -110,8 +110,25 @@ public final class Nodes {
 
   /** Fragments and the hole share the position of the node after them, so a node is the last. */
   static int lastAtMost(long[] ascending, int rows, long wanted) {
-    int row = 0;
-    for (int left = rows; left > 1; left -= left >>> 1) {
+    return search(ascending, 0, rows, wanted);
+  }
+
+  /** The same, in time that grows with the distance from a guess. */
+  static int lastAtMost(long[] ascending, int rows, long wanted, int guess) {
+    int from = guess;
+    for (int step = 1; from > 0 && ascending[from] > wanted; step *= 2) {
+      from = Math.max(from - step, 0);
+    }
+    int span = 1;
+    for (; from + span < rows && ascending[from + span] <= wanted; span *= 2) {
+      from += span;
+    }
+    return search(ascending, from, Math.min(span, rows - from), wanted);
+  }
+
+  private static int search(long[] ascending, int from, int count, long wanted) {
+    int row = from;
+    for (int left = count; left > 1; left -= left >>> 1) {
       int probe = row + (left >>> 1);
       row = ascending[probe] <= wanted ? probe : row;
     }

@@ -14,6 +14,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The first or last node in document order, with what it carries. */
 enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
@@ -75,7 +76,13 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           return inside.isPresent() && inside.get().position() == position
               ? inside.get()
               : picks.lookup().apply(position);
-        });
+        },
+        picks.provenance() == null
+            ? null
+            : picks
+                .provenance()
+                .with(
+                    Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position)));
   }
 
   private static Optional<BigDecimal> position(Optional<Picked> picked) {

@@ -32,7 +32,10 @@ public final class Picking {
         List.of(mask, text, number, Nodes.POSITION),
         frame ->
             new Picks(
-                frame.get(mask), () -> frame.get(Nodes.POSITION), lookup(frame, text, number)));
+                frame.get(mask),
+                () -> frame.get(Nodes.POSITION),
+                lookup(frame, text, number),
+                new Picks.Provenance(() -> frame.get(text), new long[0])));
   }
 
   private static LongFunction<Picked> lookup(
@@ -57,7 +60,11 @@ public final class Picking {
         List.of(mask, input),
         frame -> {
           Picks picks = frame.get(input);
-          return new Picks(frame.among(picks.valid(), mask), picks.positions(), picks.lookup());
+          return new Picks(
+              frame.among(picks.valid(), mask),
+              picks.positions(),
+              picks.lookup(),
+              picks.provenance());
         });
   }
 
@@ -84,15 +91,8 @@ public final class Picking {
         "picked text",
         List.of(),
         List.of(input),
-        frame -> {
-          Picks picks = frame.get(input);
-          Texts.Reader reader =
-              (row, into) -> {
-                Slice text = Bits.get(picks.valid(), row) ? picks.get(row).text() : into.clear();
-                into.set(text.bytes(), text.start(), text.end());
-              };
-          return Texts.of(frame.scratch(), reader, input.scope() == Operator.Scope.CONSTANT);
-        });
+        frame ->
+            new PickedTexts(frame, frame.get(input), input.scope() == Operator.Scope.CONSTANT));
   }
 
   /** The number carried to each row of the guard. */
