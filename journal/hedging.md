@@ -1,0 +1,78 @@
+# Hedging: silence, projection and learned speeds
+
+## The problem
+
+A superstep ends with its slowest worker, so one sick worker in sixteen is in every query's wait. A killed
+worker is easy, because its connection resets. A paused or slow one looks like a worker with a long task,
+and tasks range from a millisecond to seconds. No one timeout suits both.
+
+## The options
+
+All are settings of `HedgePolicy`, run through the real scheduler and task queue on a simulated clock:
+16 workers of one thread, 600 queries at random times, supersteps of about 48 ms.
+
+    mvn -Dquick -pl cluster -am test -Dtest=HedgePolicyTest -Dsurefire.failIfNoSpecifiedTests=false -Dspinecut.compare=true
+
+- **None:** wait, and treat all workers as equal.
+- **Speeds:** give slower workers less, by a moving average. No hedges.
+- **Silence:** speeds, and hedge a call that has sent nothing for 100 ms. Workers send a batch every 20 ms.
+- **Timer:** hedge any call older than 100 ms, with no budget and no speeds.
+- **Projection:** silence, and hedge a call whose progress points past 1.5 times the median call's time,
+  within a budget of 10%. Shown without speeds, and with them, which is what we run.
+
+Simulated p99 in ms. A spell or a pause afflicts another worker for 2 s in every 10.
+
+| 4 queries/s (16% load) | None | Speeds | Silence | Timer | Projection | Projection and speeds |
+|---|---|---|---|---|---|---|
+| healthy | 136 | 138 | 138 | 136 | 136 | 138 |
+| one worker 2× slower | 332 | 150 | 150 | 186 | 148 | 144 |
+| one worker 4× slower | 1,405 | 156 | 156 | 160 | 157 | 146 |
+| spells of 10× slower | 1,587 | 1,426 | 1,426 | 140 | 139 | 149 |
+| pauses | 1,949 | 1,951 | 158 | 175 | 161 | 160 |
+
+| 16 queries/s (65% load) | None | Speeds | Silence | Timer | Projection | Projection and speeds |
+|---|---|---|---|---|---|---|
+| healthy | 356 | 361 | 361 | 594 | 357 | 368 |
+| one worker 2× slower | 11,362 | 395 | 395 | 2,288 | 394 | 383 |
+| one worker 4× slower | 59,239 | 562 | 562 | 2,940 | 453 | 392 |
+| spells of 10× slower | 4,006 | 2,070 | 2,070 | 584 | 359 | 360 |
+| pauses | 2,229 | 2,234 | 363 | 588 | 358 | 356 |
+
+The plain timer is as good as anything at low load, and would have passed a casual test. At 65% it takes
+queueing for lateness and feeds itself: with one worker 4× slower it did 583 s of work against our 406.
+Speeds alone handle a machine that is always slow, but learn too late for a spell. Projection alone is
+nearly enough; speeds add 13% in the worst row and cost up to 7% in others. We keep them because machines
+of unequal speed are the normal case, and hedging for them would use up the budget.
+
+## On real processes
+
+Eight workers and Q1 on 1 GB, from four clients at about 20 queries/s in all, on a busy 32-core AMD EPYC
+VM (load average 52). The median wait was 59 ms. The worst extra wait was 48 to 117 ms over eight pauses
+with SIGSTOP, and 70 and 80 ms over two kills. Without a fault the worst was 90 ms over the median.
+
+`bench busy-hour --size 400MB --seconds 90 --fault kill-worker,pause-worker,kill-worker,pause-worker`, at a
+load average near 80, gave worst extra waits of 334 and 472 ms for the kills and 213 and 185 ms for the
+pauses. That is within the 1 s that we must meet, and three of the four miss the goal of 200 ms. That run
+can't tell the fault from the host's noise.
+
+It also hedged 13,517 tasks in 348 queries. On an oversubscribed host some worker always is late, so the
+budget is spent all the time. We have not measured whether those hedges pay.
+
+With 1,000 workers packed into four JVMs, and one coordinator, all had registered and answered a ping
+after 19 s. Q1 on 3,905 chunks took 236 to 314 ms (medians of 20) at a load average above 150.
+
+## What went wrong
+
+- **Shortest work first, on each worker.** We ranked calls by their query's start plus ten times their
+  estimated work. The estimates differ between workers, so the workers disagreed on the order, and every
+  query waited for the worker that had put it last. Five equal queries averaged 209 ms, against about 140
+  if served in turn. Estimates now count only below 5 ms and above 200 ms.
+- **Tasks accepted on virtual threads.** In the 1,000-worker run, the first queries after an ingest failed
+  with every copy silent for 5 s, while deletions of the ingest's drafts were timing out too. We took the
+  cause to be carriers held by file work, and calls are now accepted on the network's thread. That run has
+  not been repeated.
+
+## Can the simulation fail?
+
+We planted the obvious bug, letting a second result for a slot count toward the barrier. The first seed
+caught it under `EveryQueryEnds`: the count stepped past the number of tasks and the superstep never ended.
