@@ -63,13 +63,13 @@ public record Prolog(Format format, Charset charset, XmlHeader header) {
       return null;
     }
     byte[] padded = Arrays.copyOf(window, window.length + Bytes.PADDING);
-    return skimmer().guess(padded, window.length, offset);
+    return skimmer(Long.MAX_VALUE).guess(padded, window.length, offset);
   }
 
-  Skimmer skimmer() {
+  Skimmer skimmer(long mostNodes) {
     return format == Format.XML
-        ? new XmlSkimmer(header.dtd())
-        : new JsonSkimmer(format == Format.JSONL);
+        ? new XmlSkimmer(header.dtd(), mostNodes)
+        : new JsonSkimmer(format == Format.JSONL, mostNodes);
   }
 
   public byte[] toBytes() {

@@ -40,10 +40,16 @@ public final class Splitter {
   private static final int OVERFLOW_BYTES = Limits.MARKUP_BYTES + (1 << 20);
   private static final int FIRST_READ_BYTES = 4 << 10;
 
+  /** Memory and work go by nodes, so a source denser than this gets shorter slices. */
+  private static final int BYTES_PER_NODE = 4;
+
+  private static final int NODES_IN_ANY_SLICE = 1 << 16;
+
   private final Window window;
   private final Prolog prolog;
   private final Skimmer skimmer;
   private final int sliceBytes;
+  private final int mostNodes;
   private Boundary boundary;
   private long stopOffset = Long.MAX_VALUE;
   private boolean finished;
@@ -55,7 +61,8 @@ public final class Splitter {
     this.window = window;
     this.prolog = prolog;
     this.sliceBytes = sliceBytes;
-    skimmer = prolog.skimmer();
+    mostNodes = Math.max(NODES_IN_ANY_SLICE, sliceBytes / BYTES_PER_NODE);
+    skimmer = prolog.skimmer(mostNodes);
     boundary = from;
   }
 
@@ -63,7 +70,8 @@ public final class Splitter {
    * Starts at the beginning of a source and reads its prolog.
    *
    * @param dtd the content of an external DTD, if the user supplied one
-   * @param sliceBytes a slice ends at the first legal cut after this many bytes
+   * @param sliceBytes a slice ends at the first legal cut after this many bytes, or after a quarter
+   *     as many nodes
    * @throws io.spinecut.tree.SpinecutException if the prolog is malformed
    */
   public static Splitter open(
@@ -121,7 +129,7 @@ public final class Splitter {
       int limit = window.ended ? window.limit : window.limit - MARGIN;
       int target = shrinkForEntities(start + skipped, Math.min(start + size, limit));
       int cut =
-          target >= limit && boundary.knowsDepth()
+          target >= limit && boundary.knowsDepth() && limit - start <= mostNodes
               ? -1
               : skimmer.findCut(
                   window.bytes, start + skipped, target, limit, boundary.state(), boundary.depth());

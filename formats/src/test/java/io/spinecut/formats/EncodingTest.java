@@ -38,7 +38,7 @@ class EncodingTest {
     "UTF-16, UTF-8, false, é€",
     "UTF-8, UTF-16LE, true, é€",
     "ISO-8859-1, UTF-8, true, é€",
-    "ISO-8859-1, windows-1252, false, “é€”"
+    "windows-1252, windows-1252, false, “é€”"
   })
   void readsWhatIsSaved(String declared, String saved, boolean mark, String text) {
     String source =
@@ -60,6 +60,18 @@ class EncodingTest {
     assertThat(Cuts.everywhere(source.getBytes(Charset.forName(saved)), XML))
         .matches("![A-Z]+_ENCODING.*")
         .contains(cause);
+  }
+
+  @Test
+  void readsEveryByteOfLatinOneAsDeclared() {
+    var text = new StringBuilder();
+    for (char next = 0x80; next <= 0xff; next++) {
+      text.append(next);
+    }
+    byte[] source = (declaration("ISO-8859-1") + "<a>" + text + "</a>").getBytes(ISO_8859_1);
+    assertThat(Cuts.everywhere(source, XML))
+        .isEqualTo("(a '" + text + "')")
+        .isEqualTo(Peers.read(source, Format.XML));
   }
 
   @Test

@@ -23,6 +23,7 @@ class ByteTable {
   private long[] keys = new long[16];
   private int[] starts = new int[17];
   private int size;
+  private long tagsSeen;
 
   final int intern(int tag, byte[] bytes, int start, int end) {
     long key = key(tag, bytes, start, end);
@@ -38,6 +39,10 @@ class ByteTable {
 
   final int size() {
     return size;
+  }
+
+  final boolean hasSeenTag(int tag) {
+    return (tagsSeen >>> tag & 1) != 0;
   }
 
   final int tag(int id) {
@@ -129,6 +134,7 @@ class ByteTable {
       starts = Arrays.copyOf(starts, 2 * size + 1);
     }
     keys[size] = key;
+    tagsSeen |= 1L << tag(size);
     content.write(bytes, start, end);
     slots[slot] = ++size;
     starts[size] = content.size();

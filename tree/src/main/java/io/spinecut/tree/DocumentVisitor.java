@@ -7,6 +7,9 @@ package io.spinecut.tree;
 public interface DocumentVisitor {
   void open(Label label);
 
+  /** A namespace declaration of the element just opened, such as {@code xmlns:p}. It is no node. */
+  default void namespace(String name, Slice value) {}
+
   /** An attribute of the element just opened, in the order written. */
   void attribute(String name, Slice value);
 

@@ -44,10 +44,7 @@ public final class DocumentWalk {
         Span.WHOLE,
         (number, pieceSpan) -> {
           Piece piece = chunks.apply(layout.chunkOf(number)).piece(layout.slotOf(number));
-          traverse(
-              piece.skeleton(),
-              pieceSpan,
-              (part, span) -> walk.emit(piece.tile(part).expanded(), span));
+          traverse(piece.skeleton(), pieceSpan, (part, span) -> walk.emit(piece.tile(part), span));
         });
   }
 
@@ -71,7 +68,10 @@ public final class DocumentWalk {
     }
   }
 
-  private void emit(Tile tile, Span span) {
+  private void emit(Tile stored, Span span) {
+    Namespaces namespaces =
+        stored instanceof StoredTile file ? file.namespaces() : Namespaces.none();
+    Tile tile = stored.expanded();
     int rows = tile.rows();
     if (codes.length < rows + 128) {
       codes = new int[2 * rows + 128];
@@ -86,7 +86,7 @@ public final class DocumentWalk {
       values.present(valued);
     }
     boolean emitting = span != Span.AFTER_HOLE;
-    for (int position = 0, row = 0, depth = 0; position < 2 * rows; position++) {
+    for (int position = 0, row = 0, depth = 0, element = 0; position < 2 * rows; position++) {
       if (!Masks.get(parentheses, position)) {
         Label label = labels.get(openCodes[--depth]);
         if (emitting && label.kind().isNode() && label.kind() != NodeKind.ATTRIBUTE) {
@@ -106,6 +106,14 @@ public final class DocumentWalk {
           values.read(row, value);
         }
         open(label);
+      }
+      if (label.kind() == NodeKind.ELEMENT) {
+        while (namespaces.nextOf(element)) {
+          if (emitting) {
+            visitor.namespace(namespaces.name(), namespaces.value());
+          }
+        }
+        element++;
       }
       openCodes[depth++] = codes[row++];
     }

@@ -161,6 +161,13 @@ final class StoredTile implements Tile {
     return owners;
   }
 
+  Namespaces namespaces() {
+    return header.hasNamespaces()
+        ? Namespaces.read(
+            sections.read(header.namespacesSection(), sections.scratch.kept), sections.scratch.kept)
+        : Namespaces.none();
+  }
+
   TileLabels labelList() {
     if (labels == null) {
       labels = new TileLabels(sections);

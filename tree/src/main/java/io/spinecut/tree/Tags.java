@@ -11,6 +11,9 @@ final class Tags {
   static final int XML_ELEMENT = of(NodeKind.ELEMENT);
   static final int ATTRIBUTE = of(NodeKind.ATTRIBUTE);
 
+  /** A namespace declaration, which has no kind and never becomes a label of a tile. */
+  static final int NAMESPACE = KINDS.length * TYPE_COUNT;
+
   private Tags() {}
 
   static int of(NodeKind kind, JsonType type) {

@@ -18,6 +18,8 @@ final class TileEncoder {
   private final Census census;
   private final ByteWriter out = new ByteWriter();
   private final ByteWriter order = new ByteWriter();
+  private final ByteWriter namespaces = new ByteWriter();
+  private final Rows withoutNamespaces = new Rows();
   private final LabelCodes codes = new LabelCodes();
   private final ColumnEncoder columnEncoder = new ColumnEncoder();
   private Rows rows = new Rows();
@@ -47,8 +49,19 @@ final class TileEncoder {
 
   /** Appends a tile to the file. The hole is a row of the buffer, or -1. */
   TileForest.Entry encode(Rows source, int from, int to, int hole, LabelTable table) {
-    rows = source;
     labels = table;
+    namespaces.clear();
+    int weight = source.weight(from, to);
+    if (!Namespaces.occurIn(source, from, to, table)) {
+      rows = source;
+      return encode(from, to, hole, weight);
+    }
+    Namespaces.separate(source, from, to, table, withoutNamespaces, namespaces);
+    rows = withoutNamespaces;
+    return encode(0, to - from, hole < 0 ? -1 : hole - from, weight);
+  }
+
+  private TileForest.Entry encode(int from, int to, int hole, int weight) {
     int firstCell = rows.firstCell(from);
     int cells = rows.firstCell(to) - firstCell;
     int split = hole < 0 ? to : hole;
@@ -79,17 +92,22 @@ final class TileEncoder {
             codes.size(),
             valueColumns,
             columns,
-            pooled);
+            pooled,
+            namespaces.size() > 0);
 
     writeStructure(header, from, firstCell, cells);
     writeColumns(header, from, firstCell, starts);
+    if (header.hasNamespaces()) {
+      Packing.pack(namespaces, out);
+      endSection();
+    }
     int headerChecksum = Bytes.checksum(out.array(), 0, header.bytes());
     Extent extent = new Extent(before, after, hole < 0 ? 0 : rows.depths[hole] - rows.depths[from]);
     return new TileForest.Entry(
         file.append(out),
         headerChecksum,
         extent,
-        rows.weight(from, to),
+        weight,
         DepthProfile.runs(elementsAtDepth, depths));
   }
 

@@ -8,9 +8,17 @@ package io.spinecut.tree;
  * @param rowLabels how many labels rows have; the attributes' labels are numbered after them
  * @param valueColumns how many columns hold own values; the attributes' columns come after them
  * @param pooled how many attributes share the last column, which is indexed by them and not by row
+ * @param hasNamespaces whether one more section follows the columns; the header's length tells
  */
 record TileHeader(
-    int rows, int hole, int rowLabels, int labels, int valueColumns, int columns, int pooled) {
+    int rows,
+    int hole,
+    int rowLabels,
+    int labels,
+    int valueColumns,
+    int columns,
+    int pooled,
+    boolean hasNamespaces) {
   static final int PARENTHESES = 0;
   static final int LABELS = 1;
   static final int CODES = 2;
@@ -18,6 +26,7 @@ record TileHeader(
   static final int FIXED_BYTES = 32;
 
   private static final int FIXED_SECTIONS = 4;
+  private static final int COLUMNS_FIELD = 24;
 
   static int numbersSection(int column) {
     return FIXED_SECTIONS + 2 * column;
@@ -32,8 +41,12 @@ record TileHeader(
     return FIXED_BYTES + 8 * section;
   }
 
+  int namespacesSection() {
+    return numbersSection(columns);
+  }
+
   int bytes() {
-    return entry(numbersSection(columns));
+    return entry(namespacesSection() + (hasNamespaces ? 1 : 0));
   }
 
   boolean isPool(int column) {
@@ -53,6 +66,7 @@ record TileHeader(
 
   static TileHeader read(byte[] header) {
     ByteReader in = new ByteReader(header, 4);
+    int columns = Bytes.getInt(header, COLUMNS_FIELD);
     return new TileHeader(
         in.readInt(),
         in.readInt(),
@@ -60,6 +74,7 @@ record TileHeader(
         in.readInt(),
         in.readInt(),
         in.readInt(),
-        in.readInt());
+        in.readInt(),
+        Bytes.getInt(header, 0) > entry(numbersSection(columns)));
   }
 }

@@ -66,8 +66,19 @@ public final class TokenSink implements AutoCloseable {
    */
   public boolean attribute(
       byte[] name, int nameStart, int nameEnd, byte[] value, int start, int end) {
+    return addCell(Tags.ATTRIBUTE, name, nameStart, nameEnd, value, start, end);
+  }
+
+  /** As {@link #attribute}, for a namespace declaration, which only a {@link DocumentWalk} sees. */
+  public boolean namespace(
+      byte[] name, int nameStart, int nameEnd, byte[] value, int start, int end) {
+    return addCell(Tags.NAMESPACE, name, nameStart, nameEnd, value, start, end);
+  }
+
+  private boolean addCell(
+      int tag, byte[] name, int nameStart, int nameEnd, byte[] value, int start, int end) {
     checkName(nameEnd - nameStart);
-    int label = tiler.labels().intern(Tags.ATTRIBUTE, name, nameStart, nameEnd);
+    int label = tiler.labels().intern(tag, name, nameStart, nameEnd);
     if (label >= attributeOwners.length) {
       attributeOwners = Arrays.copyOf(attributeOwners, 2 * label);
     }

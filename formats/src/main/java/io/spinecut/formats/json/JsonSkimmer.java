@@ -22,13 +22,16 @@ public final class JsonSkimmer implements Skimmer {
   static final int IN_STRING = 3;
 
   private final boolean lines;
+  private final long mostNodes;
   private int state;
   private long depth;
   private boolean inString;
   private boolean escaped;
   private int lastQuote;
 
-  public JsonSkimmer(boolean lines) {
+  /** A slice ends early once it has about {@code mostNodes} brackets and commas. */
+  public JsonSkimmer(boolean lines, long mostNodes) {
+    this.mostNodes = mostNodes;
     this.lines = lines;
   }
 
@@ -38,22 +41,21 @@ public final class JsonSkimmer implements Skimmer {
     inString = from == IN_STRING;
     escaped = false;
     lastQuote = start;
-    int at = start;
     // The byte before the target decides whether the target is a cut, so blocks stop short of it.
-    int blocks = (target - 1 - start) / Block.BYTES;
-    if (blocks > 0) {
-      at += blocks * Block.BYTES;
-      skimBlocks(bytes, start, at);
-    }
-    return stepToCut(bytes, at, target, limit);
+    int blocksEnd = start + Math.max(0, target - 1 - start) / Block.BYTES * Block.BYTES;
+    int at = skimBlocks(bytes, start, blocksEnd);
+    return stepToCut(bytes, at, at < blocksEnd ? at + 1 : target, limit);
   }
 
-  private void skimBlocks(byte[] bytes, int from, int to) {
+  /** Returns where it stopped, which is early if there are too many nodes. */
+  private int skimBlocks(byte[] bytes, int from, int to) {
     long inside = inString ? -1L : 0;
     long escapedFirst = 0;
     long level = depth;
     int quoteAt = lastQuote;
-    for (int at = from; at < to; at += Block.BYTES) {
+    long nodes = 0;
+    int at = from;
+    for (; at < to && nodes <= mostNodes; at += Block.BYTES) {
       long quotes = Block.mask(bytes, at, '"') & ~escapedFirst;
       long backslashes = Block.mask(bytes, at, '\\') & ~escapedFirst;
       long opens = Block.mask(bytes, at, '[') | Block.mask(bytes, at, '{');
@@ -68,12 +70,14 @@ public final class JsonSkimmer implements Skimmer {
       long strings = runningParity(quotes) ^ inside;
       inside = strings >> 63;
       level += Long.bitCount(opens & ~strings) - Long.bitCount(closes & ~strings);
+      nodes += Long.bitCount((opens | closes | Block.mask(bytes, at, ',')) & ~strings);
       quoteAt = quotes == 0 ? quoteAt : at + 63 - Long.numberOfLeadingZeros(quotes);
     }
     inString = inside != 0;
     escaped = escapedFirst != 0;
     depth = level;
     lastQuote = quoteAt;
+    return at;
   }
 
   private static long runningParity(long bits) {

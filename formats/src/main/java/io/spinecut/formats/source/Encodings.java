@@ -1,6 +1,5 @@
 package io.spinecut.formats.source;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -47,10 +46,6 @@ public final class Encodings {
     if (charset.name().contains("UTF") || charset.equals(US_ASCII)) {
       // A declaration readable as ASCII isn't in UTF-16, whatever it says.
       return UTF_8;
-    }
-    if (charset.equals(ISO_8859_1)) {
-      // As browsers do: the two differ only where one has control codes and the other punctuation.
-      return Charset.forName("windows-1252");
     }
     boolean singleByte = charset.canEncode() && charset.newEncoder().maxBytesPerChar() == 1;
     if (MULTI_BYTE.contains(charset.name())

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Skimmer {
   /**
-   * Finds the first legal cut at or after the target, which lies after the start.
+   * Finds the first legal cut at or after the target, which lies after the start. If too many nodes
+   * come before the target, the cut falls after those instead.
    *
    * @param start where a legal cut with the given state and depth is
    * @param limit where the known bytes end

@@ -9,10 +9,7 @@ import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.tree.TokenSink;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a start tag's attributes, normalizes their values and adds the DTD's defaults. */
 final class AttributeReader {
@@ -30,7 +27,7 @@ final class AttributeReader {
   private final ValueBuffer value = new ValueBuffer();
   private final References.Expansion expansion =
       (text, length) -> normalize(text, 0, length, NO_QUOTE);
-  private @Nullable Set<String> namespaces;
+
   private int totalBytes;
   private int count;
 
@@ -47,9 +44,7 @@ final class AttributeReader {
         hasDeclarations ? dtd.attributesOf(text(in, elementStart, elementEnd)) : List.of();
     totalBytes = 0;
     count = 0;
-    if (namespaces != null) {
-      namespaces = null;
-    }
+
     int at = elementEnd;
     while (in[at] != '>' && in[at] != '/') {
       if (!Bytes.isSpace(in[at++])) {
@@ -162,20 +157,15 @@ final class AttributeReader {
 
   private void add(byte[] in, int name, int nameEnd, byte[] bytes, int from, int to) {
 
-    boolean fresh =
-        in[name] == 'x' && isNamespace(in, name, nameEnd)
-            ? declareNamespace(text(in, name, nameEnd))
-            : sink.attribute(in, name, nameEnd, bytes, from, to);
-    if (!fresh) {
+    if (!offer(in, name, nameEnd, bytes, from, to)) {
       throw repeated(in, name, nameEnd);
     }
   }
 
-  private boolean declareNamespace(String name) {
-    if (namespaces == null) {
-      namespaces = new HashSet<>();
-    }
-    return namespaces.add(name);
+  private boolean offer(byte[] in, int name, int nameEnd, byte[] bytes, int from, int to) {
+    return in[name] == 'x' && isNamespace(in, name, nameEnd)
+        ? sink.namespace(in, name, nameEnd, bytes, from, to)
+        : sink.attribute(in, name, nameEnd, bytes, from, to);
   }
 
   private static Malformed repeated(byte[] in, int name, int nameEnd) {
@@ -188,10 +178,8 @@ final class AttributeReader {
       byte[] fallback = attribute.fallback();
       if (fallback != null) {
         byte[] name = attribute.name().getBytes(UTF_8);
-        if (!isNamespace(name, 0, name.length)) {
-          // The sink refuses it if the tag had one of its own.
-          sink.attribute(name, 0, name.length, fallback, 0, fallback.length);
-        }
+        // The sink refuses it if the tag had one of its own.
+        offer(name, 0, name.length, fallback, 0, fallback.length);
       }
     }
   }

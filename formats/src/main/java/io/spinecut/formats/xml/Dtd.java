@@ -26,6 +26,14 @@ public final class Dtd {
   /** Entities within this many times the size of a reference need no accounting. */
   private static final int SMALL_RATIO = 16;
 
+  /** What an expansion surely begins with, which decides whether a cut may fall before it. */
+  enum Lead {
+    CHARACTER,
+    /** An element, a comment or a processing instruction. */
+    NODE,
+    UNKNOWN
+  }
+
   /**
    * A general entity.
    *
@@ -33,6 +41,18 @@ public final class Dtd {
    * @param expandedBytes a bound on the bytes read in expanding it
    */
   record Entity(String name, byte @Nullable [] text, int length, long expandedBytes) {
+    Lead lead() {
+      if (text == null) {
+        return Lead.CHARACTER;
+      }
+      return switch (text[0]) {
+        case 0 -> Lead.UNKNOWN;
+        case '&' -> text[1] == '#' ? Lead.CHARACTER : Lead.UNKNOWN;
+        case '<' -> Bytes.startsWith(text, 0, "<![") ? Lead.UNKNOWN : Lead.NODE;
+        default -> Lead.CHARACTER;
+      };
+    }
+
     boolean isLarge() {
       return expandedBytes > (long) SMALL_RATIO * (name.length() + 2) && expandedBytes < BOUNDLESS;
     }
@@ -113,11 +133,10 @@ public final class Dtd {
     return attributesByElement.getOrDefault(element, List.of());
   }
 
-  /** Whether the reference here, if it is legal, surely begins with a character of text. */
-  boolean startsWithCharacter(byte[] bytes, int ampersand) {
+  /** What the reference here begins with, if it is legal. */
+  Lead lead(byte[] bytes, int ampersand) {
     Entity entity = entities.get(referencedName(bytes, ampersand));
-    byte[] text = entity == null ? null : entity.text;
-    return text == null || (text[0] != 0 && text[0] != '<' && (text[0] != '&' || text[1] == '#'));
+    return entity == null ? Lead.CHARACTER : entity.lead();
   }
 
   /** Whether {@link #largeExpansion} can be anything but 0. */

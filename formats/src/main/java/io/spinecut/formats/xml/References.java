@@ -91,7 +91,7 @@ final class References {
   }
 
   /** Expands the entity named here. An error inside it is placed at the outermost reference. */
-  void expand(byte[] in, int ampersand, Expansion expansion) {
+  Dtd.Entity expand(byte[] in, int ampersand, Expansion expansion) {
     int nameEnd = referenceEnd(in, ampersand);
     String name = new String(in, ampersand + 1, nameEnd - ampersand - 1, UTF_8);
     Dtd.Entity entity = dtd.entity(name);
@@ -132,6 +132,7 @@ final class References {
       nesting--;
     }
     end = nameEnd + 1;
+    return entity;
   }
 
   private static int referenceEnd(byte[] in, int ampersand) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * no regard to quotes, and only those three constructs and a stray {@code >} need a closer look.
  *
  * <p>A cut falls before a start tag, before an end tag that doesn't end a leaf, or far into a long
- * text, comment or processing instruction.
+ * text, comment or processing instruction. Far past the target it falls before or after any tag, so
+ * only what the tokenizer refuses as too long is without a cut.
  */
 public final class XmlSkimmer implements Skimmer {
   static final int BETWEEN_NODES = 0;
@@ -27,16 +28,22 @@ public final class XmlSkimmer implements Skimmer {
   static final int ROOT_SEEN = 8;
 
   private final Dtd dtd;
+  private final long mostNodes;
+  private long tags;
   private int lexical;
   private boolean rootSeen;
   private long depth;
 
-  public XmlSkimmer(Dtd dtd) {
+  /** A slice ends early once it has about {@code mostNodes} tags. */
+  public XmlSkimmer(Dtd dtd, long mostNodes) {
+    this.mostNodes = mostNodes;
     this.dtd = dtd;
   }
 
   @Override
-  public int findCut(byte[] bytes, int start, int target, int limit, int from, long fromDepth) {
+  public int findCut(byte[] bytes, int start, int aim, int limit, int from, long fromDepth) {
+    int target = aim;
+    tags = 0;
     lexical = from & ~ROOT_SEEN;
     rootSeen = from >= ROOT_SEEN;
     depth = fromDepth;
@@ -46,7 +53,9 @@ public final class XmlSkimmer implements Skimmer {
     int at = start;
     while (at < limit) {
       boolean inContent = lexical <= IN_TEXT;
-      if (inContent && lastMarkup - at >= Block.BYTES) {
+      if (tags > mostNodes) {
+        target = Math.min(target, at);
+      } else if (inContent && lastMarkup - at >= Block.BYTES) {
         at = skimBlocks(bytes, at, lastMarkup);
         valueStart = at;
       }
@@ -54,7 +63,12 @@ public final class XmlSkimmer implements Skimmer {
       int earliest = Math.max(target, valueStart + Limits.UNCUT_VALUE_BYTES);
       for (int cut = Math.max(at, earliest); cut < stop; cut++) {
         if (inContent ? canCutText(bytes, at, cut) : canCutSection(bytes, cut)) {
-          lexical = inContent ? IN_TEXT : lexical;
+          if (inContent) {
+            lexical =
+                bytes[cut] == '&' && dtd.lead(bytes, cut) == Dtd.Lead.NODE
+                    ? BETWEEN_NODES
+                    : IN_TEXT;
+          }
           return cut;
         }
       }
@@ -70,29 +84,42 @@ public final class XmlSkimmer implements Skimmer {
       }
       lexical = BETWEEN_NODES;
       byte kind = bytes[stop + 1];
+      int far = target + Limits.UNCUT_VALUE_BYTES;
+      tags++;
       if (Bytes.startsWith(bytes, stop, "<![CDATA[")) {
         lexical = IN_CDATA;
         at = stop + 9;
       } else if (kind == '?' || Bytes.startsWith(bytes, stop, "<!--")) {
-        if (stop >= target + Limits.UNCUT_VALUE_BYTES) {
+        if (stop >= far) {
           return stop;
         }
         lexical = kind == '?' ? IN_INSTRUCTION : IN_COMMENT;
-        at = stop + (kind == '?' ? 2 : 4);
+        at = kind == '?' ? instructionContent(bytes, stop, limit) : stop + 4;
         valueStart = at;
       } else {
-        if (stop >= target && (kind != '/' || !inLeaf)) {
+        if (stop >= (kind == '/' && inLeaf ? far : target)) {
           return stop;
         }
         int close = tagEnd(bytes, stop, limit);
         inLeaf = kind != '/' && bytes[close - 1] != '/';
         depth += kind == '/' ? -1 : inLeaf ? 1 : 0;
         rootSeen = true;
+        if (close >= far && close + 1 < limit && bytes[close] == '>') {
+          return close + 1;
+        }
         at = close;
         valueStart = at;
       }
     }
     return -1;
+  }
+
+  private static int instructionContent(byte[] bytes, int open, int limit) {
+    int at = open + 2;
+    while (at < limit && bytes[at] != '?' && !Bytes.isSpace(bytes[at])) {
+      at++;
+    }
+    return Bytes.skipSpace(bytes, at);
   }
 
   static String terminator(int lexical) {
@@ -108,7 +135,7 @@ public final class XmlSkimmer implements Skimmer {
   private int skimBlocks(byte[] bytes, int from, int to) {
     int stop = to;
     long level = 0;
-    long anyTag = 0;
+    long counted = tags;
     long inTag = 0;
     int lastOpen = -1;
     int checkedOpen = -1;
@@ -117,6 +144,7 @@ public final class XmlSkimmer implements Skimmer {
       long closes = Block.mask(bytes, at, '>');
       long beforeSlash = Block.mask(bytes, at + 1, '/');
       long special = opens & (Block.mask(bytes, at + 1, '!') | Block.mask(bytes, at + 1, '?'));
+      special |= counted > mostNodes ? opens : 0;
       if (special != 0) {
         stop = Math.min(stop, at + Long.numberOfTrailingZeros(special));
       }
@@ -139,10 +167,11 @@ public final class XmlSkimmer implements Skimmer {
       }
       inTag = (opens | closes) == 0 ? inTag : Long.compareUnsigned(opens, closes) > 0 ? 1 : 0;
       lastOpen = opens == 0 ? lastOpen : at + 63 - Long.numberOfLeadingZeros(opens);
-      anyTag |= opens;
+      counted += Long.bitCount(opens);
     }
     depth += level;
-    rootSeen |= anyTag != 0;
+    rootSeen |= counted > tags;
+    tags = counted;
     return stop;
   }
 
@@ -168,23 +197,21 @@ public final class XmlSkimmer implements Skimmer {
     return limit;
   }
 
-  /** What follows a cut in text must yield a character, or an empty text node could result. */
+  /** What follows a cut in text must yield a character or a node, or an empty text could result. */
   private boolean canCutText(byte[] bytes, int textStart, int cut) {
     if (!canCutSection(bytes, cut)) {
       return false;
     }
     if (bytes[cut] == '&') {
-      return dtd.startsWithCharacter(bytes, cut);
+      return dtd.lead(bytes, cut) != Dtd.Lead.UNKNOWN;
     }
     int earliest = Math.max(textStart, cut - Limits.NAME_BYTES - 2);
     int reference = Bytes.lastIndexOf(bytes, earliest, cut, '&');
     return reference < 0 || Bytes.indexOf(bytes, reference, cut, ';') < cut;
   }
 
-  private boolean canCutSection(byte[] bytes, int cut) {
-    return !Utf8.isContinuation(bytes[cut])
-        && !(bytes[cut] == '\n' && bytes[cut - 1] == '\r')
-        && !(lexical == IN_INSTRUCTION && Bytes.isSpace(bytes[cut]));
+  private static boolean canCutSection(byte[] bytes, int cut) {
+    return !Utf8.isContinuation(bytes[cut]) && !(bytes[cut] == '\n' && bytes[cut - 1] == '\r');
   }
 
   @Override

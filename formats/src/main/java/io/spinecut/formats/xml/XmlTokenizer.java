@@ -38,6 +38,9 @@ public final class XmlTokenizer extends Tokenizer {
   /** Elements open in this slice that the entity being read may not close. */
   private int openedOutsideEntity;
 
+  private int uncutStart;
+  private int uncutEnd = -1;
+
   public XmlTokenizer(SourceSlice slice, Charset charset, XmlHeader header, TokenSink sink) {
     super(slice, charset, sink);
     this.header = header;
@@ -243,11 +246,28 @@ public final class XmlTokenizer extends Tokenizer {
   private int reference(byte[] in, int ampersand) {
     int codePoint = references.character(in, ampersand);
     if (codePoint == References.ENTITY) {
-      references.expand(in, ampersand, expansion);
+      if (references.expand(in, ampersand, expansion).lead() == Dtd.Lead.UNKNOWN) {
+        extendUncutRun(ampersand, references.end());
+      }
     } else {
       pending.addCodePoint(codePoint);
     }
     return references.end();
+  }
+
+  /** The skimmer can't cut such a run, so every slice that meets one sees it from its start. */
+  private void extendUncutRun(int from, int to) {
+    if (references.inEntity()) {
+      return;
+    }
+    uncutStart = from == uncutEnd ? uncutStart : from;
+    uncutEnd = to;
+    if (to - uncutStart > Limits.MARKUP_BYTES) {
+      throw new Malformed(
+          uncutStart,
+          "TOO_LONG",
+          "more than 16 MiB in a row of empty CDATA sections, or of entities that are empty or start with CDATA or another entity");
+    }
   }
 
   private int spaceOutsideRoot(byte[] in, int from, int end) {
@@ -264,6 +284,9 @@ public final class XmlTokenizer extends Tokenizer {
     if (Bytes.startsWith(in, open, "<![CDATA[")) {
       if (depth() <= 0) {
         throw new Malformed(open, SYNTAX, "found a CDATA section outside the root element");
+      }
+      if (Bytes.startsWith(in, open + 9, "]]>")) {
+        extendUncutRun(open, open + 12);
       }
       return section(in, open + 9, end, IN_CDATA);
     }
@@ -295,7 +318,11 @@ public final class XmlTokenizer extends Tokenizer {
       throw expected(in, targetEnd, "a space or '?>'");
     }
     pending.begin(NodeKind.PROCESSING_INSTRUCTION, in, target, targetEnd);
-    return section(in, Bytes.skipSpace(in, targetEnd), end, IN_INSTRUCTION);
+    int content = Bytes.skipSpace(in, targetEnd);
+    if (content - open > Limits.MARKUP_BYTES) {
+      throw tagTooLong(open);
+    }
+    return section(in, content, end, IN_INSTRUCTION);
   }
 
   /** Reads the inside of a CDATA section, comment or instruction, to its end or the slice's. */

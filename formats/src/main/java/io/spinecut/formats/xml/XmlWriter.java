@@ -46,6 +46,11 @@ public final class XmlWriter implements DocumentVisitor {
   }
 
   @Override
+  public void namespace(String name, Slice value) {
+    attribute(name, value);
+  }
+
+  @Override
   public void attribute(String name, Slice value) {
     out.write(' ').write(name).write('=').write('"').write(value, ATTRIBUTE_ESCAPES).write('"');
   }
