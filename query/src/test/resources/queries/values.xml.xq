@@ -74,3 +74,8 @@ $nothing (: => error UNKNOWN_VARIABLE :)
 cont(//n) (: => error UNKNOWN_FUNCTION :)
 count() (: => error UNKNOWN_FUNCTION :)
 declare function local:f() { . }; local:f() (: => error NO_CONTEXT_ITEM :)
+
+(: A default keeps its type :)
+//s/((@a, 10)[1] < (@b, 9)[1]) (: => false :)
+//s/(number((@a, 10)[1]) lt number((@b, 9)[1])) (: => false :)
+//s/((@a, 10)[1] lt (@b, 9)[1]) (: => error UNSUPPORTED :)

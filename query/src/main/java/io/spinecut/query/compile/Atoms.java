@@ -82,12 +82,6 @@ final class Atoms {
       return new Textual(
           Text.choose(a.present(), a.text(), b.text()), present, a.untyped() || b.untyped());
     }
-    if (first instanceof Textual a && a.untyped() && isNumber(second)) {
-      return orElse(a, new Textual(string(second).text(), second.present(), true));
-    }
-    if (second instanceof Textual b && b.untyped() && isNumber(first)) {
-      return orElse(second, first);
-    }
     throw Refusal.unsupported(
         ("this may be " + first.type() + " or " + second.type())
             + ", and has to be one of them: convert with string() or number()");
