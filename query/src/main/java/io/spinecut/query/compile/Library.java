@@ -78,7 +78,9 @@ final class Library {
           List<Value> given = arguments.isEmpty() ? List.of(context.contextItem()) : arguments;
           return Atoms.apply(
               context,
-              given.stream().map(value -> Sequences.single(context, Sequences.convertible(context, value))).toList(),
+              given.stream()
+                  .map(value -> Sequences.single(context, Sequences.convertible(context, value)))
+                  .toList(),
               body);
         });
   }

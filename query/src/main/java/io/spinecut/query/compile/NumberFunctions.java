@@ -62,7 +62,8 @@ final class NumberFunctions {
   static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {
     return Atoms.apply(
         context,
-        Sequences.operands(context, Sequences.convertible(context, left), Sequences.convertible(context, right)),
+        Sequences.operands(
+            context, Sequences.convertible(context, left), Sequences.convertible(context, right)),
         (there, both) ->
             arithmetic(
                 there,

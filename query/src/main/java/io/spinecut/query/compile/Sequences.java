@@ -231,29 +231,34 @@ final class Sequences {
   }
 
   /**
- * The items for a function that converts its argument to a type of its own. Where some are numbers
- * and some untyped, as in {@code (@w, 0)[1]}, the numbers become untyped too.
- */
-static Value convertible(Context context, Value value) {
-  Value atoms = atomize(context, value);
-  if (!hasUntyped(atoms) || !Atoms.isNumber(sample(atoms))) {
-    return atoms;
+   * The items for a function that converts its argument to a type of its own. Where some are
+   * numbers and some untyped, as in {@code (@w, 0)[1]}, the numbers become untyped too.
+   */
+  static Value convertible(Context context, Value value) {
+    Value atoms = atomize(context, value);
+    if (!hasUntyped(atoms) || !Atoms.isNumber(sample(atoms))) {
+      return atoms;
+    }
+    return map(
+        context,
+        atoms,
+        (_, item, _) -> {
+          Atom atom = ((Atom) item).here();
+          return Atoms.isNumber(atom)
+              ? new Textual(Atoms.string(atom).text(), atom.present(), true)
+              : atom;
+        });
   }
-  return map(context, atoms, (_, item, _) -> {
-    Atom atom = ((Atom) item).here();
-    return Atoms.isNumber(atom) ? new Textual(Atoms.string(atom).text(), atom.present(), true) : atom;
-  });
-}
 
-private static boolean hasUntyped(Value atoms) {
-  return switch (atoms) {
-    case Each each -> hasUntyped(each.body());
-    case Items items -> items.items().stream().anyMatch(Sequences::hasUntyped);
-    default -> atoms instanceof Textual text && text.untyped();
-  };
-}
+  private static boolean hasUntyped(Value atoms) {
+    return switch (atoms) {
+      case Each each -> hasUntyped(each.body());
+      case Items items -> items.items().stream().anyMatch(Sequences::hasUntyped);
+      default -> atoms instanceof Textual text && text.untyped();
+    };
+  }
 
-/** The operands of an operator that gives nothing, and can't fail, if either is empty. */
+  /** The operands of an operator that gives nothing, and can't fail, if either is empty. */
   static List<Atom> operands(Context context, Value left, Value right) {
     Value first = atomize(context, left);
     Value second = atomize(context, right);

@@ -22,8 +22,7 @@ final class Wording {
   private static final Set<String> INFIX = Set.of("or", "+", "-", "*", "div", "idiv", "mod");
 
   /** Operators that only change how their last input is held. */
-  private static final Set<String> SILENT =
-      Set.of("result", "within tile", "to number", "abridged", "present");
+  private static final Set<String> SILENT = Set.of("result", "to number", "abridged", "present");
 
   /** Inputs that only say that an operator has no use for them. */
   private static final Set<String> FILLERS = Set.of("true", "none", "''", "position");
@@ -50,7 +49,14 @@ final class Wording {
   String name(int id) {
     String name = names.get(id);
     if (name == null) {
-      name = formula(graph.operator(id), graph.inputs(id).stream().map(this::name).toList());
+      // A Boolean scan is the "or" of what a tile holds and what its boundary brings: it reads as
+      // one.
+      List<String> inputs =
+          graph.inputs(id).stream()
+              .filter(input -> !graph.operator(input).name().equals("within tile"))
+              .map(this::name)
+              .toList();
+      name = formula(graph.operator(id), inputs);
       if (graph.isScan(id) || graph.isSink(id) || name.length() > LONGEST_INLINE) {
         definitions.add("#" + (definitions.size() + 1) + " = " + name);
         name = "#" + definitions.size();
@@ -63,7 +69,7 @@ final class Wording {
   private static String formula(Operator<?> operator, List<String> inputs) {
     String name = operator.name();
     Object first = operator.parameters().isEmpty() ? "" : operator.parameters().getFirst();
-    if (SILENT.contains(name)) {
+    if (SILENT.contains(name) || (INFIX.contains(name) && inputs.size() == 1)) {
       return inputs.getLast();
     }
     if (INFIX.contains(name)) {
