@@ -24,6 +24,9 @@ public final class Healer {
   /** Keeps one catalog entry small. */
   private static final int MAX_CHANGES = 1_000;
 
+  /** A pass asks every worker, so a large cluster has fewer of them. */
+  private static final long NANOS_PER_MEMBER = 3_000_000;
+
   private final String node;
   private final Peers peers;
   private final Manifests manifests;
@@ -39,6 +42,7 @@ public final class Healer {
     this.peers = peers;
     this.manifests = manifests;
     this.askedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
+    this.passedNanos = askedNanos;
   }
 
   /** Call it often, from one thread. It makes a pass if one is due and this node has the lease. */
@@ -51,13 +55,17 @@ public final class Healer {
     }
     if (!leads) {
       absentSinceNanos = Map.of();
-    } else if (busy
-        || peers.view().revision() != seenRevision
-        || now - passedNanos >= interval.toNanos()) {
+    } else if (isDue(now - passedNanos)) {
       passedNanos = now;
       busy = false;
       busy = pass();
     }
+  }
+
+  private boolean isDue(long sinceLastNanos) {
+    boolean wanted = busy || peers.view().revision() != seenRevision;
+    return sinceLastNanos >= peers.settings().healInterval().toNanos()
+        || wanted && sinceLastNanos >= NANOS_PER_MEMBER * peers.view().members().size();
   }
 
   /** Surveys, changes placements, deletes and copies. Returns whether another pass has work. */

@@ -22,6 +22,11 @@ final class PlacementPlanner {
   /** A worker gives up copies when it has this much more than another, as a share of its own. */
   private static final double IMBALANCE = 0.15;
 
+  /**
+   * A group below this share of a worker's load isn't worth moving. A chain has many empty ones.
+   */
+  private static final double NEGLIGIBLE = 0.005;
+
   /** Tells a worker that is restarting from one that is gone. */
   interface Patience {
     boolean stillExpects(long disk, long copiesInSight);
@@ -207,6 +212,9 @@ final class PlacementPlanner {
      * So each move is a strict gain, and rebalancing ends.
      */
     private boolean evensLoad(Member from, long toLoad, long toOverall, long bytes) {
+      if (bytes < NEGLIGIBLE * loads.of(from)) {
+        return false;
+      }
       return isFarAbove(loads.of(from), toLoad, bytes)
           || loads.of(from) - toLoad >= bytes && isFarAbove(overall.of(from), toOverall, bytes);
     }
