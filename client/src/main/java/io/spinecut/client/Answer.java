@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a query returns: one value, or a page of a table. */
 public sealed interface Answer {
-  /** The type of a value. A cell of a column that mixes types is a string. */
+  /** The type of a value. */
   enum Type {
     EMPTY,
     BOOLEAN,
@@ -48,12 +48,14 @@ public sealed interface Answer {
       return new Scalar(type(reply.text("type")), text);
     }
     JsonObject table = reply.object("answer");
-    List<Type> types = table.texts("types").stream().map(Answer::type).toList();
+    List<String> columnTypes = table.texts("types");
     List<List<Cell>> rows = new ArrayList<>();
     for (Object row : table.list("rows")) {
+      List<?> types =
+table.has("cellTypes") ? (List<?>) table.list("cellTypes").get(rows.size()) : columnTypes;
       List<Cell> cells = new ArrayList<>();
       for (Object value : (List<?>) row) {
-        cells.add(cell(value, types.get(cells.size())));
+        cells.add(cell(value, type((String) types.get(cells.size()))));
       }
       rows.add(cells);
     }

@@ -61,10 +61,16 @@ final class AnswerJson {
     }
     json.writeEndArray();
     json.writeArrayFieldStart("types");
+    boolean mixed = false;
     for (int column = 0; column < table.columns().size(); column++) {
-      json.writeString(columnType(table, column));
+      String type = columnType(table, column);
+      mixed |= type.equals("mixed");
+      json.writeString(type);
     }
     json.writeEndArray();
+    if (mixed) {
+      writeCellTypes(json, table);
+    }
     json.writeArrayFieldStart("rows");
     for (List<Answer.Cell> row : table.rows()) {
       json.writeStartArray();
@@ -77,6 +83,19 @@ final class AnswerJson {
     json.writeNumberField("offset", table.offset());
     json.writeNumberField("total", table.total());
     json.writeEndObject();
+  }
+
+  /** Without them, a client couldn't tell the number 1 from the string "1" in a mixed column. */
+  private static void writeCellTypes(JsonGenerator json, Answer.Table table) throws IOException {
+    json.writeArrayFieldStart("cellTypes");
+    for (List<Answer.Cell> row : table.rows()) {
+      json.writeStartArray();
+      for (Answer.Cell cell : row) {
+        json.writeString(type(cell));
+      }
+      json.writeEndArray();
+    }
+    json.writeEndArray();
   }
 
   private static void writeCell(JsonGenerator json, Answer.Cell cell) throws IOException {

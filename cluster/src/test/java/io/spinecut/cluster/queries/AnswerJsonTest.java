@@ -27,6 +27,15 @@ class AnswerJsonTest {
   }
 
   @Test
+  void aMixedColumnComesWithTheTypeOfEachCell() throws IOException {
+    List<List<Answer.Cell>> rows =
+        List.of(List.of(string(1)), List.of(new Answer.Atom(Answer.Type.NUMBER, "1")));
+    byte[] bytes = AnswerJson.encode(new Answer.Table(List.of("s"), rows, 0, 2)).toByteArray();
+    assertThat(new ObjectMapper().readTree(bytes).path("cellTypes").toString())
+        .isEqualTo("[[\"string\"],[\"number\"]]");
+  }
+
+  @Test
   void aValueIsNeverCut() {
     assertThatThrownBy(() -> AnswerJson.encode(new Answer.Scalar(string(AnswerJson.MAX_BYTES))))
         .hasMessageContaining("at most");

@@ -1,0 +1,104 @@
+"""The API's replies as Python values. A number is never a float."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Node:
+    """A node of the document. `text` is the start of its string value."""
+
+    position: int
+    depth: int
+    kind: str
+    name: str
+    attributes: dict[str, str]
+    text: str
+
+
+Scalar = Decimal | str | bool | None
+Cell = Scalar | Node
+Row = dict[str, Cell]
+
+
+@dataclass(frozen=True)
+class Table:
+    """One page of a sequence: the rows from `offset` on, of `total` in all."""
+
+    columns: list[str]
+    rows: list[Row]
+    offset: int
+    total: int
+
+
+@dataclass(frozen=True)
+class Result:
+    """A finished query. `stats` is as the API gives it."""
+
+    id: str
+    document: str
+    version: int
+    answer: Scalar | Table
+    hints: list[str]
+    stats: Json
+
+
+@dataclass(frozen=True)
+class Version:
+    """A stored version of a document."""
+
+    document: str
+    version: int
+    format: str
+    nodes: int
+    depth: int
+    chunks: int
+    source_bytes: int
+    stored_bytes: int
+
+
+def read_version(reply: Json) -> Version:
+    same = {
+        key: reply[key] for key in ("document", "version", "format", "nodes", "depth", "chunks")
+    }
+    return Version(**same, source_bytes=reply["sourceBytes"], stored_bytes=reply["storedBytes"])
+
+
+def read_result(reply: Json) -> Result:
+    kind, answer = reply["type"], reply["answer"]
+    return Result(
+        reply["id"],
+        reply["document"],
+        reply["version"],
+        _table(answer) if kind == "table" else _scalar(answer, kind),
+        reply["hints"],
+        reply["stats"],
+    )
+
+
+def _table(page: Json) -> Table:
+    columns = page["columns"]
+    types = page.get("cellTypes") or [page["types"]] * len(page["rows"])
+    rows = [
+        dict(zip(columns, map(_cell, cells, kinds), strict=True))
+        for cells, kinds in zip(page["rows"], types, strict=True)
+    ]
+    return Table(columns, rows, page["offset"], page["total"])
+
+
+def _cell(cell: Json | str | None, kind: str) -> Cell:
+    if isinstance(cell, dict):
+        keys = ("position", "depth", "kind", "name", "attributes", "text")
+        return Node(**{key: cell[key] for key in keys})
+    return _scalar(cell, kind)
+
+
+def _scalar(text: str | None, kind: str) -> Scalar:
+    if text is None or kind == "empty":
+        return None
+    if kind == "number":
+        return Decimal(text)
+    return text == "true" if kind == "boolean" else text

@@ -1,0 +1,185 @@
+"""The operations that a user calls."""
+
+import json
+import os
+import ssl
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from itertools import chain
+from urllib.parse import quote, urlencode
+
+from .answers import Json, Result, Row, Scalar, Table, Version, read_result, read_version
+from .coordinator import Coordinator, Request
+from .errors import SpinecutError
+from .failover import Failover
+from .source import Source
+
+_WAIT_MILLIS = 1000
+
+
+class Client:
+    """Calls a cluster. One client serves any number of threads, and needs no closing.
+
+    A failed request raises `SpinecutError`. One that may yet succeed is first retried under the
+    same ID, on each coordinator in turn, until `patience` seconds after its first failure.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        ca: str | os.PathLike[str] | None = None,
+        patience: float = 30,
+    ) -> None:
+        """`urls` is a list, or is separated by commas. `ca` is the cluster's ca.pem."""
+        token = token.strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("the token has a character that no token has")
+        tls = ssl.create_default_context(cafile=None if ca is None else os.fspath(ca))
+        listed = urls.split(",") if isinstance(urls, str) else urls
+        self._cluster = Failover([Coordinator(url, token, tls) for url in listed], patience)
+
+    @classmethod
+    def from_environment(cls) -> "Client":
+        """Reads SPINECUT_URL, SPINECUT_TOKEN, SPINECUT_CA and SPINECUT_RETRY_SECONDS."""
+        return cls(
+            os.environ["SPINECUT_URL"],
+            os.environ["SPINECUT_TOKEN"],
+            ca=os.environ.get("SPINECUT_CA") or None,
+            patience=float(os.environ.get("SPINECUT_RETRY_SECONDS") or 30),
+        )
+
+    def ingest(
+        self,
+        document: str,
+        source: bytes | str | os.PathLike[str],
+        *,
+        format: str | None = None,
+        dtd: bytes | None = None,
+        id: str | None = None,
+        if_version: int | None = None,
+    ) -> Version:
+        """Stores bytes, or the file at a path, as a new version. One `id` makes one version."""
+        content = Source(source)
+        prefix = dtd or b""
+        headers = {
+            "Idempotency-Key": _new_id() if id is None else id,
+            "Content-Type": "application/octet-stream",
+            "Content-Length": str(len(prefix) + content.size),
+        }
+        if if_version is not None:
+            headers["If-Match"] = str(if_version)
+        path = _path(
+            "documents", document, format=format or content.format, dtdBytes=len(prefix) or None
+        )
+        request = Request("PUT", path, headers, lambda: chain([prefix], content.blocks()))
+        return read_version(self._cluster.send(request))
+
+    def query(
+        self,
+        document: str,
+        text: str,
+        *,
+        version: int | None = None,
+        id: str | None = None,
+        limit: int = 1000,
+        timeout: float | None = None,
+        on_progress: Callable[[Json], object] | None = None,
+    ) -> Result:
+        """Waits for a scalar, or for the first page of a table. Ctrl-C cancels the query.
+
+        `timeout` is in seconds. `on_progress` is given the API's progress about once a second.
+        """
+        id = _new_id() if id is None else id
+        body: Json = {"document": document, "query": text, "limit": limit}
+        if version is not None:
+            body["version"] = version
+        if timeout is not None:
+            body["timeoutMillis"] = max(1, round(timeout * 1000))
+        request = _with_json("PUT", _path("queries", id, wait=_WAIT_MILLIS), body)
+        try:
+            return self._finish(request, on_progress)
+        except KeyboardInterrupt:
+            with suppress(SpinecutError):
+                self._cluster.send(Request("DELETE", _path("queries", id)), patience=0)
+            raise
+
+    def scalar(self, document: str, text: str, *, version: int | None = None) -> Scalar:
+        """The answer to a query that gives at most one value, such as a count."""
+        answer = self.query(document, text, version=version, limit=1).answer
+        if isinstance(answer, Table):
+            raise TypeError("the query gives a sequence: read it with rows()")
+        return answer
+
+    def rows(
+        self, document: str, text: str, *, version: int | None = None, page_size: int = 10_000
+    ) -> Iterator[Row]:
+        """Every row of the answer, all from one version. Later pages are fetched as they are read.
+
+        A scalar is one row with the column `value`, and an empty sequence has no rows.
+        """
+        if page_size < 1:
+            raise ValueError("page_size is at least 1")
+        result = self.query(document, text, version=version, limit=page_size)
+        if isinstance(result.answer, Table):
+            return self._rows_from(result.answer, result.id, page_size)
+        return iter([] if result.answer is None else [{"value": result.answer}])
+
+    def page(self, id: str, offset: int, limit: int = 1000) -> Table:
+        """Another page of a query's table. Large rows make it shorter than `limit`."""
+        path = _path("queries", id, offset=offset, limit=limit)
+        answer = self._finish(Request("GET", path), None).answer
+        if not isinstance(answer, Table):
+            raise TypeError("the query gives a scalar, which has no pages")
+        return answer
+
+    def cancel(self, id: str) -> bool:
+        """Cancels a query. False means that it had already ended."""
+        reply = self._cluster.send(Request("DELETE", _path("queries", id)))
+        return bool(reply["state"] == "cancelled")
+
+    def explain(self, text: str) -> str:
+        """The plan of a query, without running it."""
+        return str(self._cluster.send(_with_json("POST", "/v1/explain", {"query": text}))["plan"])
+
+    def documents(self) -> list[Version]:
+        """The latest version of each document."""
+        reply = self._cluster.send(Request("GET", "/v1/documents"))
+        return [read_version(each) for each in reply["documents"]]
+
+    def describe(self, document: str, *, version: int | None = None) -> Json:
+        """A version's names and depths, as the API gives them."""
+        return self._cluster.send(Request("GET", _path("documents", document, version=version)))
+
+    def status(self) -> Json:
+        """The cluster's health, as the API gives it."""
+        return self._cluster.send(Request("GET", "/v1/status"))
+
+    def _finish(self, request: Request, on_progress: Callable[[Json], object] | None) -> Result:
+        while (reply := self._cluster.send(request))["state"] == "running":
+            if on_progress:
+                on_progress(reply["progress"])
+        return read_result(reply)
+
+    def _rows_from(self, page: Table, id: str, page_size: int) -> Iterator[Row]:
+        yield from page.rows
+        while (end := page.offset + len(page.rows)) < page.total:
+            page = self.page(id, end, page_size)
+            yield from page.rows
+
+
+def _new_id() -> str:
+    return f"python-{uuid.uuid4().hex}"
+
+
+def _path(collection: str, name: str, **parameters: str | int | None) -> str:
+    if not name.strip("."):
+        raise ValueError(f"{name!r} is not a name")
+    given = {key: value for key, value in parameters.items() if value is not None}
+    return f"/v1/{collection}/{quote(name, safe='')}?{urlencode(given)}"
+
+
+def _with_json(method: str, path: str, body: Json) -> Request:
+    return Request(method, path, {"Content-Type": "application/json"}, json.dumps(body).encode)

@@ -1,0 +1,15 @@
+"""The one error that the client raises for a request that fails."""
+
+
+class SpinecutError(Exception):
+    """A refusal with a stable `code`, or `UNREACHABLE` with `status` 0 if nothing answered."""
+
+    def __init__(self, code: str, message: str, retryable: bool, status: int = 0) -> None:
+        super().__init__(code, message, retryable, status)
+        self.code = code
+        self.message = message
+        self.retryable = retryable
+        self.status = status
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"

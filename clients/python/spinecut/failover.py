@@ -1,0 +1,45 @@
+"""Repeats a request, unchanged, on one coordinator after another."""
+
+import random
+import time
+from collections.abc import Sequence
+
+from .answers import Json
+from .coordinator import Coordinator, Request
+from .errors import SpinecutError
+
+_LONGEST_PAUSE_SECONDS = 1.0
+
+
+class Failover:
+    """Stays with a coordinator until it fails. Only requests that are safe to repeat go here."""
+
+    def __init__(self, coordinators: Sequence[Coordinator], patience: float) -> None:
+        if not coordinators:
+            raise ValueError("give at least one coordinator's URL")
+        self._coordinators = coordinators
+        self._patience = patience
+        self._current = random.randrange(len(coordinators))
+
+    def send(self, request: Request, patience: float | None = None) -> Json:
+        """Tries every coordinator, and goes on until `patience` seconds after the first failure."""
+        patience = self._patience if patience is None else patience
+        count = len(self._coordinators)
+        index = self._current
+        failures = 0
+        deadline = 0.0
+        while True:
+            try:
+                return self._coordinators[index].send(request)
+            except SpinecutError as error:
+                # The deadline is the caller's own, and a retry would start it afresh.
+                if not error.retryable or error.code == "DEADLINE_EXCEEDED":
+                    raise
+                index = self._current = (index + 1) % count
+                failures += 1
+                if failures == 1:
+                    deadline = time.monotonic() + patience
+                if failures >= count and time.monotonic() >= deadline:
+                    raise
+            if failures >= count:
+                time.sleep(random.uniform(0.5, 1) * min(0.05 * failures, _LONGEST_PAUSE_SECONDS))

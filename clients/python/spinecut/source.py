@@ -1,0 +1,44 @@
+"""A document's bytes, which can be sent again from their start."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from .errors import SpinecutError
+
+_BLOCK_BYTES = 1 << 20
+_FORMATS = {".json": "json", ".jsonl": "jsonl", ".ndjson": "jsonl"}
+
+
+class Source:
+    """Bytes in memory, or a regular file that is read a block at a time."""
+
+    def __init__(self, content: bytes | str | os.PathLike[str]) -> None:
+        self._content: bytes | Path = content if isinstance(content, bytes) else Path(content)
+        if isinstance(self._content, bytes):
+            self.size = len(self._content)
+            self.format = "xml"
+            return
+        self.size = self._content.stat().st_size
+        if not self._content.is_file():
+            raise ValueError(f"{self._content} is not a regular file, so a retry couldn't read it")
+        suffixes = self._content.suffixes[-2:]  # The last may be a compressor's.
+        known = (_FORMATS[suffix] for suffix in map(str.lower, suffixes) if suffix in _FORMATS)
+        self.format = "xml" if ".xml" in suffixes else next(known, "xml")
+
+    def blocks(self) -> Iterator[bytes]:
+        """Gives exactly `size` bytes. If the file has changed size, it never gives the last."""
+        if isinstance(self._content, bytes):
+            yield self._content
+            return
+        try:
+            with self._content.open("rb") as file:
+                left = self.size
+                while left > 0:
+                    block = file.read(min(left, _BLOCK_BYTES))
+                    left -= len(block)
+                    if not block or (left == 0 and file.read(1)):
+                        raise OSError("it changed while it was being sent")
+                    yield block
+        except OSError as error:
+            raise SpinecutError("CANNOT_READ", f"{self._content}: {error}", False) from error

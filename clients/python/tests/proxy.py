@@ -1,0 +1,51 @@
+"""A proxy in front of a real coordinator that loses replies, and can speak TLS."""
+
+import ssl
+import threading
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, field
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+
+@dataclass
+class Proxy:
+    url: str = ""
+    replies_to_lose: int = 0
+    paths: list[str] = field(default_factory=list)
+
+
+@contextmanager
+def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
+    proxy = Proxy()
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with closing(HTTPConnection(urlsplit(url).netloc)) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                reply = response.read()
+            if self.path != "/health":
+                proxy.paths.append(self.path)
+                if proxy.replies_to_lose > 0:
+                    proxy.replies_to_lose -= 1
+                    return
+            self.send_response_only(response.status)
+            self.send_header("Content-Length", str(len(reply)))
+            self.end_headers()
+            self.wfile.write(reply)
+
+        do_GET = do_PUT = forward
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        proxy.url = f"{'https' if tls else 'http'}://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield proxy
+        finally:
+            server.shutdown()

@@ -1,0 +1,116 @@
+"""Ingest and answers, on a real cluster."""
+
+import gzip
+import os
+import unittest
+from decimal import Decimal
+from unittest.mock import patch
+
+import pandas as pd
+
+from spinecut import Client, Node, SpinecutError, Table
+from spinecut.source import Source
+
+from .cluster import cluster
+
+SHOP = """<shop>
+  <item name="tea" price="0.1"/><item name="café ☕" price="0.2"/>
+  <item name="007" price="12345678901234567890123456789012345.000000001" rare="yes">old</item>
+</shop>""".encode()
+DEAREST = Decimal("12345678901234567890123456789012345.000000001")
+
+
+class ClientTest(unittest.TestCase):
+    client: Client
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.client = Client(cluster().urls, cluster().token)
+        cls.client.ingest("shop", SHOP)
+
+    def test_scalars_keep_their_type_and_every_digit(self) -> None:
+        for text, expected in {
+            "sum(//@price)": Decimal("12345678901234567890123456789012345.300000001"),
+            "string(//item[@rare]/@name)": "007",
+            "string(//nothing)": "",
+            "exists(//nothing)": False,
+            "max(//nothing)": None,
+            "string(//item[@name = 'café ☕']/@name)": "café ☕",
+            "//item[@rare] + 1": Decimal("NaN"),
+        }.items():
+            with self.subTest(text):
+                self.assertEqual(repr(self.client.scalar("shop", text)), repr(expected))
+
+    def test_pandas_takes_rows(self) -> None:
+        text = "for $i in //item return [$i/@name, number($i/@price), $i/@rare]"
+        frame = pd.DataFrame(self.client.rows("shop", text))
+        self.assertEqual(list(frame.columns), ["name", "price", "rare"])
+        self.assertEqual(list(frame["name"]), ["tea", "café ☕", "007"])
+        self.assertEqual(list(frame["price"]), [Decimal("0.1"), Decimal("0.2"), DEAREST])
+        self.assertEqual(list(frame["rare"].isna()), [True, True, False])
+
+    def test_a_mixed_column_has_the_same_cells_however_it_is_paged(self) -> None:
+        text = "//item/(if (@rare) then string(@name) else number(@price))"
+        for page_size in (1, 10):
+            cells = [row["value"] for row in self.client.rows("shop", text, page_size=page_size)]
+            self.assertEqual(cells, [Decimal("0.1"), Decimal("0.2"), "007"])
+
+    def test_nodes(self) -> None:
+        [row] = self.client.rows("shop", "//item[@rare]")
+        node = row["node"]
+        assert isinstance(node, Node)
+        self.assertEqual((node.depth, node.attributes["name"], node.text), (2, "007", "old"))
+
+    def test_short_pages_all_come_from_the_first_version(self) -> None:
+        texts = [f"{i}:" + "x" * 50_000 for i in range(40)]
+        self.client.ingest("wide", f"<r><t>{'</t><t>'.join(texts)}</t></r>".encode())
+        first = self.client.query("wide", "//t/string()").answer
+        assert isinstance(first, Table)
+        self.assertLess(len(first.rows), first.total)
+        rows = self.client.rows("wide", "//t/string()")
+        self.client.ingest("wide", b"<r/>")
+        self.assertEqual([row[first.columns[0]] for row in rows], texts)
+        self.assertEqual(self.client.scalar("wide", "count(//t)", version=1), 40)
+
+    def test_ingests_a_compressed_file_by_its_extension(self) -> None:
+        path = cluster().folder / "lines.jsonl.gz"
+        path.write_bytes(gzip.compress(b'{"n": 1.5}\n' * 1000))
+        version = self.client.ingest("lines", path)
+        self.assertEqual(self.client.scalar("lines", "sum(//n)"), 1500)
+        self.assertIn(version, self.client.documents())
+        self.assertEqual(self.client.describe("lines")["format"], "jsonl")
+
+    def test_ingests_with_a_dtd_and_a_condition(self) -> None:
+        source, dtd = b'<!DOCTYPE a SYSTEM "a.dtd"><a>&e;</a>', b'<!ENTITY e "text">'
+        self.client.ingest("entities", source, dtd=dtd)
+        self.assertEqual(self.client.scalar("entities", "string(/a)"), "text")
+        with self.assertRaises(SpinecutError) as caught:
+            self.client.ingest("entities", b"<a/>", if_version=7)
+        self.assertEqual(caught.exception.status, 409)
+
+    def test_a_file_that_changes_size_is_never_sent_whole(self) -> None:
+        path = cluster().folder / "changing.jsonl"
+        for later in (b"1\n", b"1\n2\n3\n"):
+            path.write_bytes(b"1\n2\n")
+            source = Source(path)
+            path.write_bytes(later)
+            with self.assertRaisesRegex(SpinecutError, "CANNOT_READ"):
+                list(source.blocks())
+
+    def test_refusals_have_codes(self) -> None:
+        with self.assertRaisesRegex(SpinecutError, "NO_SUCH_DOCUMENT"):
+            self.client.scalar("absent", "1")
+        with self.assertRaisesRegex(SpinecutError, "line 1, column"):
+            self.client.explain("count(//")
+        with self.assertRaisesRegex(SpinecutError, "TOKEN_INVALID"):
+            Client(cluster().urls, "wrong").ingest("shop", b" " * 30_000_000)
+        with self.assertRaises(SpinecutError) as caught:
+            self.client.describe("shop?version=1")
+        self.assertEqual((caught.exception.status, caught.exception.retryable), (400, False))
+        with self.assertRaises(TypeError):
+            self.client.scalar("shop", "//item")
+
+    def test_reads_the_environment(self) -> None:
+        settings = {"SPINECUT_URL": ",".join(cluster().urls), "SPINECUT_TOKEN": cluster().token}
+        with patch.dict(os.environ, settings):
+            self.assertEqual(Client.from_environment().status()["catalog"]["voters"], 5)

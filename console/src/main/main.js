@@ -1,0 +1,78 @@
+// Signs the user in and out, and shows the page that the address names.
+
+import { Api, ApiError } from "./api.js";
+import { clusterPage } from "./cluster/page.js";
+import { documentsPage } from "./documents/page.js";
+import { element, show } from "./dom.js";
+import { currentLink, link } from "./links.js";
+import { queryPage } from "./query/page.js";
+import { brand, signInForm } from "./sign-in.js";
+import { button, note, placeholder, problem } from "./widgets.js";
+
+const TOKEN = "spinecut.token";
+const PAGES = /** @type {const} */ ([
+  { name: "query", title: "Query", build: queryPage },
+  { name: "documents", title: "Documents", build: documentsPage },
+  { name: "cluster", title: "Cluster", build: clusterPage },
+]);
+
+let visit = new AbortController();
+
+/** @param {string} token */
+async function signIn(token) {
+  const api = new Api(token, signOut);
+  try {
+    const caller = await api.call("GET", "whoami");
+    sessionStorage.setItem(TOKEN, token);
+    window.onhashchange = () => showPage(api, caller);
+    await showPage(api, caller);
+  } catch (error) {
+    if (error instanceof ApiError && error.retryable) signOut(error);
+  }
+}
+
+/** @param {Error} [reason] */
+function signOut(reason) {
+  visit.abort();
+  window.onhashchange = null;
+  sessionStorage.clear();
+  document.title = "Spinecut";
+  show(document.body, signInForm(signIn, reason));
+  document.querySelector("input")?.focus();
+}
+
+/**
+ * @param {Api} api
+ * @param {import("./types.js").Caller} caller
+ */
+async function showPage(api, caller) {
+  visit.abort();
+  visit = new AbortController();
+  const { signal } = visit;
+  const { page: name, parameters } = currentLink();
+  const page = PAGES.find((each) => each.name === name) ?? PAGES[0];
+  const tabs = PAGES.map((each) =>
+    element("a", { href: link(each.name), "aria-current": each === page && "page" }, each.title),
+  );
+  const bar = element(
+    "header",
+    { class: "bar" },
+    brand(),
+    element("nav", {}, ...tabs),
+    note(`${caller.user} · ${caller.role}`),
+    button("Sign out", () => signOut()),
+  );
+  const main = element("main", {}, placeholder("Loading…"));
+  document.title = `${page.title} · Spinecut`;
+  show(document.body, bar, main);
+  try {
+    show(main, await page.build({ api, parameters, signal }));
+    main.querySelector("textarea")?.focus();
+  } catch (error) {
+    if (!signal.aborted) show(main, problem(error));
+  }
+}
+
+const token = sessionStorage.getItem(TOKEN);
+if (token) signIn(token);
+else signOut();

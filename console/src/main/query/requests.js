@@ -1,0 +1,79 @@
+// The requests that run a query and read its pages. A retry keeps the query's ID.
+
+import { ApiError, pause } from "../api.js";
+
+/** @import { Api } from "../api.js" */
+/** @import { Done, Running, Table } from "../types.js" */
+
+export const PAGE_ROWS = 100;
+const POLL_MILLIS = 250;
+const PATIENCE_MILLIS = 30_000;
+
+/** crypto.randomUUID is missing where a page isn't served securely. */
+export function newQueryId() {
+  const words = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36));
+  return `console-${words.join("")}`;
+}
+
+/**
+ * Waits for a query's answer.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {{document: string, query: string, version?: number} | null} request null for a query
+ *   that was submitted earlier
+ * @param {(running: Running) => void} onProgress
+ * @param {AbortSignal} signal
+ * @returns {Promise<Done>}
+ */
+export async function answerOf(api, id, request, onProgress, signal) {
+  const path = `queries/${encodeURIComponent(id)}?wait=${POLL_MILLIS}`;
+  const submit = () => api.call("PUT", path, signal, { ...request, limit: PAGE_ROWS });
+  // Polling with GET keeps the audit log to a line at each end of the query.
+  const poll = () => api.call("GET", path, signal);
+  let reply = await patiently(request ? submit : poll, signal);
+  while (reply.state === "running") {
+    onProgress(reply);
+    reply = await patiently(poll, signal);
+  }
+  return reply;
+}
+
+/**
+ * A page of a finished table. It may hold fewer rows than the limit.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {number} offset
+ * @param {number} limit
+ * @param {AbortSignal} signal
+ * @returns {Promise<Table>}
+ */
+export async function pageOf(api, id, offset, limit, signal) {
+  const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}`;
+  for (;;) {
+    const reply = await patiently(() => api.call("GET", path, signal), signal);
+    if (reply.state === "done") return reply.answer;
+  }
+}
+
+/**
+ * @template Reply
+ * @param {() => Promise<Reply>} attempt
+ * @param {AbortSignal} signal
+ */
+async function patiently(attempt, signal) {
+  let deadline;
+  for (let delay = 100; ; delay = Math.min(2 * delay, 2000)) {
+    try {
+      return await attempt();
+    } catch (error) {
+      deadline ??= performance.now() + PATIENCE_MILLIS;
+      const retryable = error instanceof ApiError && error.retryable;
+      if (!retryable || error.code === "DEADLINE_EXCEEDED" || performance.now() > deadline) {
+        throw error;
+      }
+      await pause(delay, signal);
+    }
+  }
+}

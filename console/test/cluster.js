@@ -1,0 +1,67 @@
+// A real cluster on loopback, in a folder of its own.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+
+const LAUNCHER = fileURLToPath(new URL("../../spinecut", import.meta.url));
+
+export class Cluster {
+  #folder = mkdtempSync(join(tmpdir(), "spinecut-console-"));
+  url = "";
+  token = "";
+  /** @type {{id: string, pid: number, role: string}[]} */
+  workers = [];
+
+  /** Starts the nodes that aren't running. */
+  up() {
+    this.#run("up", "--workers=3", "--port=0", "--cores=3", "--no-warmup");
+    const facts = JSON.parse(readFileSync(join(this.#folder, "cluster.json"), "utf8"));
+    this.url = facts.urls[0];
+    this.token = facts.token;
+    this.workers = facts.nodes;
+    this.workers = this.workers.filter((node) => node.role === "worker");
+  }
+
+  destroy() {
+    this.#run("down");
+    rmSync(this.#folder, { recursive: true });
+  }
+
+  /** @param {string[]} command */
+  #run(...command) {
+    execFileSync(LAUNCHER, [...command, `--dir=${this.#folder}`]);
+  }
+
+  /**
+   * A request by the administrator, which must succeed.
+   *
+   * @param {string} method
+   * @param {string} path below /v1
+   * @param {string} [body]
+   */
+  async call(method, path, body) {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    const response = await fetch(`${this.url}/v1/${path}`, { method, headers, body });
+    const reply = await response.json();
+    assert.ok(response.ok, JSON.stringify(reply));
+    return reply;
+  }
+}
+
+/**
+ * @template Outcome
+ * @param {{pid: number}[]} nodes
+ * @param {() => Promise<Outcome>} meanwhile
+ */
+export async function frozen(nodes, meanwhile) {
+  for (const { pid } of nodes) process.kill(pid, "SIGSTOP");
+  try {
+    return await meanwhile();
+  } finally {
+    for (const { pid } of nodes) process.kill(pid, "SIGCONT");
+  }
+}

@@ -1,0 +1,231 @@
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { Cluster, frozen } from "./cluster.js";
+import { launchBrowser, Tab } from "./tab.js";
+
+const MARKUP = `<img src=x onerror=alert(1)><script>x</script><b>&amp;`;
+const LONG = "12345678901234567890123456789.000000001";
+const POSTS = 10_250;
+
+describe("the console, on a real cluster", () => {
+  const cluster = new Cluster();
+  /** @type {import("playwright-core").Browser} */
+  let browser;
+  /** @type {Tab} */
+  let tab;
+  /** @type {{id: string, token: string}} */
+  let reader;
+  let users = 0;
+
+  before(async () => {
+    cluster.up();
+    const posts = Array.from({ length: POSTS }, (_, i) => `<post n="${i}">a "b", c</post>`);
+    await cluster.call("PUT", "documents/forum", `<forum big="${LONG}">${posts.join("")}</forum>`);
+    await cluster.call("PUT", "documents/chain", "<v/>");
+    await cluster.call("PUT", "documents/chain", "<v>".repeat(1000) + "</v>".repeat(1000));
+    const escaped = MARKUP.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
+    await cluster.call("PUT", "documents/markup", `<r><a t='${escaped}'>${escaped}</a><a/></r>`);
+    await cluster.call("PUT", "documents/keys?format=json", JSON.stringify({ [MARKUP]: [1, 2] }));
+    browser = await launchBrowser();
+  });
+
+  after(async () => {
+    await browser?.close();
+    cluster.destroy();
+  });
+
+  beforeEach(async () => {
+    const user = JSON.stringify({ user: `analyst${++users}`, role: "read" });
+    reader = await cluster.call("POST", "admin/tokens", user);
+    tab = new Tab(await browser.newPage({ viewport: { width: 1280, height: 720 } }), cluster.url);
+    await tab.signIn(reader.token);
+    await tab.editor.waitFor();
+  });
+
+  afterEach(async () => {
+    await tab.page.close();
+    assert.deepEqual(tab.faults, []);
+  });
+
+  test("signing out forgets the token and the draft, and a wrong token is refused", async () => {
+    await tab.editor.fill("count(//secret)");
+    await tab.press("Sign out");
+    assert.equal(await tab.page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+    await tab.signIn("wrong");
+    await tab.page.getByText("TOKEN_INVALID").waitFor();
+    await tab.photograph("sign-in");
+  });
+
+  test("the page needs no token, and may load only from its own coordinator", async () => {
+    const { headers } = await fetch(cluster.url);
+    assert.match(headers.get("Content-Security-Policy") ?? "", /^default-src 'self'/);
+  });
+
+  test("a revoked token ends the session", async () => {
+    await tab.go("Cluster");
+    await tab.card("Nodes").waitFor();
+    await cluster.call("DELETE", `admin/tokens/${reader.id}`);
+    await tab.page.getByLabel("Token").waitFor();
+    assert.equal(await tab.card("Nodes").count(), 0);
+  });
+
+  test("documents show their names, depths and versions", async () => {
+    await tab.go("Documents");
+    await tab.go("forum");
+    await tab.card("forum").waitFor();
+    await tab.page.getByLabel("Filter names").fill("@n");
+    const cells = await tab.card("Names").locator("td").allTextContents();
+    assert.deepEqual(cells, ["@n", "attribute", "10,250", "10,250", "0", "10249"]);
+    await tab.go("chain");
+    await tab.card("chain").waitFor();
+    const bars = tab.card("Depth profile").locator("rect");
+    assert.equal(await bars.last().textContent(), "489 elements at depths 512 to 1,000");
+    assert.equal(
+      await bars.last().getAttribute("height"),
+      await bars.first().getAttribute("height"),
+    );
+    await tab.photograph("documents");
+    await tab.page.getByLabel("Version").selectOption("1");
+    await bars.nth(1).waitFor({ state: "detached" });
+    await tab.go("Query it");
+    await tab.editor.fill("count(//v)");
+    await tab.press("Run");
+    assert.equal(await tab.scalar(), "1");
+  });
+
+  test("an answer keeps every digit, and survives a reload", async () => {
+    await tab.run("forum", "sum(//@big)");
+    assert.equal(await tab.scalar(), LONG);
+    await tab.page.reload();
+    assert.equal(await tab.scalar(), LONG);
+  });
+
+  test("an error is marked in place as it is typed, and goes when it is fixed", async () => {
+    await tab.editor.fill(`count(\n//post[. = "😀😀😀😀"][nonesuch(.)])`);
+    assert.equal(await tab.page.locator("mark").textContent(), "nonesuch");
+    await tab.photograph("error");
+    await tab.editor.fill("count(//post)");
+    assert.equal(await tab.page.locator("mark, [role=alert]").count(), 0);
+    await tab.press("Explain");
+    await tab.card("Plan").getByText("superstep").waitFor();
+  });
+
+  test("a table is paged, and downloaded whole", async () => {
+    await tab.run("forum", "for $p in //post return [number($p/@n), $p/text()]");
+    await tab.press("Next");
+    await tab.page.getByText("Rows 101 to 200 of 10,250").waitFor();
+    assert.equal(await tab.card("Result").locator("td").first().textContent(), "100");
+    await tab.photograph("table");
+    await tab.press("Previous");
+    await tab.page.getByText("Rows 1 to 100 of 10,250").waitFor();
+    const records = Array.from({ length: POSTS }, (_, i) => `${i},"a ""b"", c"\n`);
+    assert.equal(await tab.download("CSV"), `n,value\n${records.join("")}`);
+  });
+
+  test("JSON Lines keeps the digits and the type of each cell", async () => {
+    await tab.run("forum", "//*[@big or @n = 7]/(if (@big) then number(@big) else string(@n))");
+    assert.equal(await tab.download("JSON Lines"), `{"value":${LONG}}\n{"value":"7"}\n`);
+  });
+
+  test("history brings back a query with its answer", async () => {
+    await tab.run("chain", "count(//v)");
+    assert.equal(await tab.scalar(), "1000");
+    await tab.run("forum", "count(//post)");
+    assert.equal(await tab.scalar(), String(POSTS));
+    await tab.card("History").getByText("count(//post)").waitFor();
+    await tab.card("History").getByText("count(//v)").click();
+    assert.equal(await tab.scalar(), "1000");
+    assert.equal(await tab.editor.inputValue(), "count(//v)");
+  });
+
+  test("text from a document or a query is never markup", async () => {
+    /** @param {import("playwright-core").Locator} place */
+    const expectText = async (place) => {
+      await place.getByText(MARKUP).first().waitFor();
+      assert.equal(await tab.page.locator("main :is(img, script, b)").count(), 0);
+    };
+    for (const query of [
+      "string(//@t)",
+      "//a",
+      "//@t",
+      "//a/string()",
+      `concat('${MARKUP}', '')`,
+    ]) {
+      await tab.run("markup", query);
+      await expectText(tab.card("Result"));
+    }
+    await expectText(tab.card("History"));
+    await tab.run("markup", `'${MARKUP}' ]`);
+    await expectText(tab.page.getByRole("alert"));
+    await tab.run("keys", "//*");
+    await expectText(tab.card("Result"));
+    await tab.photograph("markup");
+    await tab.go("Documents");
+    await tab.go("keys");
+    await expectText(tab.card("Names"));
+    assert.deepEqual(tab.faults, []);
+    await assert.rejects(tab.page.evaluate("document.body.innerHTML = '<b></b>'"), /TrustedHTML/);
+    tab.faults = [];
+  });
+
+  test("a query whose reply is lost is sent again under its ID", async () => {
+    /** @type {string[]} */
+    const sent = [];
+    await tab.page.route("**/v1/queries/*", async (route) => {
+      if (sent.push(route.request().url()) > 1) return route.continue();
+      await route.fetch();
+      await route.abort();
+    });
+    await tab.run("chain", "count(//v[v])");
+    assert.equal(await tab.scalar(), "999");
+    assert.ok(sent.length > 1);
+    assert.equal(new Set(sent).size, 1);
+  });
+
+  test("a running query shows a live timeline, and can be cancelled", async () => {
+    await frozen(cluster.workers, async () => {
+      await tab.run("forum", "count(//post[@n > 5])");
+      await tab.card("Timeline").getByText("superstep 1 · 0 of").waitFor();
+      await tab.photograph("running");
+      await tab.press("Cancel");
+      await tab.page.getByText("QUERY_CANCELLED").waitFor();
+    });
+    await tab.card("History").getByText("cancelled").waitFor();
+  });
+
+  test("the timeline shows a frozen worker as a straggler, and who took over", async () => {
+    // The scheduler chooses the copy, so every worker stays frozen until it has hedged the task.
+    const chosen = await frozen(cluster.workers, async () => {
+      await tab.run("forum", "count(//post[@n > 7])");
+      await tab.page.locator("[data-worker] .hedge").first().waitFor();
+      const id = await tab.page
+        .locator("[data-worker]:has(.straggler)")
+        .getAttribute("data-worker");
+      for (const worker of cluster.workers) {
+        if (worker.id !== id) process.kill(worker.pid, "SIGCONT");
+      }
+      assert.equal(await tab.scalar(), String(POSTS - 8));
+      return id;
+    });
+    assert.ok(await tab.page.locator(`[data-worker="${chosen}"] .straggler`).count());
+    assert.match((await tab.card("Timeline").textContent()) ?? "", /[1-9]\d* hedged/);
+    await tab.photograph("straggler");
+  });
+
+  test("the cluster page follows a worker's death and return", async () => {
+    await tab.go("Cluster");
+    await tab.page.getByText("no data is at risk").waitFor();
+    const victim = cluster.workers[0];
+    assert.ok(victim);
+    process.kill(victim.pid, "SIGKILL");
+    await tab.page.getByRole("row", { name: `${victim.id} down` }).waitFor();
+    await tab.page.getByText("fewer than three copies").waitFor();
+    await tab
+      .card("Copies and repair")
+      .getByText(/^0 of \d+ chunks restored/)
+      .waitFor();
+    await tab.photograph("cluster");
+    cluster.up();
+    await tab.page.getByText("nothing to repair").waitFor();
+  });
+});
