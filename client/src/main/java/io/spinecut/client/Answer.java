@@ -52,7 +52,7 @@ public sealed interface Answer {
     List<List<Cell>> rows = new ArrayList<>();
     for (Object row : table.list("rows")) {
       List<?> types =
-table.has("cellTypes") ? (List<?>) table.list("cellTypes").get(rows.size()) : columnTypes;
+          table.has("cellTypes") ? (List<?>) table.list("cellTypes").get(rows.size()) : columnTypes;
       List<Cell> cells = new ArrayList<>();
       for (Object value : (List<?>) row) {
         cells.add(cell(value, type((String) types.get(cells.size()))));
