@@ -79,3 +79,6 @@ declare function local:f() { . }; local:f() (: => error NO_CONTEXT_ITEM :)
 //s/((@a, 10)[1] < (@b, 9)[1]) (: => false :)
 //s/(number((@a, 10)[1]) lt number((@b, 9)[1])) (: => false :)
 //s/((@a, 10)[1] lt (@b, 9)[1]) (: => error UNSUPPORTED :)
+
+(: The sum of a missing value is 0 to every comparison :)
+count(//*[sum(@v) = 0]), count(//*[sum(@v) < 1]), count(//*[sum(@v) != 0]), sum(//*/sum(@v)) (: => 8; 9; 2; -0.5 :)

@@ -248,6 +248,10 @@ public final class Narrow extends Numbers {
     long[] into = scratch.mask();
     if (store.values == null && store.column != null) {
       store.column.between(low, high, into);
+      if (low <= 0 && 0 <= high) {
+        // The column knows nothing of the rows that were made valid with the number 0.
+        Bits.or(into, scratch.andNot(valid, nonZero()), into, scratch.rows());
+      }
     } else {
       Lanes.between(values(), low, high, into, scratch.rows());
     }
