@@ -40,6 +40,12 @@ final class Warmup {
           "count(//a[.//c[@w > %d]])",
           "count(//*[sum(descendant::*/@w) > sum(ancestor::*/@w) + %d])",
           "count(//b[n > %d][@k = 'x'])",
+          "max(//*[n][not(t) or n > %d]/sum(ancestor-or-self::*/n))",
+          "count(//*[n][sum(descendant::*/n) > sum(ancestor::*/n) + %d])",
+          "sum(//*[t = 'some text 8' or n > %d]/n)",
+          independentSet("@w", "*"),
+          independentSet("n", "a/b"),
+          "for $n in //*[n > %d] group by $k := $n/k return [$k, count($n)]",
           "count(//t[contains(., '%d')])",
           "for $n in //a[@w > %d] group by $k := $n/@k return [$k, count($n)]",
           "//c[@w = %d]");
@@ -134,6 +140,19 @@ final class Warmup {
     }
   }
 
+  /** A fold over attributes, and over child fields as JSON has them, takes different code. */
+  private static String independentSet(String weight, String children) {
+    return ("declare function local:take($n) { $n/"
+            + weight
+            + " + sum($n/"
+            + children
+            + "/local:skip(.)) };")
+        + ("declare function local:skip($n) { sum($n/"
+            + children
+            + "/max((local:take(.), local:skip(.)))) };")
+        + "sum(/r/*/local:skip(.)) + %d";
+  }
+
   /** Bushy at first and then deep, because the kernels treat spines apart. */
   private static String sample() {
     SplittableRandom random = new SplittableRandom(1);
@@ -145,6 +164,7 @@ final class Warmup {
       xml.append("' k='").append("xyz".charAt(random.nextInt(3))).append("'>");
       if (i % 8 == 0) {
         xml.append("<n>").append(i % 1_000).append("</n><t>some text ").append(i).append("</t>");
+        xml.append("<k>").append("xyz".charAt(random.nextInt(3))).append("</k>");
       }
       open.push(name);
       while (!open.isEmpty() && random.nextInt(100) < (i < ELEMENTS / 2 ? 55 : 25)) {
