@@ -36,7 +36,7 @@ class LocalCommandsTest {
             .takeWhile(line -> !line.isEmpty())
             .filter(line -> !line.startsWith("   "))
             .map(line -> line.strip().split(" ")[0])
-            .filter(name -> !name.equals("bench"))
+            .filter(name -> !name.equals("bench") && !name.equals("check"))
             .toList();
     assertThat(commands).contains("demo", "query", "completion");
     for (String command : commands) {

@@ -26,6 +26,7 @@ public final class Commands {
           "status",
           "generate",
           "bench",
+          "check",
           "init",
           "node",
           "workers",
@@ -78,6 +79,7 @@ public final class Commands {
       case "status" -> new StatusCommand(terminal);
       case "generate" -> new GenerateCommand(terminal);
       case "bench" -> new BenchEntry();
+      case "check" -> new CheckEntry();
       case "init" -> new InitCommand(terminal);
       case "node" -> new NodeCommand(terminal);
       case "workers" -> new WorkersCommand(terminal);
@@ -92,4 +94,8 @@ public final class Commands {
   /** A line in the help. The launch script sends this command to the bench module. */
   @CommandLine.Command(description = "Measure a cluster, checking every answer.")
   private static final class BenchEntry {}
+
+  /** Likewise, for the checker module. */
+  @CommandLine.Command(description = "Check the promises against real processes under faults.")
+  private static final class CheckEntry {}
 }
