@@ -272,7 +272,14 @@ public final class Uploads {
   public Version commit(String user, String id) {
     return unlessCommitted(
             find(user, id),
-            upload -> UploadStatus.committed(finish(upload, checkpoints.load(upload))))
+            upload -> {
+              SavedWork work = checkpoints.load(upload);
+              if (!work.chain().isComplete()) {
+                // Closing an upload drops its progress, and then that is the reason to give.
+                find(user, id);
+              }
+              return UploadStatus.committed(finish(upload, work));
+            })
         .version()
         .orElseThrow();
   }

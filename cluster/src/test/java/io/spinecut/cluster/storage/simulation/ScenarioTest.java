@@ -212,6 +212,20 @@ final class ScenarioTest {
   }
 
   @Test
+  void aRemovalBetweenTheFirstTwoReadsOfACommitIsGivenAsTheReason() {
+    addWorkers(3);
+    String id = sendHalf().upload();
+    send(id, 0, SAMPLE.source().length);
+    int reads = cluster.counts.getOrDefault("upload", 0);
+    var commit = coordinator.process.fork(() -> coordinator.uploads().commit("ada", id));
+    while (cluster.counts.getOrDefault("upload", 0) == reads) {
+      cluster.sleep(Duration.ofNanos(1_000));
+    }
+    cluster.catalog.removeDocument("d");
+    assertRefused("UPLOAD_CLOSED", () -> call(commit::join));
+  }
+
+  @Test
   void anUploadCannotCommitAfterItsLeaseOrARemovalAndItsDraftsGo() {
     addWorkers(3);
     for (Runnable ending :
