@@ -63,7 +63,7 @@ final class ShapesOptions {
   @Option(names = "--warmups", paramLabel = "N", description = "Untimed ones before. Default: 3.")
   int warmups = 3;
 
-  void run(Testbed testbed, Terminal terminal) throws IOException {
+  void run(Testbed testbed, Terminal terminal) throws IOException, InterruptedException {
     if (runs < 1 || warmups < 0) {
       throw new UsageException("--runs is at least 1, and --warmups at least 0");
     }

@@ -15,6 +15,7 @@ import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -45,8 +46,8 @@ public final class Testbed implements AutoCloseable {
       temporary = null;
       settings = ClusterAccess.settings(terminal, options.dir);
       local = options.dir == null ? null : new LocalCluster(options.dir, plan.detach());
-    } else if (options.ingestOnly || options.keep) {
-      throw new UsageException("--ingest-only and --keep need --dir or SPINECUT_URL");
+    } else if (options.ingestOnly || options.keep || options.await) {
+      throw new UsageException("--ingest-only, --await and --keep need --dir or SPINECUT_URL");
     } else {
       terminal.err().println("Starting a cluster in " + options.scratch + "...");
       temporary = TemporaryCluster.start(options.scratch, plan);
@@ -107,10 +108,13 @@ public final class Testbed implements AutoCloseable {
    * Stores those of the documents that aren't there yet, one at a time, and then works out their
    * answers, so that neither that nor another ingest disturbs a measurement.
    */
-  public List<Specimen> store(List<SyntheticDocument> documents) throws IOException {
-    List<Specimen> specimens = documents.stream().map(d -> new Specimen(name(d), d)).toList();
-    Set<String> present =
-        client.documents().stream().map(DocumentVersion::document).collect(Collectors.toSet());
+  public List<Specimen> store(List<SyntheticDocument> documents)
+      throws IOException, InterruptedException {
+    List<Specimen> specimens = chosen(documents).stream().map(d -> new Specimen(name(d), d)).toList();
+    if (options.await) {
+      await(specimens);
+    }
+    Set<String> present = present();
     var table =
         new TextTable("document", "source", "nodes", "depth", "chunks", "stored", "ingest MB/s");
     for (Specimen specimen : specimens) {
@@ -139,6 +143,29 @@ public final class Testbed implements AutoCloseable {
       specimens.parallelStream().forEach(Specimen::workload);
     }
     return specimens;
+  }
+
+  private List<SyntheticDocument> chosen(List<SyntheticDocument> documents) {
+    if (options.document == 0) {
+      return documents;
+    }
+    if (!options.ingestOnly || options.document < 0 || options.document > documents.size()) {
+      throw new UsageException("--document needs --ingest-only, and is 1 to " + documents.size());
+    }
+    return List.of(documents.get(options.document - 1));
+  }
+
+  private void await(List<Specimen> specimens) throws InterruptedException {
+    terminal.err().println("Working out the answers while others store the documents...");
+    specimens.parallelStream().forEach(Specimen::workload);
+    terminal.err().println("Waiting for the documents...");
+    while (!present().containsAll(specimens.stream().map(Specimen::name).toList())) {
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private Set<String> present() {
+    return client.documents().stream().map(DocumentVersion::document).collect(Collectors.toSet());
   }
 
   /** Holds everything that decides the content, so a document of this name is the right one. */

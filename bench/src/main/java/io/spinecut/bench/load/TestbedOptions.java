@@ -47,6 +47,17 @@ public final class TestbedOptions {
       description = "Store the documents and stop. Measure later with the same seed and sizes.")
   boolean ingestOnly;
 
+  @Option(
+      names = "--document",
+      paramLabel = "N",
+      description = "With --ingest-only: store only the run's Nth document, counting from 1.")
+  int document;
+
+  @Option(
+      names = "--await",
+      description = "Store nothing: work out the answers, then wait for others to store it all.")
+  boolean await;
+
   @Option(names = "--keep", description = "Leave the documents that this run stores.")
   boolean keep;
 }

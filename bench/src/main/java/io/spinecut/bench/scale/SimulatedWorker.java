@@ -1,0 +1,123 @@
+package io.spinecut.bench.scale;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.spinecut.cluster.scheduler.TaskService;
+import io.spinecut.cluster.scheduler.proto.TaskRequest;
+import io.spinecut.cluster.scheduler.proto.TaskResults;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The far end of a coordinator's channel to a worker. It serves calls in turn, spends a fixed time
+ * on each task, and sends recorded outputs in batches at a real worker's pace.
+ */
+final class SimulatedWorker extends Channel {
+  static final int CORES = 16;
+
+  private final Function<String, Miniature> documentsByUpload;
+  private final ScheduledExecutorService eventLoop;
+  private final long taskNanos;
+  private long busyUntilNanos = System.nanoTime();
+
+  SimulatedWorker(
+      Function<String, Miniature> documentsByUpload, ScheduledExecutorService eventLoop, long taskNanos) {
+    this.documentsByUpload = documentsByUpload;
+    this.eventLoop = eventLoop;
+    this.taskNanos = taskNanos;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    return (ClientCall<Q, R>) new Call();
+  }
+
+  @Override
+  public String authority() {
+    return "simulated";
+  }
+
+  /** Returns when the first of these tasks starts. */
+  private synchronized long enqueue(int tasks) {
+    long start = Math.max(System.nanoTime(), busyUntilNanos);
+    busyUntilNanos = start + tasks * taskNanos / CORES;
+    return start;
+  }
+
+  private final class Call extends ClientCall<TaskRequest, TaskResults> {
+    private @Nullable Listener<TaskResults> listener;
+    private TaskRequest request = TaskRequest.getDefaultInstance();
+    private volatile boolean cancelled;
+    private long startNanos;
+    private int sent;
+
+    @Override
+    public void start(Listener<TaskResults> listener, Metadata headers) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void request(int messages) {}
+
+    @Override
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {
+      cancelled = true;
+    }
+
+    @Override
+    public void sendMessage(TaskRequest message) {
+      request = message;
+    }
+
+    @Override
+    public void halfClose() {
+      startNanos = enqueue(request.getTasksCount());
+      scheduleBatch();
+    }
+
+    private long endNanos(int task) {
+      return startNanos + (task / CORES + 1) * taskNanos;
+    }
+
+    private void scheduleBatch() {
+      long left = endNanos(request.getTasksCount() - 1) - System.nanoTime();
+      var _ = eventLoop.schedule(
+          this::sendBatch, Math.min(left, TaskService.BATCH_NANOS), TimeUnit.NANOSECONDS);
+    }
+
+    private void sendBatch() {
+      Listener<TaskResults> coordinator = Objects.requireNonNull(listener);
+      if (cancelled) {
+        coordinator.onClose(Status.CANCELLED, new Metadata());
+        return;
+      }
+      Miniature.Outputs outputs =
+          documentsByUpload.apply(request.getUpload()).outputs(request.getShared().asReadOnlyByteBuffer());
+      TaskResults.Builder batch = TaskResults.newBuilder();
+      long now = System.nanoTime();
+      for (; sent < request.getTasksCount() && endNanos(sent) <= now; sent++) {
+        TaskRequest.Task task = request.getTasks(sent);
+        batch.addResults(
+            TaskResults.Result.newBuilder()
+                .setSlot(task.getSlot())
+                .setOutput(UnsafeByteOperations.unsafeWrap(outputs.of(task.getChunk())))
+                .setNanos(taskNanos));
+      }
+      coordinator.onMessage(batch.build());
+      if (sent < request.getTasksCount()) {
+        scheduleBatch();
+      } else {
+        coordinator.onClose(Status.OK, new Metadata());
+      }
+    }
+  }
+}
