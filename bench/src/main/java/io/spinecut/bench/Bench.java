@@ -6,6 +6,7 @@ import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
+import io.spinecut.bench.scale.FullSizeCommand;
 import io.spinecut.bench.tree.ChunksCommand;
 import io.spinecut.cli.Execution;
 import io.spinecut.cli.Terminal;
@@ -27,6 +28,7 @@ public final class Bench {
             .addSubcommand("catalog", new CatalogCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
+            .addSubcommand("full-size", new FullSizeCommand(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));
     return Execution.run(root, terminal, arguments);

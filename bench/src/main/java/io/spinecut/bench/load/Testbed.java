@@ -110,7 +110,8 @@ public final class Testbed implements AutoCloseable {
    */
   public List<Specimen> store(List<SyntheticDocument> documents)
       throws IOException, InterruptedException {
-    List<Specimen> specimens = chosen(documents).stream().map(d -> new Specimen(name(d), d)).toList();
+    List<Specimen> specimens =
+        chosen(documents).stream().map(d -> new Specimen(name(d), d)).toList();
     if (options.await) {
       await(specimens);
     }

@@ -50,9 +50,15 @@ final class Archive {
     Manifest manifest = Manifest.fromBytes(miniature.manifest().toBytes());
     Upload upload =
         catalog.beginUpload(
-            "bench", "d" + entries.size(), "", OptionalLong.empty(), ByteString.EMPTY, Duration.ofHours(1));
+            "bench",
+            "d" + entries.size(),
+            "",
+            OptionalLong.empty(),
+            ByteString.EMPTY,
+            Duration.ofHours(1));
     Version version =
-        catalog.commit(upload.getId(), upload.getAttempt(), deal(upload.getId(), manifest), ByteString.EMPTY);
+        catalog.commit(
+            upload.getId(), upload.getAttempt(), deal(upload.getId(), manifest), ByteString.EMPTY);
     entries.put(upload.getId(), new Entry(version, manifest, miniature));
     view.refresh();
   }

@@ -42,7 +42,11 @@ public final class FullSizeCommand extends BaseCommand {
   @Option(names = "--workers", split = ",", paramLabel = "N", description = "Default: 500,1000.")
   private List<Integer> workerCounts = List.of(500, 1000);
 
-  @Option(names = "--rates", split = ",", paramLabel = "N", description = "Queries a second. Default: 4,20.")
+  @Option(
+      names = "--rates",
+      split = ",",
+      paramLabel = "N",
+      description = "Queries a second. Default: 4,20.")
   private List<Integer> rates = List.of(4, 20);
 
   @Option(names = "--documents", paramLabel = "N", description = "Default: 40.")
@@ -51,7 +55,8 @@ public final class FullSizeCommand extends BaseCommand {
   @Option(
       names = "--chunks",
       paramLabel = "N",
-      description = "Of the largest; the others have 3/4, 1/2 and 1/4. Default: 59605, as 4 TB has.")
+      description =
+          "Of the largest; the others have 3/4, 1/2 and 1/4. Default: 59605, as 4 TB has.")
   private int chunks = 59_605;
 
   @Option(names = "--seconds", paramLabel = "N", description = "At each rate. Default: 15.")
@@ -69,7 +74,10 @@ public final class FullSizeCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
-    if (documents < 1 || chunks < SHAPES.size() || seconds < 1 || taskMillis < 0
+    if (documents < 1
+        || chunks < SHAPES.size()
+        || seconds < 1
+        || taskMillis < 0
         || rates.stream().anyMatch(rate -> rate < 1)
         || workerCounts.stream().anyMatch(workers -> workers < 3)) {
       throw new UsageException("counts must be positive, with 4 chunks and 3 workers at least");
@@ -86,7 +94,8 @@ public final class FullSizeCommand extends BaseCommand {
               .formatted(
                   workers,
                   placements.stream().mapToLong(Placement::getGroupsCount).sum(),
-                  ByteSize.format(placements.stream().mapToLong(Placement::getSerializedSize).sum())));
+                  ByteSize.format(
+                      placements.stream().mapToLong(Placement::getSerializedSize).sum())));
       try (var coordinator = new SimulatedCoordinator(archive, Duration.ofMillis(taskMillis))) {
         askInTurn(coordinator, archive.entries().getFirst());
         askAtRates(coordinator, archive.entries());
@@ -102,18 +111,26 @@ public final class FullSizeCommand extends BaseCommand {
       Miniature miniature = new Miniature(shape, chunks / SHAPES.size() * share, seed);
       Manifest manifest = miniature.manifest();
       table.row(
-          shape, manifest.chunkCount(), manifest.skeleton().size(), ByteSize.format(manifest.toBytes().length));
+          shape,
+          manifest.chunkCount(),
+          manifest.skeleton().size(),
+          ByteSize.format(manifest.toBytes().length));
       miniatures.add(miniature);
     }
     table.print(terminal);
     return miniatures;
   }
 
-  private void askInTurn(SimulatedCoordinator coordinator, Archive.Entry largest) throws IOException {
-    var table = new TextTable("alone, on the largest " + largest.miniature().shape(), "median ms", "in the driver");
+  private void askInTurn(SimulatedCoordinator coordinator, Archive.Entry largest)
+      throws IOException {
+    var table =
+        new TextTable(
+            "alone, on the largest " + largest.miniature().shape(), "median ms", "in the driver");
     for (CheckedQuery query : largest.miniature().queries()) {
       List<Timing> timings =
-          Stream.generate(() -> coordinator.ask(largest, query, System.nanoTime())).limit(9).toList();
+          Stream.generate(() -> coordinator.ask(largest, query, System.nanoTime()))
+              .limit(9)
+              .toList();
       table.row(
           query.queryClass(),
           Waits.format(waits(timings).median()),
@@ -125,7 +142,8 @@ public final class FullSizeCommand extends BaseCommand {
   private void askAtRates(SimulatedCoordinator coordinator, List<Archive.Entry> entries)
       throws IOException, InterruptedException {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    var table = new TextTable("queries/s", "answers", "p50 ms", "p99 ms", "CPU ms a query", "hedged");
+    var table =
+        new TextTable("queries/s", "answers", "p50 ms", "p99 ms", "CPU ms a query", "hedged");
     for (int rate : rates) {
       long cpuNanos = system.getProcessCpuTime();
       List<Timing> timings = play(coordinator, entries, rate);
@@ -155,7 +173,8 @@ public final class FullSizeCommand extends BaseCommand {
         List<CheckedQuery> queries = entry.miniature().queries();
         CheckedQuery query = queries.get(random.nextInt(queries.size()));
         Thread.sleep(Duration.ofNanos(arrival - System.nanoTime()));
-        pending.add(CompletableFuture.supplyAsync(() -> coordinator.ask(entry, query, arrival), threads));
+        pending.add(
+            CompletableFuture.supplyAsync(() -> coordinator.ask(entry, query, arrival), threads));
       }
     }
     return pending.stream().map(CompletableFuture::join).toList();

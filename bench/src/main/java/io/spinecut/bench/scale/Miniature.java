@@ -59,7 +59,8 @@ final class Miniature {
 
   Miniature(Shape shape, int chunks, long seed) throws IOException {
     this.shape = shape;
-    var source = SyntheticDocument.ofSize(shape, Notation.XML, (long) chunks * CHUNK_BYTES, 0, seed);
+    var source =
+        SyntheticDocument.ofSize(shape, Notation.XML, (long) chunks * CHUNK_BYTES, 0, seed);
     Workload workload = Workload.of(source);
     IngestOptions options = IngestOptions.of(Format.XML).withChunkBytes(CHUNK_BYTES);
     try (InputStream bytes = source.open();
@@ -76,12 +77,18 @@ final class Miniature {
 
   private void record(CheckedQuery query, LocalExecutor executor) {
     queries.add(query);
-    var _ = Query.parse(query.text()).run(manifest, Page.FIRST, superstep -> {
-      List<byte[]> outputs = executor.run(superstep);
-      outputsByShared.put(
-          ByteBuffer.wrap(superstep.shared()), Outputs.of(superstep, outputs, manifest.chunkCount()));
-      return outputs;
-    });
+    var _ =
+        Query.parse(query.text())
+            .run(
+                manifest,
+                Page.FIRST,
+                superstep -> {
+                  List<byte[]> outputs = executor.run(superstep);
+                  outputsByShared.put(
+                      ByteBuffer.wrap(superstep.shared()),
+                      Outputs.of(superstep, outputs, manifest.chunkCount()));
+                  return outputs;
+                });
   }
 
   Shape shape() {

@@ -46,7 +46,8 @@ final class SimulatedCoordinator implements AutoCloseable {
     Map<String, SimulatedWorker> workers = new HashMap<>();
     for (Member member : archive.view().members()) {
       var eventLoop = eventLoops.get(workers.size() % EVENT_LOOPS);
-      workers.put(member.getId(), new SimulatedWorker(archive::miniature, eventLoop, taskTime.toNanos()));
+      workers.put(
+          member.getId(), new SimulatedWorker(archive::miniature, eventLoop, taskTime.toNanos()));
     }
     dispatcher = new Dispatcher(workers::get, HedgePolicy.DEFAULT);
   }
@@ -68,15 +69,19 @@ final class SimulatedCoordinator implements AutoCloseable {
     long start = System.nanoTime();
     Answer answer =
         Query.parse(query.text())
-            .run(entry.manifest(), Page.FIRST, superstep -> {
-              long before = System.nanoTime();
-              List<byte[]> outputs = executor.run(superstep);
-              waitedNanos[0] += System.nanoTime() - before;
-              return outputs;
-            })
+            .run(
+                entry.manifest(),
+                Page.FIRST,
+                superstep -> {
+                  long before = System.nanoTime();
+                  List<byte[]> outputs = executor.run(superstep);
+                  waitedNanos[0] += System.nanoTime() - before;
+                  return outputs;
+                })
             .answer();
     long driverNanos = System.nanoTime() - start - waitedNanos[0];
-    if (!(answer instanceof Answer.Scalar scalar && scalar.value().text().equals(query.expected()))) {
+    if (!(answer instanceof Answer.Scalar scalar
+        && scalar.value().text().equals(query.expected()))) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL,
           Specimen.WRONG_ANSWER,

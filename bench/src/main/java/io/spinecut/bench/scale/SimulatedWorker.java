@@ -29,7 +29,9 @@ final class SimulatedWorker extends Channel {
   private long busyUntilNanos = System.nanoTime();
 
   SimulatedWorker(
-      Function<String, Miniature> documentsByUpload, ScheduledExecutorService eventLoop, long taskNanos) {
+      Function<String, Miniature> documentsByUpload,
+      ScheduledExecutorService eventLoop,
+      long taskNanos) {
     this.documentsByUpload = documentsByUpload;
     this.eventLoop = eventLoop;
     this.taskNanos = taskNanos;
@@ -90,8 +92,9 @@ final class SimulatedWorker extends Channel {
 
     private void scheduleBatch() {
       long left = endNanos(request.getTasksCount() - 1) - System.nanoTime();
-      var _ = eventLoop.schedule(
-          this::sendBatch, Math.min(left, TaskService.BATCH_NANOS), TimeUnit.NANOSECONDS);
+      var _ =
+          eventLoop.schedule(
+              this::sendBatch, Math.min(left, TaskService.BATCH_NANOS), TimeUnit.NANOSECONDS);
     }
 
     private void sendBatch() {
@@ -101,7 +104,9 @@ final class SimulatedWorker extends Channel {
         return;
       }
       Miniature.Outputs outputs =
-          documentsByUpload.apply(request.getUpload()).outputs(request.getShared().asReadOnlyByteBuffer());
+          documentsByUpload
+              .apply(request.getUpload())
+              .outputs(request.getShared().asReadOnlyByteBuffer());
       TaskResults.Builder batch = TaskResults.newBuilder();
       long now = System.nanoTime();
       for (; sent < request.getTasksCount() && endNanos(sent) <= now; sent++) {

@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
  *
  * <p>The deal depends only on the upload and the workers, so all coordinators agree on it.
  */
-final class Dealer {
+public final class Dealer {
   /** Gives a worker 24 groups, and so up to 48 partners. */
   private static final int ROUNDS = 8;
 
@@ -28,7 +28,7 @@ final class Dealer {
   private final Map<Long, Integer> uses = new HashMap<>();
   private final List<List<Member>> groups = new ArrayList<>();
 
-  Dealer(String upload, List<Member> workers) {
+  public Dealer(String upload, List<Member> workers) {
     Spread.requireMachines(workers);
     this.workers = workers;
     this.leaders = new ArrayList<>(workers);
@@ -36,11 +36,11 @@ final class Dealer {
   }
 
   /** The turn of the slice with this number. */
-  int turn(long slice) {
+  public int turn(long slice) {
     return Math.floorMod(slice, ROUNDS * workers.size());
   }
 
-  List<Member> group(int turn) {
+  public List<Member> group(int turn) {
     while (groups.size() <= turn) {
       dealOne();
     }

@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.Map;
 
 /** A version's chunks by its manifest and the catalog's placement, for one query. */
-final class VersionLocations implements Locations {
+public final class VersionLocations implements Locations {
   private final CatalogView view;
   private final Version version;
   private final Manifest manifest;
   private final Map<Integer, List<Holder>> holdersByGroup = new HashMap<>();
   private Placement placement = Placement.getDefaultInstance();
 
-  VersionLocations(CatalogView view, Version version, Manifest manifest) {
+  public VersionLocations(CatalogView view, Version version, Manifest manifest) {
     this.view = view;
     this.version = version;
     this.manifest = manifest;
