@@ -31,6 +31,16 @@ class BenchTest {
   }
 
   @Test
+  void aCoordinatorOverSimulatedWorkersGivesTheRightAnswers() {
+    var out = new ByteArrayOutputStream();
+    var terminal = new Terminal(InputStream.nullInputStream(), out, System.err, Map.of(), false);
+    String line =
+        "full-size --workers 12 --documents 5 --chunks 200 --rates 20 --seconds 1 --seed 1";
+    assertThat(Bench.run(terminal, line.split(" "))).isZero();
+    assertThat(out.toString(UTF_8)).contains("12 workers: ").containsPattern("\\n *20 +20 ");
+  }
+
+  @Test
   @Timeout(600)
   void measuresARunningClusterThroughAFaultAndLeavesItAsItWas()
       throws IOException, InterruptedException {
@@ -40,7 +50,7 @@ class BenchTest {
     ClusterPlan plan = ClusterPlan.ofWorkers(4).withSizing(quickStart).withoutWarmup();
     try (var temporary = TemporaryCluster.start(folder, plan)) {
       Path dir = temporary.cluster().group().dir();
-      bench(dir, "shapes --shapes chain --ingest-only");
+      bench(dir, "shapes --shapes random,chain --ingest-only --document 2");
       List<String> shapes = bench(dir, "shapes --shapes balanced,chain --runs 1 --warmups 0");
       assertThat(shapes).anyMatch(line -> line.startsWith("worst deep ÷ balanced, Q1 to Q4"));
       assertThat(shapes.getLast()).matches("slowest median: [0-9.]+ ms");

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,7 +50,7 @@ final class SimulatedCoordinator implements AutoCloseable {
       workers.put(
           member.getId(), new SimulatedWorker(archive::miniature, eventLoop, taskTime.toNanos()));
     }
-    dispatcher = new Dispatcher(workers::get, HedgePolicy.DEFAULT);
+    dispatcher = new Dispatcher(id -> Objects.requireNonNull(workers.get(id)), HedgePolicy.DEFAULT);
   }
 
   /** Throws unless the answer is the expected one. Time counts from {@code arrivalNanos}. */

@@ -7,7 +7,6 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import java.util.Objects;
@@ -94,7 +93,7 @@ final class SimulatedWorker extends Channel {
       long left = endNanos(request.getTasksCount() - 1) - System.nanoTime();
       var _ =
           eventLoop.schedule(
-              this::sendBatch, Math.min(left, TaskService.BATCH_NANOS), TimeUnit.NANOSECONDS);
+              this::sendBatch, Math.min(left, request.getBatchNanos()), TimeUnit.NANOSECONDS);
     }
 
     private void sendBatch() {

@@ -8,16 +8,15 @@ import io.spinecut.cluster.storage.Groups;
 import io.spinecut.tree.Manifest;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** A version's chunks by its manifest and the catalog's placement, for one query. */
 public final class VersionLocations implements Locations {
   private final CatalogView view;
   private final Version version;
   private final Manifest manifest;
-  private final Map<Integer, List<Holder>> holdersByGroup = new HashMap<>();
+  private final List<List<Holder>> holdersByGroup = new ArrayList<>();
+  private long revision = -1;
   private Placement placement = Placement.getDefaultInstance();
 
   public VersionLocations(CatalogView view, Version version, Manifest manifest) {
@@ -28,8 +27,15 @@ public final class VersionLocations implements Locations {
 
   @Override
   public void refresh() {
-    placement = view.placement(version);
-    holdersByGroup.clear();
+    long seen = view.revision();
+    if (seen != revision) {
+      placement = view.placement(version);
+      holdersByGroup.clear();
+      for (int group = 0; group < placement.getGroupsCount(); group++) {
+        holdersByGroup.add(holdersOfGroup(group));
+      }
+      revision = seen;
+    }
   }
 
   @Override
@@ -49,7 +55,7 @@ public final class VersionLocations implements Locations {
 
   @Override
   public List<Holder> holders(int chunk) {
-    return holdersByGroup.computeIfAbsent(placement.getChunkGroups(chunk), this::holdersOfGroup);
+    return holdersByGroup.get(placement.getChunkGroups(chunk));
   }
 
   /** Rotated, so that a worker is first for about a third of its groups, and caches only those. */

@@ -53,6 +53,11 @@ public final class Call {
     return run.superstep;
   }
 
+  /** How often the worker is to send a batch. */
+  public long batchNanos() {
+    return run.batchNanos;
+  }
+
   /** Indexes into the superstep's tasks, in the order in which to start them. */
   public int[] tasks() {
     int[] tasks = new int[slots.size()];

@@ -186,6 +186,7 @@ public final class Dispatcher implements AutoCloseable {
               .setQueryId(job.queryId())
               .setUpload(job.locations().upload())
               .setShared(UnsafeByteOperations.unsafeWrap(call.superstep().shared()))
+              .setBatchNanos(call.batchNanos())
               .setAgeNanos(System.nanoTime() - job.startNanos());
       for (int slot : call.tasks()) {
         Superstep.Task task = call.superstep().tasks().get(slot);

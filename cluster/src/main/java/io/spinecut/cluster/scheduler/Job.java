@@ -1,7 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** What the scheduler keeps about a query from one superstep to the next. */
 public final class Job {
@@ -9,13 +9,28 @@ public final class Job {
   private final Locations locations;
   private final long startNanos;
 
-  /** Who gave each chunk's latest result, and so has the chunk in its caches. */
-  final Map<Integer, WorkerState> lastWorker = new HashMap<>();
+  private @Nullable WorkerState[] lastWorkers = {};
 
   public Job(String queryId, Locations locations, long startNanos) {
     this.queryId = queryId;
     this.locations = locations;
     this.startNanos = startNanos;
+  }
+
+  boolean hasResults() {
+    return lastWorkers.length > 0;
+  }
+
+  /** Who gave the chunk's latest result, and so has the chunk in its caches. */
+  @Nullable WorkerState lastWorker(int chunk) {
+    return chunk < lastWorkers.length ? lastWorkers[chunk] : null;
+  }
+
+  void setLastWorker(int chunk, WorkerState worker) {
+    if (chunk >= lastWorkers.length) {
+      lastWorkers = Arrays.copyOf(lastWorkers, 2 * chunk + 1);
+    }
+    lastWorkers[chunk] = worker;
   }
 
   public String queryId() {

@@ -19,6 +19,9 @@ public interface Locations {
   /** Positive, and roughly in proportion to the time of a task on the chunk. */
   long cost(int chunk);
 
-  /** The workers with a copy, alive or not. The first is preferred, so keep the order stable. */
+  /**
+   * The workers with a copy, alive or not. The first is preferred, so keep the order stable. Chunks
+   * that have the same holders are scheduled faster if they share one list.
+   */
   List<Holder> holders(int chunk);
 }

@@ -7,6 +7,7 @@ import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +31,11 @@ import java.util.function.LongSupplier;
 public final class Scheduler {
   /** How often {@link #tick} is due while any superstep runs. */
   public static final long TICK_NANOS = 5_000_000;
+
+  /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
+  private static final long NANOS_PER_BATCH = 40_000;
+
+  private static final long LONGEST_BATCH_NANOS = 400_000_000;
 
   private static final double FIRST_SLACK = 0.03;
 
@@ -65,18 +71,24 @@ public final class Scheduler {
       tickNanos = now;
     }
     SuperstepRun run = new SuperstepRun(job, superstep, now);
+    var copiesByHolders = new IdentityHashMap<List<Locations.Holder>, Share[]>();
     for (int index = 0; index < run.slots.length; index++) {
-      Slot slot = newSlot(run, index, now);
+      int chunk = superstep.tasks().get(index).chunk();
+      Share[] copies =
+          copiesByHolders.computeIfAbsent(
+              job.locations().holders(chunk), holders -> shares(run, holders, now));
+      Slot slot = new Slot(index, chunk, job.locations().cost(chunk), copies);
+      slot.prefer(job.lastWorker(chunk));
       if (slot.copies.length == 0) {
         run.fail(outOfReach(slot), now);
         return run;
       }
       run.slots[index] = slot;
     }
+    run.batchNanos = batchNanos(run);
     running.add(run);
     budget.earn(run.slots.length);
-    Balancer.balance(
-        run.slots, run.shares.values(), job.lastWorker.isEmpty() ? FIRST_SLACK : LATER_SLACK);
+    Balancer.balance(run.slots, run.shares.values(), job.hasResults() ? LATER_SLACK : FIRST_SLACK);
     for (Slot slot : run.slots) {
       SuperstepStats.Worker.Builder stats = attempt(run, slot, slot.chosen, true, now);
       stats.setTasks(stats.getTasks() + 1);
@@ -137,12 +149,13 @@ public final class Scheduler {
     long gap = now - tickNanos;
     tickNanos = now;
     budget.fade(gap);
-    List<SuperstepRun> runs = List.copyOf(running);
+    if (gap > 4 * TICK_NANOS) {
+      running.forEach(run -> run.open.forEach(call -> excuse(call, gap, now)));
+    }
+    List<SuperstepRun> runs = running.stream().filter(run -> run.isDueForJudging(now)).toList();
     for (SuperstepRun run : runs) {
+      run.judgedNanos = now;
       for (Call call : run.open) {
-        if (gap > 4 * TICK_NANOS) {
-          excuse(call, gap, now);
-        }
         call.lateness = judge(call, now);
         call.share.wasSlow |= call.lateness == Lateness.SLOW;
         call.share.worker.suspect |= call.lateness.compareTo(Lateness.SILENT) >= 0;
@@ -185,12 +198,20 @@ public final class Scheduler {
     return run.stats(clock.getAsLong());
   }
 
-  private Slot newSlot(SuperstepRun run, int index, long now) {
-    int chunk = run.superstep.tasks().get(index).chunk();
-    List<Locations.Holder> holders = run.job.locations().holders(chunk);
+  /**
+   * At a fixed pace, a backlog of queries on many workers would bury the coordinator in batches.
+   */
+  private long batchNanos(SuperstepRun starting) {
+    long calls = Math.min(starting.shares.size(), starting.slots.length);
+    for (SuperstepRun run : running) {
+      calls += run.open.size();
+    }
+    return Math.clamp(calls * NANOS_PER_BATCH, TaskService.BATCH_NANOS, LONGEST_BATCH_NANOS);
+  }
+
+  private Share[] shares(SuperstepRun run, List<Locations.Holder> holders, long now) {
     Share[] copies = new Share[holders.size()];
-    Slot slot = new Slot(index, chunk, run.job.locations().cost(chunk), copies);
-    WorkerState last = run.job.lastWorker.get(chunk);
+
     for (int copy = 0; copy < copies.length; copy++) {
       Locations.Holder holder = holders.get(copy);
       Share share = run.shares.get(holder.worker());
@@ -201,11 +222,8 @@ public final class Scheduler {
         run.shares.put(worker.id, share);
       }
       copies[copy] = share;
-      if (share.worker.equals(last)) {
-        slot.chosen = copy;
-      }
     }
-    return slot;
+    return copies;
   }
 
   /** Adds the task to the next call to that copy, and returns the worker's counters. */
@@ -241,7 +259,7 @@ public final class Scheduler {
     }
     slot.outcome = outcome;
     run.filled++;
-    run.job.lastWorker.put(slot.chunk, share.worker);
+    run.job.setLastWorker(slot.chunk, share.worker);
     if (call.first && call.awaited == 0) {
       run.completedFirstCalls++;
       if (run.medianCallNanos < 0 && 2 * run.completedFirstCalls >= run.firstCalls) {
@@ -292,13 +310,14 @@ public final class Scheduler {
 
   private Lateness judge(Call call, long now) {
     long silence = now - call.heardNanos;
+    long usual = Math.max(usualGapNanos, call.batchNanos());
     if (silence > policy.giveUp().toNanos()) {
       return Lateness.HOPELESS;
     }
-    if (silence > Math.max(policy.lost().toNanos(), 8 * usualGapNanos)) {
+    if (silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
       return Lateness.LOST;
     }
-    if (silence > Math.max(policy.silent().toNanos(), 4 * usualGapNanos)) {
+    if (silence > Math.max(policy.silent().toNanos(), 4 * usual)) {
       return Lateness.SILENT;
     }
     long median = call.run.medianCallNanos;

@@ -28,6 +28,15 @@ final class Slot {
     this.failures = new SpinecutException[copies.length];
   }
 
+  /** Chooses this worker's copy, if it has one. */
+  void prefer(@Nullable WorkerState worker) {
+    for (int copy = 0; worker != null && copy < copies.length; copy++) {
+      if (copies[copy].worker.equals(worker)) {
+        chosen = copy;
+      }
+    }
+  }
+
   /** The call in which this copy's attempt is still awaited, if it is. */
   @Nullable Call awaited(int copy) {
     return outcome == null && failures[copy] == null ? attempts[copy] : null;

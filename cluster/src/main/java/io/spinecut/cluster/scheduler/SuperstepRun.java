@@ -26,6 +26,10 @@ public final class SuperstepRun {
   final Map<String, Share> shares = new LinkedHashMap<>();
   final Set<Call> open = new LinkedHashSet<>();
 
+  /** The time between a call's batches. */
+  long batchNanos = TaskService.BATCH_NANOS;
+
+  long judgedNanos;
   int filled;
   int retried;
   int hedged;
@@ -43,12 +47,18 @@ public final class SuperstepRun {
     this.job = job;
     this.superstep = superstep;
     this.startNanos = now;
+    this.judgedNanos = now;
     this.slots = new Slot[superstep.tasks().size()];
   }
 
   /** One result for each task, or a {@link SpinecutException}. */
   public CompletableFuture<List<byte[]>> result() {
     return result;
+  }
+
+  /** Calls that report less often are looked at less often. */
+  boolean isDueForJudging(long now) {
+    return now - judgedNanos >= (batchNanos - TaskService.BATCH_NANOS) / 4;
   }
 
   /** Hands over the results, or the error of the first task that has one. */

@@ -29,7 +29,9 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     byte[] run(String upload, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled);
   }
 
-  /** How often an unfinished call sends a batch, which also shows that the worker is alive. */
+  /**
+   * How often an unfinished call sends a batch, at most, which also shows that the worker is alive.
+   */
   public static final long BATCH_NANOS = 20_000_000;
 
   private static final int BATCH_BYTES = 1 << 20;
@@ -215,10 +217,11 @@ public final class TaskService extends TasksGrpc.TasksImplBase
 
     /** Returns the time until the next batch is due. */
     synchronized long sendIfDue() {
-      if (!over && System.nanoTime() - sentNanos >= BATCH_NANOS) {
+      long interval = Math.max(BATCH_NANOS, request.getBatchNanos());
+      if (!over && System.nanoTime() - sentNanos >= interval) {
         send(false);
       }
-      return sentNanos + BATCH_NANOS - System.nanoTime();
+      return sentNanos + interval - System.nanoTime();
     }
 
     private void send(boolean last) {

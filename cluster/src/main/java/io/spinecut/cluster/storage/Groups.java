@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -44,6 +45,10 @@ public final class Groups {
 
   /** The workers that still have one of the group's disks, in whatever state. */
   public static List<Member> holders(CatalogView view, Group group) {
-    return group.getDisksList().stream().flatMap(disk -> view.holder(disk).stream()).toList();
+    List<Member> holders = new ArrayList<>(group.getDisksCount());
+    for (int at = 0; at < group.getDisksCount(); at++) {
+      view.holder(group.getDisks(at)).ifPresent(holders::add);
+    }
+    return holders;
   }
 }

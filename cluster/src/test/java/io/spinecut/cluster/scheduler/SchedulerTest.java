@@ -45,6 +45,20 @@ class SchedulerTest {
   }
 
   @Test
+  void manyOpenCallsSendFewerBatchesAndOnlyAPausedWorkerIsHedged() {
+    SimulatedCluster large = new SimulatedCluster(1, 1_000, 1, HedgePolicy.DEFAULT);
+    Document huge = large.document(16_000, 3 * MILLIS);
+    large.worker(2).pausedUntil = 3_000 * MILLIS;
+    SimulatedQuery first = large.submit(0, huge, 1);
+    SimulatedQuery second = large.submit(MILLIS, huge, 1);
+    large.runToEnd();
+    assertThat(first.runs.getFirst().batchNanos).isEqualTo(40 * MILLIS);
+    assertThat(second.runs.getFirst().batchNanos).isGreaterThan(75 * MILLIS);
+    assertThat(first.runs.getFirst().hedged).isBetween(1, 160);
+    assertThat(second.waitMillis()).isLessThan(400);
+  }
+
+  @Test
   void aWorkerKilledInSuperstep3CostsOnlyItsOwnTasks() {
     SimulatedQuery query = cluster.submit(0, document, 2);
     query.onSuperstep =

@@ -309,7 +309,7 @@ final class SimulatedCluster implements Network {
 
     void keepSending() {
       at(
-          now + TaskService.BATCH_NANOS,
+          now + call.batchNanos(),
           () ->
               worker.whenAwake(() -> {
                 if (!over) {

@@ -7,7 +7,6 @@ import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Layout;
@@ -29,12 +28,7 @@ public final class Driver {
   private final Plan plan;
   private final Graph graph;
   private final Skeleton skeleton;
-  private final Origin[] origins;
-
-  /** The pieces of each chunk. */
-  private final List<List<Integer>> pieces = new ArrayList<>();
-
-  private final Layout layout;
+  private final Places places;
   private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
   private final @Nullable Object[] results;
   private final DriverFrame constants;
@@ -42,30 +36,17 @@ public final class Driver {
   public Driver(Plan plan, Layout layout) {
     this.plan = plan;
     this.graph = plan.graph();
-    this.layout = layout;
     this.skeleton = layout.skeleton();
-    this.origins = Solver.origins(skeleton, new Origin(0, 0, 0));
+    this.places = Places.of(layout);
     this.results = new Object[graph.size()];
     this.constants = DriverFrame.ofConstants(graph, results);
-    for (int chunk = 0; chunk < layout.chunkCount(); chunk++) {
-      pieces.add(new ArrayList<>(3));
-    }
-    for (int piece = 0; piece < skeleton.size(); piece++) {
-      pieces.get(layout.chunkOf(piece)).add(piece);
-    }
   }
 
   /** Workers make the same plan from the recipe. */
   public Answer run(byte[] recipe, SuperstepExecutor executor) {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
-      List<Superstep.Task> tasks = new ArrayList<>();
-      for (int chunk = 0; chunk < pieces.size(); chunk++) {
-        List<Integer> held = pieces.get(chunk);
-        if (!held.isEmpty()) {
-          tasks.add(new Superstep.Task(chunk, Messages.encode(out -> writeInput(pass, held, out))));
-        }
-      }
+      List<Superstep.Task> tasks = tasks(pass);
       List<byte[]> outputs =
           executor.run(new Superstep(2 * index + 1, shared(recipe, index), tasks));
       try {
@@ -87,11 +68,24 @@ public final class Driver {
     });
   }
 
-  private void writeInput(Pass pass, List<Integer> held, DataOutput out) throws IOException {
-    Wire.writeLong(out, held.size());
-    for (int piece : held) {
-      Wire.writeLong(out, layout.slotOf(piece));
-      Messages.writeOrigin(origins[piece], out);
+  private List<Superstep.Task> tasks(Pass pass) {
+    List<Superstep.Task> tasks = new ArrayList<>(places.chunkCount());
+    for (int chunk = 0; chunk < places.chunkCount(); chunk++) {
+      int from = places.first(chunk);
+      int to = places.first(chunk + 1);
+      if (from < to) {
+        tasks.add(
+            new Superstep.Task(chunk, Messages.encode(out -> writeInput(pass, from, to, out))));
+      }
+    }
+    return tasks;
+  }
+
+  private void writeInput(Pass pass, int from, int to, DataOutput out) throws IOException {
+    Wire.writeLong(out, to - from);
+    for (int place = from; place < to; place++) {
+      int piece = places.piece(place);
+      places.write(place, out);
       for (int id : pass.known()) {
         Messages.writeBoundary(graph.scan(id), requireNonNull(boundaries.get(id)).get(piece), out);
       }
@@ -108,7 +102,9 @@ public final class Driver {
     }
     for (int task = 0; task < tasks.size(); task++) {
       DataInput in = Messages.reader(outputs.get(task));
-      for (int piece : pieces.get(tasks.get(task).chunk())) {
+      int chunk = tasks.get(task).chunk();
+      for (int place = places.first(chunk); place < places.first(chunk + 1); place++) {
+        int piece = places.piece(place);
         for (int at = 0; at < summaries.length; at++) {
           summaries[at][piece] = graph.scan(pass.summarized()[at]).read(in);
         }

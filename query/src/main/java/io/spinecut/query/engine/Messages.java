@@ -28,11 +28,11 @@ public final class Messages {
   /** Writes a message. */
   @FunctionalInterface
   public interface Writer {
-    void write(DataOutput out) throws IOException;
+    void write(DataOutputStream out) throws IOException;
   }
 
   public static byte[] encode(Writer writer) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ByteArrayOutputStream bytes = new UnlockedOutput();
     try {
       writer.write(new DataOutputStream(bytes));
     } catch (IOException e) {
@@ -42,7 +42,32 @@ public final class Messages {
   }
 
   public static DataInput reader(byte[] message) {
-    return new DataInputStream(new ByteArrayInputStream(message));
+    return new DataInputStream(new UnlockedInput(message));
+  }
+
+  /** Messages are written a byte at a time, and the parent's lock costs more than the byte. */
+  @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+  private static final class UnlockedOutput extends ByteArrayOutputStream {
+    @Override
+    public void write(int value) {
+      if (count < buf.length) {
+        buf[count++] = (byte) value;
+      } else {
+        super.write(value);
+      }
+    }
+  }
+
+  @SuppressWarnings({"UnsynchronizedOverridesSynchronized", "InputStreamSlowMultibyteRead"})
+  private static final class UnlockedInput extends ByteArrayInputStream {
+    UnlockedInput(byte[] bytes) {
+      super(bytes);
+    }
+
+    @Override
+    public int read() {
+      return pos < count ? buf[pos++] & 0xff : -1;
+    }
   }
 
   static void writeOrigin(Origin origin, DataOutput out) throws IOException {

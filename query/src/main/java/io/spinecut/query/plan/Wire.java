@@ -60,10 +60,17 @@ public final class Wire {
 
   public static BigDecimal readNumber(DataInput in) throws IOException {
     int scale = readInt(in);
-    BigInteger unscaled = new BigInteger(readBytes(in));
-    return unscaled.bitLength() < 64
-        ? BigDecimal.valueOf(unscaled.longValue(), scale)
-        : new BigDecimal(unscaled, scale);
+    int length = readInt(in);
+    if (length > Long.BYTES) {
+      byte[] bytes = new byte[length];
+      in.readFully(bytes);
+      return new BigDecimal(new BigInteger(bytes), scale);
+    }
+    long unscaled = in.readByte();
+    for (int at = 1; at < length; at++) {
+      unscaled = unscaled << 8 | in.readUnsignedByte();
+    }
+    return BigDecimal.valueOf(unscaled, scale);
   }
 
   public static void writeOptionalNumber(DataOutput out, @Nullable BigDecimal number)

@@ -1,0 +1,71 @@
+package io.spinecut.query.engine;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.spinecut.query.plan.Origin;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.Layout;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * A version's pieces in the order of their chunks, each with its slot and origin as a task's input
+ * has them. No query changes these, so they are worked out once and live as long as the layout.
+ */
+final class Places {
+  private static final LoadingCache<Layout, Places> KNOWN =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Places::new);
+
+  private final int[] firstOfChunk;
+  private final int[] pieces;
+  private final int[] offsets;
+  private final byte[] encoded;
+
+  private Places(Layout layout) {
+    int size = layout.skeleton().size();
+    firstOfChunk = new int[layout.chunkCount() + 1];
+    for (int piece = 0; piece < size; piece++) {
+      firstOfChunk[layout.chunkOf(piece) + 1]++;
+    }
+    for (int chunk = 0; chunk < layout.chunkCount(); chunk++) {
+      firstOfChunk[chunk + 1] += firstOfChunk[chunk];
+    }
+    pieces = new int[size];
+    int[] next = Arrays.copyOf(firstOfChunk, layout.chunkCount());
+    for (int piece = 0; piece < size; piece++) {
+      pieces[next[layout.chunkOf(piece)]++] = piece;
+    }
+    Origin[] origins = Solver.origins(layout.skeleton(), new Origin(0, 0, 0));
+    offsets = new int[size + 1];
+    encoded =
+        Messages.encode(out -> {
+          for (int place = 0; place < size; place++) {
+            Wire.writeLong(out, layout.slotOf(pieces[place]));
+            Messages.writeOrigin(origins[pieces[place]], out);
+            offsets[place + 1] = out.size();
+          }
+        });
+  }
+
+  static Places of(Layout layout) {
+    return KNOWN.get(layout);
+  }
+
+  int chunkCount() {
+    return firstOfChunk.length - 1;
+  }
+
+  /** A chunk's places run from its first up to the next chunk's first. */
+  int first(int chunk) {
+    return firstOfChunk[chunk];
+  }
+
+  int piece(int place) {
+    return pieces[place];
+  }
+
+  void write(int place, DataOutput out) throws IOException {
+    out.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
+  }
+}
