@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 
 /** Records a history, and then checks the file. */
 abstract class RecordingCommand implements Callable<Integer> {
-  /** Cuts the workload's documents into 5 to 25 chunks. */
+  /** Cuts the workload's documents into about 5 to 20 chunks. */
   static final int SMALL_SLICE_BYTES = 16_384;
 
   @Option(

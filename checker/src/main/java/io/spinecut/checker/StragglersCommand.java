@@ -92,6 +92,7 @@ final class StragglersCommand extends RecordingCommand {
         victim.path("tasks").asInt()
             + victim.path("hedges").asInt()
             - victim.path("results").asInt();
+    // A dying process is silent before its sockets close, so its tasks may count as hedged.
     int again = stats.path("retriedTasks").asInt();
     rig.api()
         .history()
@@ -99,13 +100,14 @@ final class StragglersCommand extends RecordingCommand {
             Promise.ONLY_LOST_TASKS_RUN_AGAIN,
             stats.path("supersteps").asInt() == 4
                 && again <= held
+                && again + third.path("hedgedTasks").asInt() < third.path("tasks").asInt()
                 && again == third.path("retriedTasks").asInt()
                 && total(third, "failures") == victim.path("failures").asInt(),
             worker + " had " + held + " tasks unfinished: " + stats);
     return Optional.of(third);
   }
 
-  /** The first superstep can only end by hedges; the worker wakes while the third is running. */
+  /** The first superstep can only end by hedges; the worker wakes while the query runs on. */
   private Optional<JsonNode> wakeAfterHedge(Rig rig, Node worker, Ask ask)
       throws IOException, InterruptedException {
     worker.pause();

@@ -1,0 +1,81 @@
+# A black-box history checker
+
+## The problem
+
+The simulations run the real scheduler, ingest and repair, but on a clock, network and disk that their authors wrote. They can't
+show what Ratis, gRPC, Jetty and a real file system do. The checker was written by a model that wrote none of the cluster's code.
+It depends on Spinecut only at run time, so the compiler keeps it from calling any.
+
+## Choices
+
+Only the chosen option was built in each case.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| How to judge a history | rules on intervals, one for each promise | a search for a linearization | every reply names its version, so the order is given, and a violation can name its promise |
+| Expected answers | arrays of parents and sums, from a recipe in the history | the `reference` evaluator | that shares the query parser with the engine |
+| What to ask | sums of large random values, written after each node's children | counts | a missing, doubled or foreign chunk then changes the answer |
+| Three copies | read the workers' files and check their CRCs | trust `status` | after a rollback or a flipped bit the cluster doesn't know yet |
+| Partitions | a namespace for each machine, with a false neighbour entry | proxies | nodes advertise their own addresses, and packets vanish silently in one direction |
+| Power loss | ext4's shutdown call, on a loop device | SIGKILL | a kill keeps the page cache, so it can't notice a missing `fsync` |
+
+The nemesis waits for a whole cluster between rounds. Without that, two rounds of wipes could exceed the budget, and a loss would
+prove nothing. The price is about 15 s for each fault, so long runs go side by side.
+
+## Runs
+
+Each isolated run had a 4-core VM to itself and kept it busy. The separate machines were five 2-core VMs and one for the clients,
+with real partitions, power losses and clock changes caused from outside.
+
+| Run | Faults | Queries answered | Ingests | Violations |
+|---|---|---|---|---|
+| 12 × `faults --isolate`, first attempt, stopped early | 279 | not totalled | | bug 1; six more clusters broken by the checker itself |
+| `load`, separate machines | 28 | 6,007 | 237 | none |
+| 12 × `faults --isolate --faults 38 --minutes 8`, seeds 8 to 19, after fix 1 | 394 | 38,111 | 2,277 | one: bug 2 |
+| `load`, separate machines, after fix 1 | 28 | 6,792 | 250 | none |
+| 13 × `faults --isolate --minutes 2`, seeds 27 to 39, without long pauses, after fix 2 | 142 | 12,943 | 715 | none |
+| `pairs`, twice | 10 each | 100 each | 10 each | none |
+
+In the 394-fault run each of the 19 kinds came up 18 to 23 times. From the end of a fault until five voters counted and every open
+request had its reply took a median of 10 s and at most 39 s, JVM starts included. Three copies were back at most 9 s after that,
+with the repair delay set to 3 s.
+
+`stragglers` killed a worker in superstep 3 of a Q5-like query with 70 tasks a superstep. The worker held 13, and 15 were sent
+again; in another run, 9 and 9. All counted as `hedgedTasks` and none as `retriedTasks`, which I had not expected. The likely reason is
+that a dying JVM is silent for over 100 ms before its sockets close. A worker paused through superstep 1 woke during the same query,
+and each task had one result.
+
+## What it found
+
+1. **A full disk could stop a voter for good.** Its `raft-meta`, the term and vote, was left empty, and it refused to start after room
+   was made. Ratis's temporary file had replaced the good one although nothing was written to it. All voters hold the same log, so their
+   disks can fill together. `SpareMetadata` keeps a hard link to the last good file. The next run hit the case again, and the
+   voter came back. The link can lag by 100 ms, which makes an old disk of it, and the vote gate allows for two of those.
+2. **`rm` during a commit gave the wrong error**, once in 2,277 ingests: `UPLOAD_INCOMPLETE`, for a complete upload. My first guess was
+   that a coordinator just back from a pause had declared workers dead. The history showed a removal between the commit's two reads.
+
+## The checker's own mistakes
+
+- It copied old folders back without syncing them. A later power loss, up to 200 s later on VMs that write back lazily, emptied those
+  files, and six voters refused to start. Each had been rolled back before. With a sync it did not recur.
+- It expected `QUERY_ID_IN_USE`, from a page that was then corrected to the code's `QUERY_ID_CONFLICT`. The first run on separate
+  machines was judged again from its record.
+- One bit flip found no file on a worker that had just given up its copies. The run failed, as it should when a fault misses.
+
+## Planted bugs
+
+| Planted | Run | Caught as |
+|---|---|---|
+| a result for a filled slot counts toward the barrier | `faults --only pause-worker --faults 6` | only retryable errors: 9 replies of 500 |
+| two copies in place of three | `pairs --only 1+2` | durable: too few files at the acknowledgement, and no answer afterwards |
+| no `fsync` of a worker's files | `faults --isolate --only power-cut-all --faults 2` | recovers unattended: `MANIFEST_UNAVAILABLE` for three minutes |
+| "latest" is what it was at the document's previous query | `faults --only kill --faults 2` | fresh: 10 violations |
+| no vote gate | not planted here | `VoteGateTest` drops the gate, and an acknowledged version vanishes |
+
+The fourth gives the answers that a stale leader would, but was planted in the ledger and not in the path to a deposed leader. The
+third shows a limit of the names: lost data looks like an error that stays retryable, so it is reported as a failure to recover.
+
+## The short run
+
+`ShortRunTest` took 61 s on a busy 32-core AMD EPYC VM, and the same run 122 s as an unprivileged user on two cores of a smaller VM.
+It has a fixed number of faults and no time limit but the three minutes that mark a hang.
