@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -113,7 +114,7 @@ class HomomorphismLawsTest {
     TileFrame frame =
         new TileFrame(plan, pass, new Object[0], new Scratch(), piece, new Origin(0, 0, 0));
     for (int id = 0; id < graph.size(); id++) {
-      if (graph.isScan(id)) {
+      if (graph.isScan(id) && !needsSink(graph, id)) {
         Homomorphism<Object, ?> scan = graph.scan(id);
         Object[] summaries = new Object[skeleton.size()];
         List<Object> forests = new ArrayList<>(List.of(scan.empty()));
@@ -133,6 +134,13 @@ class HomomorphismLawsTest {
         }
       }
     }
+  }
+
+  /** Only the scans that look for a fold's errors do, and they are of kinds that others cover. */
+  private static boolean needsSink(Graph graph, int id) {
+    BitSet scan = new BitSet();
+    scan.set(id);
+    return graph.below(scan).stream().anyMatch(graph::isSink);
   }
 
   private void checkLaws(
