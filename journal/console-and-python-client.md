@@ -38,3 +38,8 @@ second coordinator, so leaving a frozen one takes about 4 s by its settings, aga
 Ruff from conda-forge was used first. It needs micromamba, which a contributor may not have, so
 `.ci/run` uses Debian's Black, Flake8, mypy, ShellCheck and shfmt. Debian's older mypy found one
 inference that the newer one had accepted.
+
+## IDs
+
+Both first made purely random IDs, which passed every test and would all have been refused once a catalog
+was restored from a backup. They now make UUIDs of version 7, as the Java client does.

@@ -2,7 +2,9 @@
 
 import json
 import os
+import secrets
 import ssl
+import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -171,7 +173,10 @@ class Client:
 
 
 def _new_id() -> str:
-    return f"python-{uuid.uuid4().hex}"
+    """A UUID of version 7: a restored catalog takes only IDs that show they are newer than it."""
+    millis = time.time_ns() // 1_000_000
+    random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
+    return str(uuid.UUID(int=millis << 80 | 7 << 76 | 2 << 62 | random_bits))
 
 
 def _path(collection: str, name: str, **parameters: str | int | None) -> str:

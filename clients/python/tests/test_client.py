@@ -2,7 +2,9 @@
 
 import gzip
 import os
+import time
 import unittest
+import uuid
 from decimal import Decimal
 from unittest.mock import patch
 
@@ -109,6 +111,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((caught.exception.status, caught.exception.retryable), (400, False))
         with self.assertRaises(TypeError):
             self.client.scalar("shop", "//item")
+
+    def test_an_id_says_when_it_was_made(self) -> None:
+        before = time.time_ns() // 1_000_000
+        made = uuid.UUID(self.client.query("shop", "1").id)
+        self.assertEqual(made.version, 7)
+        self.assertTrue(before <= made.int >> 80 <= time.time_ns() // 1_000_000)
 
     def test_reads_the_environment(self) -> None:
         settings = {"SPINECUT_URL": ",".join(cluster().urls), "SPINECUT_TOKEN": cluster().token}

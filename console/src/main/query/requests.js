@@ -9,10 +9,15 @@ export const PAGE_ROWS = 100;
 const POLL_MILLIS = 250;
 const PATIENCE_MILLIS = 30_000;
 
-/** crypto.randomUUID is missing where a page isn't served securely. */
+/** A UUID of version 7: a restored catalog takes only IDs that show they are newer than it. */
 export function newQueryId() {
-  const words = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36));
-  return `console-${words.join("")}`;
+  const time = Date.now().toString(16).padStart(12, "0");
+  // crypto.randomUUID is missing where the browser doesn't count the page as secure.
+  const digits = Array.from(crypto.getRandomValues(new Uint8Array(18)), (byte) =>
+    (byte & 15).toString(16),
+  );
+  const rest = "7xxx-8xxx-xxxxxxxxxxxx".replaceAll("x", () => digits.pop() ?? "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-${rest}`;
 }
 
 /**
