@@ -42,7 +42,8 @@ with the repair delay set to 3 s.
 
 `stragglers` killed a worker in superstep 3 of a Q5-like query with 70 tasks a superstep. The worker held 13, and 15 were sent
 again; in another run, 9 and 9. All counted as `hedgedTasks` and none as `retriedTasks`, which I had not expected. The likely reason is
-that a dying JVM is silent for over 100 ms before its sockets close. A worker paused through superstep 1 woke during the same query,
+that a dying JVM is silent for over 100 ms before its sockets close. On a faster host it held 18, exactly 18 were retried, and none was
+hedged. A worker paused through superstep 1 woke during the same query,
 and each task had one result.
 
 ## What it found
