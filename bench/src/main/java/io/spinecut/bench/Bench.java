@@ -1,6 +1,7 @@
 package io.spinecut.bench;
 
 import io.spinecut.bench.catalog.CatalogCommand;
+import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
@@ -29,6 +30,7 @@ public final class Bench {
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
+            .addSubcommand("designs", DesignsCommand.of(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));
     return Execution.run(root, terminal, arguments);

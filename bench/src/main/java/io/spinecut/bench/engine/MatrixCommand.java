@@ -6,7 +6,6 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
-import io.spinecut.query.Answer;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.SuperstepExecutor;
@@ -115,25 +114,10 @@ public final class MatrixCommand extends BaseCommand {
               .run(document.manifest(), new Page(0, CheckedQuery.ROWS), oneCore);
       millis[run] = (threads.getCurrentThreadCpuTime() - start) / 1e6;
       supersteps = result.supersteps();
-      if (!text(result.answer()).equals(query.expected())) {
-        throw new IllegalStateException(
-            query.text() + " gave " + result.answer() + ", not " + query.expected());
-      }
+      Answers.check(query, result.answer());
     }
     Arrays.sort(millis);
     return String.format(
         Locale.ROOT, "%8.1f/%-2d", millis[runs / 2] * 1000 / megabytes, supersteps);
-  }
-
-  private static String text(Answer answer) {
-    return switch (answer) {
-      case Answer.Scalar scalar -> scalar.value().text();
-      case Answer.Table table ->
-          table.rows().stream().map(MatrixCommand::text).collect(Collectors.joining("\n"));
-    };
-  }
-
-  private static String text(List<Answer.Cell> row) {
-    return row.stream().map(cell -> ((Answer.Atom) cell).text()).collect(Collectors.joining("\t"));
   }
 }

@@ -4,7 +4,7 @@ import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.CheckedQuery;
 
 /** A query that an analyst submits {@code time} seconds into the run, whatever else is waiting. */
-record Arrival(double time, Specimen specimen, CheckedQuery query) {
+public record Arrival(double time, Specimen specimen, CheckedQuery query) {
   /**
    * How it went.
    *

@@ -64,7 +64,7 @@ final class BusyHour {
     if (!options.faults.isEmpty()) {
       testbed.processes().awaitReady();
     }
-    List<Specimen> specimens = testbed.store(documents(largest));
+    List<Specimen> specimens = testbed.store(documents(largest, testbed.seed()));
     if (testbed.ingestOnly()) {
       return;
     }
@@ -93,14 +93,13 @@ final class BusyHour {
   }
 
   /** Sizes fall evenly, by ratio, to a quarter of the largest. */
-  private List<SyntheticDocument> documents(long largest) {
+  static List<SyntheticDocument> documents(long largest, long seed) {
     List<SyntheticDocument> documents = new ArrayList<>();
     for (Kind kind : BY_POPULARITY) {
       double share = Math.pow(0.25, documents.size() / (BY_POPULARITY.size() - 1.0));
       long bytes = Math.round(largest * share);
       // Another seed than the comparison of shapes has, so that none of its queries repeats here.
-      documents.add(
-          SyntheticDocument.ofSize(kind.shape(), kind.notation(), bytes, 0, testbed.seed() + 1));
+      documents.add(SyntheticDocument.ofSize(kind.shape(), kind.notation(), bytes, 0, seed + 1));
     }
     return documents;
   }

@@ -1,0 +1,54 @@
+package io.spinecut.bench.designs;
+
+import io.spinecut.bench.engine.Answers;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.query.Superstep;
+import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.query.TaskRunner;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Layout;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Spinecut's own engine on one document and one thread, with its costs counted. */
+final class Engine implements SuperstepExecutor {
+  private final TaskRunner runner = new TaskRunner();
+  private final Layout layout;
+  private final List<? extends Chunk> chunks;
+  private double workerMillis;
+  private long bytes;
+
+  Engine(Layout layout, List<? extends Chunk> chunks) {
+    this.layout = layout;
+    this.chunks = chunks;
+  }
+
+  /** Parses and runs the query, and throws if the answer is wrong. */
+  static void check(CheckedQuery query, Layout layout, SuperstepExecutor executor) {
+    Page page = new Page(0, CheckedQuery.ROWS);
+    Answers.check(query, Query.parse(query.text()).run(layout, page, executor).answer());
+  }
+
+  Cost measure(CheckedQuery query) {
+    workerMillis = 0;
+    bytes = 0;
+    double start = Cpu.millis();
+    check(query, layout, this);
+    return new Cost(workerMillis, Cpu.millis() - start - workerMillis, bytes);
+  }
+
+  @Override
+  public List<byte[]> run(Superstep superstep) {
+    double start = Cpu.millis();
+    List<byte[]> outputs = new ArrayList<>();
+    for (Superstep.Task task : superstep.tasks()) {
+      outputs.add(
+          runner.run(superstep.shared(), chunks.get(task.chunk()), task.input(), () -> false));
+      bytes += task.input().length + outputs.getLast().length;
+    }
+    workerMillis += Cpu.millis() - start;
+    return outputs;
+  }
+}

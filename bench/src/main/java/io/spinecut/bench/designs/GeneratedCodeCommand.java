@@ -1,0 +1,113 @@
+package io.spinecut.bench.designs;
+
+import io.spinecut.bench.engine.Answers;
+import io.spinecut.cli.Terminal;
+import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Workload;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code spinecut bench designs generated-code}. */
+@Command(
+    description = "Compare column kernels with a fused loop that is generated for each query.",
+    footer = "  spinecut bench designs generated-code --megabytes 1000,32")
+final class GeneratedCodeCommand extends BaseCommand {
+  private static final int WARM_UPS = 4;
+
+  private final CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+
+  @Option(
+      names = "--megabytes",
+      split = ",",
+      paramLabel = "N",
+      description = "Of each document. Default: 256,32.")
+  private List<Integer> sizes = List.of(256, 32);
+
+  @Option(
+      names = "--shapes",
+      split = ",",
+      paramLabel = "SHAPE",
+      description = "Of the first six. Default: balanced,random,caterpillar.")
+  private List<String> shapes = List.of("balanced", "random", "caterpillar");
+
+  @Option(names = "--runs", paramLabel = "N", description = "Queries a cell. Default: 9.")
+  private int runs = 9;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+  private long seed = System.nanoTime();
+
+  GeneratedCodeCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected void run() throws IOException {
+    terminal.println(
+        "Median CPU milliseconds on one thread. Every text is new and every answer is checked.");
+    terminal.println(
+        "JIT is the compiler threads' elapsed time during a first run. Seed " + seed + ".");
+    terminal.println("shape           MB     kernels  first run     JIT  second run  reused class");
+    for (int megabytes : sizes) {
+      for (String shape : shapes) {
+        SyntheticDocument source =
+            SyntheticDocument.ofSize(
+                Shape.named(shape), Notation.XML, megabytes * 1_000_000L, 0, seed);
+        Workload workload = Workload.of(source);
+        try (LocalDocument document =
+            LocalIngest.onDisk(source.open(0, 1), IngestOptions.of(Format.XML))) {
+          for (QueryClass queryClass : List.of(QueryClass.Q1, QueryClass.Q3, QueryClass.Q5)) {
+            terminal.println(
+                "%-12s %5d %s".formatted(shape, megabytes, queryClass)
+                    + measure(document, workload, queryClass));
+          }
+        }
+      }
+    }
+  }
+
+  private String measure(LocalDocument document, Workload workload, QueryClass queryClass)
+      throws IOException {
+    Engine engine = new Engine(document.manifest(), document.chunks());
+    TileLayout tiles = new TileLayout(document.manifest(), document.chunks());
+    Generator generator = new Generator(queryClass);
+    double[][] columns = new double[5][WARM_UPS + runs];
+    for (int run = 0; run < WARM_UPS + runs; run++) {
+      CheckedQuery query = workload.query(queryClass, run);
+      columns[0][run] = engine.measure(query).millis();
+      long compiled = compiler.getTotalCompilationTime();
+      double start = Cpu.millis();
+      FusedQuery generated = generator.generate(query);
+      columns[1][run] = Cpu.millis() - start + millis(() -> generated, tiles, query);
+      columns[2][run] = (double) (compiler.getTotalCompilationTime() - compiled);
+      columns[3][run] = millis(() -> generated, tiles, query);
+      columns[4][run] = millis(() -> generator.reuse(query), tiles, query);
+    }
+    Object[] medians =
+        Arrays.stream(columns)
+            .map(column -> Arrays.stream(column).skip(WARM_UPS).sorted().toArray()[runs / 2])
+            .toArray();
+    return String.format(Locale.ROOT, " %8.1f %10.1f %7.0f %11.1f %13.1f", medians);
+  }
+
+  private static double millis(Supplier<FusedQuery> code, TileLayout tiles, CheckedQuery query) {
+    double start = Cpu.millis();
+    Answers.check(query, Long.toString(code.get().run(tiles)));
+    return Cpu.millis() - start;
+  }
+}
