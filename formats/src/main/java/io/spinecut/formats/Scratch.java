@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -16,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
+import org.apache.commons.io.output.UnsynchronizedByteArrayOutputStream;
 
 /** Where a local ingest keeps drafts or chunks until it is closed. Threads may share it. */
 interface Scratch extends AutoCloseable {
@@ -32,7 +32,8 @@ interface Scratch extends AutoCloseable {
   final class InMemory implements Scratch {
     @Override
     public <T> Written<T> write(Function<OutputStream, T> writer) {
-      var out = new ByteArrayOutputStream();
+      // It grows by adding arrays, where the JDK's copies all that it holds.
+      var out = UnsynchronizedByteArrayOutputStream.builder().get();
       T report = writer.apply(out);
       return new Written<>(MemorySegment.ofArray(out.toByteArray()), report);
     }

@@ -133,7 +133,7 @@ final class ColumnEncoder {
         }
       }
     }
-    Packing.pack(strings, out);
+    Packing.pack(strings, hasDictionary ? dictionary.size() : count, out);
   }
 
   /** What the values add to a census, if they all have one label. */

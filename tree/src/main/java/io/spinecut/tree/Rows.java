@@ -63,8 +63,12 @@ final class Rows {
     cellLabels[cell] = label;
     cellRows[cell] = count - 1;
     cellStarts[cell + 1] = at + length;
-    weight += CELL_WEIGHT + nameBytes + TEXT_BYTE_WEIGHT * length;
+    weight += cellWeight(nameBytes, length);
     cellCount = cell + 1;
+  }
+
+  static int cellWeight(int nameBytes, int length) {
+    return CELL_WEIGHT + nameBytes + TEXT_BYTE_WEIGHT * length;
   }
 
   void addHole(int depth, TileForest tiles) {
@@ -107,6 +111,12 @@ final class Rows {
     }
     int index = holesBefore(to) - 1;
     return index >= 0 && holes.get(index).row() >= from ? holes.get(index).row() : -1;
+  }
+
+  /** The row of the first hole from a row on, or the number of rows. */
+  int firstHoleFrom(int row) {
+    int index = holesBefore(row);
+    return index < holes.size() ? holes.get(index).row() : count;
   }
 
   TileForest tilesAt(int holeRow) {
@@ -182,7 +192,7 @@ final class Rows {
     secondLastHole = holes.size() < 2 ? -1 : holes.get(holes.size() - 2).row();
   }
 
-  private void growRows(int rows) {
+  void growRows(int rows) {
     if (rows > labels.length) {
       int capacity = rows + rows / 2;
       labels = Arrays.copyOf(labels, capacity);
@@ -191,7 +201,7 @@ final class Rows {
     }
   }
 
-  private void growCells(int cells, int textBytes) {
+  void growCells(int cells, int textBytes) {
     if (cells > cellLabels.length) {
       int capacity = cells + cells / 2;
       cellLabels = Arrays.copyOf(cellLabels, capacity);

@@ -34,7 +34,7 @@ final class Sealer {
       tiler.hole(TileForest.of(TileForest.Entry.HOLE, new TileForest()));
     }
     for (Block block : closes) {
-      reader.open(block.withTilesIn(out), true);
+      reader.open(block.withTilesIn(out));
       for (int level = 0; level < block.levels(); level++) {
         closeLevel(pair.closes().source());
       }
@@ -46,7 +46,7 @@ final class Sealer {
   void check(ChunkPlan.Check check, Block open) {
     Rows rows = new Rows();
     LabelTable labels = new LabelTable();
-    reader.open(open, false);
+    reader.open(open);
     reader.readLevel(rows, 0, labels);
     Label label = labels.label(rows.labels[0]);
     Requirement requirement = check.requirement();
@@ -70,7 +70,7 @@ final class Sealer {
   private void closeLevel(int closer) {
     LabelTable labels = tiler.prunedLabels();
     tiler.forest(reader);
-    int expected = reader.readClose(labels);
+    int expected = reader.readClose();
     int open = tiler.innermost();
     if (!labels.fits(open, expected)) {
       report(

@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A label's kind and JSON type as one six-bit number. */
 final class Tags {
@@ -13,6 +14,12 @@ final class Tags {
 
   /** A namespace declaration, which has no kind and never becomes a label of a tile. */
   static final int NAMESPACE = KINDS.length * TYPE_COUNT;
+
+  private static final JsonType[] TYPE_OF_TAG = new JsonType[Long.SIZE];
+
+  static {
+    Arrays.setAll(TYPE_OF_TAG, tag -> TYPES[tag % TYPE_COUNT]);
+  }
 
   private Tags() {}
 
@@ -29,7 +36,7 @@ final class Tags {
   }
 
   static JsonType type(int tag) {
-    return TYPES[tag % TYPE_COUNT];
+    return TYPE_OF_TAG[tag];
   }
 
   /** A set of tags: those of any type with this kind. */

@@ -1,12 +1,12 @@
 package io.spinecut.tree;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a range of {@link Rows} as one self-contained tile, and counts its nodes in a census. */
 final class TileEncoder {
   private static final int MAX_VALUE_COLUMNS = 64;
   private static final int MAX_ATTRIBUTE_COLUMNS = 256;
-  private static final Label TEXT = new Label(NodeKind.TEXT, "", JsonType.NONE);
 
   /** Flags for what a label's rows and cells count as. */
   private static final int ROW_IS_NODE = 1;
@@ -24,6 +24,8 @@ final class TileEncoder {
   private final ColumnEncoder columnEncoder = new ColumnEncoder();
   private Rows rows = new Rows();
   private LabelTable labels = new LabelTable();
+  private LabelTable tallied = labels;
+  private @Nullable Tally[] talliesById = {};
   private int section;
   private int sectionStart;
 
@@ -37,8 +39,10 @@ final class TileEncoder {
 
   // By code.
   private int[] flags = {};
-  private int[] rowCounts = {};
-  private int[] childSteps = {};
+
+  /** Rows in the low half, and rows with child rows in the high half. */
+  private long[] rowCounts = {};
+
   private int[] cellCounts = {};
   private int[] columnOf = {};
 
@@ -75,10 +79,15 @@ final class TileEncoder {
     codeCells(firstCell, cells);
     classifyLabels();
     markParentheses(from, to);
+    rowCounts = new long[codes.size()];
 
     int cellsBefore = rows.firstCell(split) - firstCell;
-    int before = countRows(from, split, from, to) + countCells(0, cellsBefore);
-    int after = countRows(resume, to, from, to) + countCells(cellsBefore, cells);
+    countRows(from, split, from, to);
+    countCells(0, cellsBefore);
+    int before = nodesCounted();
+    countRows(resume, to, from, to);
+    countCells(cellsBefore, cells);
+    int after = nodesCounted() - before;
     int valueColumns = assignColumns(0, rowLabels, MAX_VALUE_COLUMNS, 0);
     int columns = assignColumns(rowLabels, codes.size(), MAX_ATTRIBUTE_COLUMNS, valueColumns);
     int[] starts = sortCells(firstCell, cells, columns);
@@ -98,7 +107,7 @@ final class TileEncoder {
     writeStructure(header, from, firstCell, cells);
     writeColumns(header, from, firstCell, starts);
     if (header.hasNamespaces()) {
-      Packing.pack(namespaces, out);
+      Packing.packTightly(namespaces, out);
       endSection();
     }
     int headerChecksum = Bytes.checksum(out.array(), 0, header.bytes());
@@ -140,8 +149,7 @@ final class TileEncoder {
   private void classifyLabels() {
     int count = codes.size();
     flags = new int[count];
-    rowCounts = new int[count];
-    childSteps = new int[count];
+
     cellCounts = new int[count];
     columnOf = new int[count];
     for (int code = 0; code < count; code++) {
@@ -176,27 +184,30 @@ final class TileEncoder {
     Arrays.fill(elementsAtDepth, 0, depths, 0);
   }
 
-  /** Counts some of the tile's rows by label and depth, and returns how many are nodes. */
-  private int countRows(int from, int to, int firstRow, int endRow) {
+  /** Counts some of the tile's rows by label and by depth. */
+  private void countRows(int from, int to, int firstRow, int endRow) {
     int[] rowDepths = rows.depths;
     int top = rowDepths[firstRow];
-    int nodes = 0;
     for (int row = from; row < to; row++) {
       int code = (int) rowCodes[row - firstRow];
       int depth = rowDepths[row];
-      rowCounts[code]++;
-      childSteps[code] |= depth - rowDepths[Math.min(row + 1, endRow - 1)];
+      long hasChild = ((long) depth - rowDepths[Math.min(row + 1, endRow - 1)]) >>> 63;
+      rowCounts[code] += 1 | hasChild << 32;
       elementsAtDepth[depth - top] += flags[code] >>> 2;
-      nodes += flags[code] & ROW_IS_NODE;
     }
-    return nodes;
   }
 
-  private int countCells(int from, int to) {
-    int nodes = 0;
+  private void countCells(int from, int to) {
     for (int i = from; i < to; i++) {
       cellCounts[cellCodes[i]]++;
-      nodes += flags[cellCodes[i]] >>> 1 & 1;
+    }
+  }
+
+  private int nodesCounted() {
+    int nodes = 0;
+    for (int code = 0; code < codes.size(); code++) {
+      nodes += (flags[code] & ROW_IS_NODE) * (int) rowCounts[code];
+      nodes += (flags[code] >>> 1 & 1) * cellCounts[code];
     }
     return nodes;
   }
@@ -289,15 +300,15 @@ final class TileEncoder {
       }
     }
     out.writeInt(count);
-    Packing.pack(order, out);
+    Packing.packTightly(order, out);
   }
 
   private void writeColumns(TileHeader header, int firstRow, int firstCell, int[] starts) {
     Tally[] tallies = new Tally[codes.size()];
     for (int code = 0; code < tallies.length; code++) {
-      Tally tally = census.tally(labels.label(codes.idOf(code)));
-      tally.count += code < header.rowLabels() ? rowCounts[code] : cellCounts[code];
-      tally.hasChildRows |= childSteps[code] < 0;
+      Tally tally = tallyOf(codes.idOf(code));
+      tally.count += code < header.rowLabels() ? (int) rowCounts[code] : cellCounts[code];
+      tally.hasChildRows |= rowCounts[code] >>> 32 != 0;
       tallies[code] = tally;
     }
     for (int column = 0; column < header.columns(); column++) {
@@ -313,6 +324,23 @@ final class TileEncoder {
       columnEncoder.writeText(out);
       endSection();
     }
+  }
+
+  /** Looks a label up in the census only once, since that means making a string of its name. */
+  private Tally tallyOf(int id) {
+    if (!labels.equals(tallied)) {
+      tallied = labels;
+      Arrays.fill(talliesById, null);
+    }
+    if (id >= talliesById.length) {
+      talliesById = Arrays.copyOf(talliesById, 2 * id + 16);
+    }
+    Tally tally = talliesById[id];
+    if (tally == null) {
+      tally = census.tally(labels.label(id));
+      talliesById[id] = tally;
+    }
+    return tally;
   }
 
   private void tallyValues(int start, int count, int firstCell, Tally[] tallies) {
@@ -335,7 +363,7 @@ final class TileEncoder {
   private void addValues(Tally values, int code, Tally[] tallies) {
     tallies[code].merge(values);
     if ((flags[code] & IS_ELEMENT) != 0) {
-      Tally text = census.tally(TEXT);
+      Tally text = tallyOf(LabelTable.TEXT);
       text.merge(values);
       text.count += values.values;
     }

@@ -143,7 +143,7 @@ final class Tiler {
 
   /** Moves the rows, of which none is open, to the next level of a close run. */
   void drainTo(BlockWriter closes) {
-    closes.writeLevel(rows, 0, rows.count, 0, labels);
+    closes.writeForest(rows, labels);
     if (rows.count > 0) {
       rows.truncate(0);
     }
@@ -218,12 +218,7 @@ final class Tiler {
   private void spill() {
     int firstOpen = top == 0 ? rows.count : openRows[1];
     beforeSpilled.append(encode(0, firstOpen));
-    int cell = rows.firstCell(firstOpen);
-    for (int level = 1; level <= top; level++) {
-      int end = level == top ? rows.count : openRows[level + 1];
-      cell = spillWriter.writeLevel(rows, openRows[level], end, cell, labels);
-    }
-    spillWriter.flush();
+    spillWriter.writeOpens(rows, openRows, top, labels);
     rows.truncate(0);
     top = 0;
   }
@@ -240,11 +235,12 @@ final class Tiler {
       beforeSpilled = new TileForest();
     } else {
       Block block = spilled.removeLast();
-      spillReader.open(block, false);
-      for (int level = depth - block.levels(); level < depth; level++) {
-        push(loaded.count);
-        spillReader.readLevel(loaded, level, labels);
+      spillReader.open(block);
+      if (openRows.length <= block.levels()) {
+        openRows = Arrays.copyOf(openRows, 2 * block.levels());
       }
+      top = block.levels();
+      spillReader.readOpens(top, loaded, depth - top, labels, openRows);
     }
     int added = loaded.count;
     loaded.append(rows, 0);

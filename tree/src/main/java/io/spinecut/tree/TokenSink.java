@@ -187,7 +187,7 @@ public final class TokenSink implements AutoCloseable {
     }
     int label = intern(Tags.of(kind, type), name, start, end);
     tiler.drainTo(closeWriter);
-    closeWriter.writeClose(label, offset, line, tiler.labels());
+    closeWriter.writeClose(label, offset, line);
   }
 
   /** Has sealing check the innermost node that earlier slices opened and this one never closes. */

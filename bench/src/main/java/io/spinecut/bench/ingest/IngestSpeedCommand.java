@@ -1,5 +1,7 @@
 package io.spinecut.bench.ingest;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Times a whole ingest on one thread (split, tokenize, encode, move runs, seal) beside Aalto or
- * Jackson parsing the same bytes, all in memory. Rounds alternate, and the median counts.
+ * Jackson parsing the same bytes, all in memory. Rounds alternate, and the median counts. Time is the thread's CPU time, which leaves out a busy host's waits, and the collector's work.
  */
 @Command(
     description = "Time ingest on one thread beside Aalto and Jackson, and show the stored size.",
@@ -34,7 +36,8 @@ import picocli.CommandLine.Parameters;
       "  spinecut bench ingest dump.xml"
     })
 public final class IngestSpeedCommand extends BaseCommand {
-  private static final int WARM_UP_ROUNDS = 2;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+private static final int WARM_UP_ROUNDS = 2;
   private static final int ROUNDS = 5;
 
   @Option(
@@ -61,7 +64,7 @@ public final class IngestSpeedCommand extends BaseCommand {
   protected void run() throws IOException {
     long seed = RandomGenerator.getDefault().nextLong();
     terminal.println(
-        "MB/s on one thread; the peer is Aalto or Jackson, parsing only; seed " + seed);
+        "MB a CPU second on one thread; the peer is Aalto or Jackson, parsing only; seed " + seed);
     terminal.println("document         format bytewise    split   ingest     peer  ratio  stored");
     for (Path file : files) {
       measure(
@@ -116,9 +119,9 @@ public final class IngestSpeedCommand extends BaseCommand {
     double[][] rounds = new double[contenders.size()][ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
       for (int i = 0; i < contenders.size(); i++) {
-        long start = System.nanoTime();
+        long start = THREADS.getCurrentThreadCpuTime();
         peers.characters += contenders.get(i).call();
-        rounds[i][Math.max(0, round)] = 1e3 * bytes / (System.nanoTime() - start);
+        rounds[i][Math.max(0, round)] = 1e3 * bytes / (THREADS.getCurrentThreadCpuTime() - start);
       }
     }
     return Arrays.stream(rounds)

@@ -51,7 +51,7 @@ public final class ChunksCommand extends BaseCommand {
   @Option(names = "--tile-rows", paramLabel = "N", description = "The rows that a tile aims at.")
   private int tileRows = TileLimits.DEFAULT.rows();
 
-  @Option(names = "--codecs", description = "Compare bit planes with the column codecs that lost.")
+  @Option(names = "--codecs", description = "Compare bit planes and LZ4 with the codecs that lost.")
   private boolean codecs;
 
   public ChunksCommand(Terminal terminal) {
@@ -62,6 +62,7 @@ public final class ChunksCommand extends BaseCommand {
   protected void run() throws IOException {
     if (codecs) {
       terminal.println(String.join("\n", CodecComparison.run(megabytes << 18)));
+terminal.println(String.join("\n", TextCodecComparison.run()));
       return;
     }
     terminal.println(

@@ -1,0 +1,69 @@
+package io.spinecut.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Exporter;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.ChunkFile;
+import io.spinecut.tree.Manifest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens what earlier releases stored. Users have such files, so never write these folders again: a new format gets a new folder, from {@link StoredVersionWriter}. The expected answers were worked out from each source without Spinecut.
+ */
+@ParameterizedClass
+@ValueSource(strings = {"1/xml", "1/json"})
+class StoredVersionTest {
+  @Parameter String name;
+
+  private final List<Chunk> chunks = new ArrayList<>();
+  private Path folder;
+  private Manifest manifest;
+
+  @BeforeEach
+  void open() throws IOException {
+    folder = Path.of("src/test/resources/stored", name);
+    manifest = Manifest.fromBytes(Files.readAllBytes(folder.resolve("manifest")));
+    for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
+      var bytes = MemorySegment.ofArray(Files.readAllBytes(folder.resolve(chunk + ".chunk")));
+      assertThat(ChunkFile.verify(bytes)).isEqualTo(manifest.chunkChecksum(chunk));
+      chunks.add(ChunkFile.open(bytes));
+    }
+  }
+
+  @Test
+  void exportsItsSource() throws IOException {
+    var out = new ByteArrayOutputStream();
+    Exporter.export(manifest, chunks::get, out);
+    assertThat(out.toString(UTF_8)).isEqualTo(Files.readString(folder.resolve("source")));
+    assertThat(manifest.sourceBytes()).isEqualTo(out.size());
+  }
+
+  @Test
+  void givesTheSameAnswers() throws IOException {
+    assertThat(Files.readAllLines(folder.resolve("answers.tsv")))
+        .isNotEmpty()
+        .allSatisfy(line -> {
+          String[] fields = line.split("\t", 2);
+          assertThat(answer(fields[0])).as(fields[0]).isEqualTo(fields[1]);
+        });
+    assertThat(answer("count(//*)")).isEqualTo(Long.toString(manifest.elements()));
+  }
+
+  private String answer(String query) {
+    Answer answer = Query.parse(query).run(manifest, Page.FIRST, new LocalExecutor(chunks)).answer();
+    return ((Answer.Scalar) answer).value().text();
+  }
+}

@@ -1,0 +1,60 @@
+package io.spinecut.query;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.SliceChain;
+import io.spinecut.formats.Splitter;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.tree.ChunkReport;
+import io.spinecut.tree.Draft;
+import io.spinecut.tree.Run;
+import io.spinecut.tree.SpinePlan;
+import io.spinecut.tree.TileLimits;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes chunks and a manifest beside a {@code source}, in a folder named for its format. */
+final class StoredVersionWriter {
+  /** Small enough that a small source has several chunks, pieces, tiles and fragments. */
+  private static final TileLimits TILES = new TileLimits(400, 16 << 10);
+
+  private static final int CHUNKS = 8;
+
+  private StoredVersionWriter() {}
+
+  public static void main(String[] arguments) throws IOException {
+    Path folder = Path.of(arguments[0]);
+    Format format = Format.parse(folder.getFileName().toString());
+    byte[] source = Files.readAllBytes(folder.resolve("source"));
+    Splitter splitter = Splitter.open(new ByteArrayInputStream(source), format, null, source.length / CHUNKS);
+    var chain = new SliceChain(format);
+    List<Draft> drafts = new ArrayList<>();
+    for (SourceSlice slice; (slice = splitter.next()) != null; ) {
+      var draft = new ByteArrayOutputStream();
+      chain.add(splitter.prolog().tokenize(slice, draft, TILES));
+      drafts.add(Draft.of(MemorySegment.ofArray(draft.toByteArray())));
+    }
+    SpinePlan plan = chain.plan();
+    List<ChunkReport> sealed = new ArrayList<>();
+    for (int chunk = 0; chunk < plan.chunkCount(); chunk++) {
+      List<MemorySegment> incoming = new ArrayList<>();
+      for (Run run : plan.chunk(chunk).incoming()) {
+        var moved = new ByteArrayOutputStream();
+        drafts.get(run.source()).extract(run, moved);
+        incoming.add(MemorySegment.ofArray(moved.toByteArray()));
+      }
+      try (OutputStream out = Files.newOutputStream(folder.resolve(chunk + ".chunk"), CREATE_NEW)) {
+        sealed.add(drafts.get(chunk).seal(plan.chunk(chunk), incoming, out));
+      }
+    }
+    Files.write(folder.resolve("manifest"), chain.finish(plan, sealed).toBytes(), CREATE_NEW);
+  }
+}
