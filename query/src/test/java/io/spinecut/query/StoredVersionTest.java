@@ -21,7 +21,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens what earlier releases stored. Users have such files, so never write these folders again: a new format gets a new folder, from {@link StoredVersionWriter}. The expected answers were worked out from each source without Spinecut.
+ * Opens what earlier releases stored. Users have such files, so never write these folders again: a
+ * new format gets a new folder, from {@link StoredVersionWriter}. The expected answers were worked
+ * out from each source without Spinecut.
  */
 @ParameterizedClass
 @ValueSource(strings = {"1/xml", "1/json"})
@@ -63,7 +65,8 @@ class StoredVersionTest {
   }
 
   private String answer(String query) {
-    Answer answer = Query.parse(query).run(manifest, Page.FIRST, new LocalExecutor(chunks)).answer();
+    Answer answer =
+        Query.parse(query).run(manifest, Page.FIRST, new LocalExecutor(chunks)).answer();
     return ((Answer.Scalar) answer).value().text();
   }
 }

@@ -34,7 +34,8 @@ final class StoredVersionWriter {
     Path folder = Path.of(arguments[0]);
     Format format = Format.parse(folder.getFileName().toString());
     byte[] source = Files.readAllBytes(folder.resolve("source"));
-    Splitter splitter = Splitter.open(new ByteArrayInputStream(source), format, null, source.length / CHUNKS);
+    Splitter splitter =
+        Splitter.open(new ByteArrayInputStream(source), format, null, source.length / CHUNKS);
     var chain = new SliceChain(format);
     List<Draft> drafts = new ArrayList<>();
     for (SourceSlice slice; (slice = splitter.next()) != null; ) {

@@ -9,11 +9,11 @@ final class BlockReader {
 
   private final ByteWriter bytes = new ByteWriter();
   private final ByteWriter unpackedStructure = new ByteWriter();
-private final ByteWriter unpackedText = new ByteWriter();
+  private final ByteWriter unpackedText = new ByteWriter();
   private final BlockColumns columns = new BlockColumns();
   private TileForest tiles = new TileForest();
   private byte[] structure = {};
-private byte[] text = {};
+  private byte[] text = {};
 
   /** For each label of the block: where it is defined, its name's length, and its id or -1. */
   private int[] definitions = {};
@@ -34,14 +34,14 @@ private byte[] text = {};
     block.file().read(block.blob(), bytes);
     bytes.reserve(SPARE_BYTES);
     ByteReader in = Packing.unpack(bytes.array(), 0, length -> room(unpackedStructure, length));
-structure = in.array();
-columns.read(in);
+    structure = in.array();
+    columns.read(in);
     for (int i = 1; i < columns.cells; i++) {
       columns.cellRows[i] += columns.cellRows[i - 1];
     }
     readLabels(in);
     readText(Packing.end(bytes.array(), 0));
-tiles = block.tiles();
+    tiles = block.tiles();
     level = 0;
     row = 0;
     cell = 0;
@@ -169,21 +169,24 @@ tiles = block.tiles();
   }
 
   private void readText(int flag) {
- ByteReader values = Packing.unpack(bytes.array(), flag + 1, length -> room(unpackedText, length));
- text = values.array();
- textAt = values.position();
- if (bytes.array()[flag] != 0) {
- text = Digits.expand(text, textAt, bytes.size(), room(unpackedText, 2 * (bytes.size() - textAt)));
- textAt = 0;
- }
- }
+    ByteReader values =
+        Packing.unpack(bytes.array(), flag + 1, length -> room(unpackedText, length));
+    text = values.array();
+    textAt = values.position();
+    if (bytes.array()[flag] != 0) {
+      text =
+          Digits.expand(
+              text, textAt, bytes.size(), room(unpackedText, 2 * (bytes.size() - textAt)));
+      textAt = 0;
+    }
+  }
 
- private static byte[] room(ByteWriter buffer, int length) {
- buffer.reserve(length + SPARE_BYTES);
- return buffer.array();
- }
+  private static byte[] room(ByteWriter buffer, int length) {
+    buffer.reserve(length + SPARE_BYTES);
+    return buffer.array();
+  }
 
- private void readPosition() {
+  private void readPosition() {
     offset += columns.closeOffsets[level - 1];
     line += columns.closeLines[level - 1];
   }

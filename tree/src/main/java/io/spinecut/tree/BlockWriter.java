@@ -7,8 +7,10 @@ import java.util.List;
 /**
  * Packs the levels of a run into {@link Block}s, held outside the heap.
  *
- * <p>A block has two parts, each through {@link Packing}: its {@link BlockColumns} and its labels (a count, then each one's tag and name); and, after a flag for {@link Digits}, the cells' text. Size matters: on a deep document nearly all of a draft
- * is blocks, and a cluster copies and syncs each draft three times.
+ * <p>A block has two parts, each through {@link Packing}: its {@link BlockColumns} and its labels
+ * (a count, then each one's tag and name); and, after a flag for {@link Digits}, the cells' text.
+ * Size matters: on a deep document nearly all of a draft is blocks, and a cluster copies and syncs
+ * each draft three times.
  */
 final class BlockWriter {
   private static final int CLOSE_WEIGHT = 8;
@@ -20,7 +22,7 @@ final class BlockWriter {
   private final int weightLimit;
   private final BlockColumns columns = new BlockColumns();
   private final ByteWriter structure = new ByteWriter();
-private final ByteWriter text = new ByteWriter();
+  private final ByteWriter text = new ByteWriter();
   private final ByteWriter packed = new ByteWriter();
   private final LabelCodes codes = new LabelCodes();
   private LabelTable table = new LabelTable();
@@ -107,7 +109,8 @@ private final ByteWriter text = new ByteWriter();
     for (int cell = firstCell; cell < endCell; cell++) {
       columns.cellRows[cell + cellShift] = (long) rows.cellRows[cell] - owner;
       columns.cellCodes[cell + cellShift] = codes.codeOf(rows.cellLabels[cell]);
-      columns.cellLengths[cell + cellShift] = (long) rows.cellStarts[cell + 1] - rows.cellStarts[cell];
+      columns.cellLengths[cell + cellShift] =
+          (long) rows.cellStarts[cell + 1] - rows.cellStarts[cell];
       owner = rows.cellRows[cell];
     }
     lastCellRow = owner + rowShift;

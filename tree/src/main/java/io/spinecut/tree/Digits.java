@@ -3,7 +3,9 @@ package io.spinecut.tree;
 import java.util.Arrays;
 
 /**
- * Halves text made only of the 16 bytes from '*' to '9', which spell plain numbers. A compressor finds few repeats in those, and is slow to find that out. Each pair of words becomes one, with the second in the high half of each byte; the last pair is filled with zeros.
+ * Halves text made only of the 16 bytes from '*' to '9', which spell plain numbers. A compressor
+ * finds few repeats in those, and is slow to find that out. Each pair of words becomes one, with
+ * the second in the high half of each byte; the last pair is filled with zeros.
  */
 final class Digits {
   private static final int PAIR_BYTES = 16;

@@ -43,15 +43,15 @@ final class Packing {
   }
 
   static void packQuickly(ByteWriter raw, ByteWriter out) {
- compress(raw, /* lz4= */ true, out);
- }
+    compress(raw, /* lz4= */ true, out);
+  }
 
- /** The offset after what was packed here. */
- static int end(byte[] bytes, int offset) {
- return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + 4) & ~LZ4_FLAG);
- }
+  /** The offset after what was packed here. */
+  static int end(byte[] bytes, int offset) {
+    return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + 4) & ~LZ4_FLAG);
+  }
 
- /** Appends bytes that queries seldom read. */
+  /** Appends bytes that queries seldom read. */
   static void packTightly(ByteWriter raw, ByteWriter out) {
     compress(raw, /* lz4= */ false, out);
   }

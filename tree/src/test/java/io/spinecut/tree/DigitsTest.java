@@ -19,7 +19,10 @@ class DigitsTest {
           text.write(original, 0, length);
           boolean squeezed = Digits.squeeze(text);
           assertThat(squeezed).isEqualTo(value >= '*' && value <= '9');
-          byte[] back = squeezed ? Digits.expand(text.array(), 0, text.size(), new byte[2 * text.size()]) : text.toArray();
+          byte[] back =
+              squeezed
+                  ? Digits.expand(text.array(), 0, text.size(), new byte[2 * text.size()])
+                  : text.toArray();
           assertThat(Arrays.copyOf(back, length)).isEqualTo(original);
         }
       }

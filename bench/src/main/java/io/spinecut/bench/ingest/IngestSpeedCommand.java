@@ -1,7 +1,5 @@
 package io.spinecut.bench.ingest;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
@@ -15,6 +13,8 @@ import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.tree.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Times a whole ingest on one thread (split, tokenize, encode, move runs, seal) beside Aalto or
- * Jackson parsing the same bytes, all in memory. Rounds alternate, and the median counts. Time is the thread's CPU time, which leaves out a busy host's waits, and the collector's work.
+ * Jackson parsing the same bytes, all in memory. Rounds alternate, and the median counts. Time is
+ * the thread's CPU time, which leaves out a busy host's waits, and the collector's work.
  */
 @Command(
     description = "Time ingest on one thread beside Aalto and Jackson, and show the stored size.",
@@ -37,7 +38,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class IngestSpeedCommand extends BaseCommand {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-private static final int WARM_UP_ROUNDS = 2;
+  private static final int WARM_UP_ROUNDS = 2;
   private static final int ROUNDS = 5;
 
   @Option(

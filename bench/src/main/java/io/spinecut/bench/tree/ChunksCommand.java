@@ -62,7 +62,7 @@ public final class ChunksCommand extends BaseCommand {
   protected void run() throws IOException {
     if (codecs) {
       terminal.println(String.join("\n", CodecComparison.run(megabytes << 18)));
-terminal.println(String.join("\n", TextCodecComparison.run()));
+      terminal.println(String.join("\n", TextCodecComparison.run()));
       return;
     }
     terminal.println(

@@ -9,12 +9,12 @@ import io.spinecut.synthetic.SyntheticDocument;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
-import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Factory;
 
 /** Packs and unpacks a tile's worth of posts with LZ4, and with the compressors that lost. */
@@ -26,9 +26,16 @@ final class TextCodecComparison {
   private final byte[] unpacked;
 
   private TextCodecComparison() {
-    byte[] source = SyntheticDocument.ofSize(Shape.named("threads"), Notation.XML, SOURCE_BYTES, 0, 1).toBytes();
-    text = Pattern.compile("<text>([^<]*)").matcher(new String(source, UTF_8)).results()
-        .map(match -> match.group(1)).collect(Collectors.joining()).getBytes(UTF_8);
+    byte[] source =
+        SyntheticDocument.ofSize(Shape.named("threads"), Notation.XML, SOURCE_BYTES, 0, 1)
+            .toBytes();
+    text =
+        Pattern.compile("<text>([^<]*)")
+            .matcher(new String(source, UTF_8))
+            .results()
+            .map(match -> match.group(1))
+            .collect(Collectors.joining())
+            .getBytes(UTF_8);
     unpacked = new byte[text.length];
   }
 
@@ -55,12 +62,18 @@ final class TextCodecComparison {
     if (!Arrays.equals(text, unpacked)) {
       throw new IllegalStateException(codec + " gave other text back");
     }
-    return String.format(Locale.ROOT, "%-10s %5.1f%% of the text, packs %5.0f MB/s, unpacks %5.0f MB/s",
-        codec, 100.0 * packed.length / text.length, packing, unpacking);
+    return String.format(
+        Locale.ROOT,
+        "%-10s %5.1f%% of the text, packs %5.0f MB/s, unpacks %5.0f MB/s",
+        codec,
+        100.0 * packed.length / text.length,
+        packing,
+        unpacking);
   }
 
   private double speed(IntSupplier work) {
-    long nanos = Stopwatch.nanos(() -> IntStream.generate(work).limit(REPEATS).asLongStream().sum());
+    long nanos =
+        Stopwatch.nanos(() -> IntStream.generate(work).limit(REPEATS).asLongStream().sum());
     return 1e3 * REPEATS * text.length / nanos;
   }
 }
