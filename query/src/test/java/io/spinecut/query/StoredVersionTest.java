@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(strings = {"1/xml", "1/json"})
 class StoredVersionTest {
-  @Parameter String name;
+  @Parameter String name = "";
 
   private final List<Chunk> chunks = new ArrayList<>();
   private Path folder;
