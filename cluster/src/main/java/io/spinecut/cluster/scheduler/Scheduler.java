@@ -37,6 +37,9 @@ public final class Scheduler {
 
   private static final long LONGEST_BATCH_NANOS = 400_000_000;
 
+  /** With this many calls open, slowness is queueing, and hedges would only add to it. */
+  private static final long BACKLOG_BATCH_NANOS = 4_000 * NANOS_PER_BATCH;
+
   private static final double FIRST_SLACK = 0.03;
 
   /** Moving a task in a later superstep also loses what the worker kept from the earlier ones. */
@@ -155,8 +158,9 @@ public final class Scheduler {
     List<SuperstepRun> runs = running.stream().filter(run -> run.isDueForJudging(now)).toList();
     for (SuperstepRun run : runs) {
       run.judgedNanos = now;
+      run.open.forEach(call -> call.lateness = judge(call, now));
+      run.excuseMassSilence();
       for (Call call : run.open) {
-        call.lateness = judge(call, now);
         call.share.wasSlow |= call.lateness == Lateness.SLOW;
         call.share.worker.suspect |= call.lateness.compareTo(Lateness.SILENT) >= 0;
       }
@@ -319,6 +323,9 @@ public final class Scheduler {
     }
     if (silence > Math.max(policy.silent().toNanos(), 4 * usual)) {
       return Lateness.SILENT;
+    }
+    if (call.batchNanos() > BACKLOG_BATCH_NANOS) {
+      return Lateness.ON_TIME;
     }
     long median = call.run.medianCallNanos;
     if (median < 0) {

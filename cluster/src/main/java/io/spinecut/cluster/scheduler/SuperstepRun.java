@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 public final class SuperstepRun {
   private static final int LISTED_WORKERS = 64;
 
+  private static final int MANY_CALLS = 200;
+
   /** Shorter tasks say more about fixed costs than about a worker's speed. */
   private static final long MEASURABLE_TASK_NANOS = 200_000;
 
@@ -59,6 +61,24 @@ public final class SuperstepRun {
   /** Calls that report less often are looked at less often. */
   boolean isDueForJudging(long now) {
     return now - judgedNanos >= (batchNanos - TaskService.BATCH_NANOS) / 4;
+  }
+
+  /**
+   * When most of a large superstep's calls fall silent together, the coordinator is behind with its
+   * reading. Sending every task again would put it further behind.
+   */
+  void excuseMassSilence() {
+    if (firstCalls >= MANY_CALLS) {
+      List<Call> silent =
+          open.stream()
+              .filter(call -> call.first)
+              .filter(call ->
+                  call.lateness == Call.Lateness.SILENT || call.lateness == Call.Lateness.LOST)
+              .toList();
+      if (2 * silent.size() > firstCalls) {
+        silent.forEach(call -> call.lateness = Call.Lateness.ON_TIME);
+      }
+    }
   }
 
   /** Hands over the results, or the error of the first task that has one. */

@@ -59,6 +59,18 @@ class SchedulerTest {
   }
 
   @Test
+  void silenceFromMostOfALargeClusterIsWaitedOut() {
+    SimulatedCluster large = new SimulatedCluster(1, 300, 1, HedgePolicy.DEFAULT);
+    for (int worker = 0; worker < 300; worker++) {
+      large.worker(worker).pausedUntil = 1_000 * MILLIS;
+    }
+    SimulatedQuery query = large.submit(0, large.document(1_200, MILLIS), 1);
+    large.runToEnd();
+    assertThat(query.runs.getFirst().hedged).isLessThan(600);
+    assertThat(query.waitMillis()).isBetween(1_000.0, 1_100.0);
+  }
+
+  @Test
   void aWorkerKilledInSuperstep3CostsOnlyItsOwnTasks() {
     SimulatedQuery query = cluster.submit(0, document, 2);
     query.onSuperstep =
