@@ -54,7 +54,14 @@ zstd was a third of the ingest time of `threads`. Its fast levels skip entropy c
 | −5 | 116, 38% | 162, 63% | 179, 46% |
 
 No level brought ingest near a bare parse (at best 0.35 of Aalto on these), and a document is ingested once but kept three
-times and in the page cache. Level 1 stays. Text search by level wasn't measured.
+times and in the page cache. Level 1 stayed until searches were measured too, and then [LZ4 replaced it](ingest-speed.md).
+
+## Namespace declarations
+
+Export first dropped them, and a namespace-aware reader refused the export of each of six real documents that have some. Storing
+them as attributes would have put a test for them in every attribute axis, rank and count. They travel as cells while a tile is
+built, and then go to a last, optional section that only export reads. Only a tile that has one pays, with one more copy of its rows.
+The reader now finds the same names in all six exports as in their sources.
 
 ## Encoding is slower than planned
 

@@ -65,6 +65,24 @@ total, which is exact at every byte, and ends a slice early when its entities ex
 worth. It does this only if the DTD has an entity over 16 times the size of its reference, which
 DBLP's doesn't.
 
+## No limit depends on the cut
+
+A slice that found no cut within 17 MiB was refused, though the same bytes passed inside a larger slice. We knew of two such
+stretches, empty CDATA sections and entities that start with markup. Reading the skimmer again found more, one of them ordinary:
+a chain with a CDATA section before each end tag had no cut at all, and 19 MB of it was refused. So was white space in a processing
+instruction, or two long tags in a row.
+
+All of those now have cuts, except where a cut could leave an empty text node open across slices: a run of empty CDATA sections
+and of entities whose first character isn't known. Resolving that at sealing would make pieces with no rows. Instead the tokenizer
+refuses such a run past 16 MiB, at its first byte. No cut falls inside one, so every slice sees it the same way.
+
+## Slices end by nodes too
+
+A 64 MB slice of nothing but brackets holds 64 million levels, and one was seen to take 1.1 GB. The skimmers already have the masks,
+so they count tags, or brackets and commas, and end a slice at a quarter as many nodes as it may have bytes. For 64 Mi nested
+arrays in slices of 64 MiB, the costliest chunk went from 68 million rows to 17 million. The peak itself didn't recur, even before this change, once runs were
+compressed: on one thread with a 256 MB heap the process peaked at 224 MB before and 273 MB after.
+
 ## Fuzzing
 
 Jazzer ran each target for 20 minutes on one core: 5.0 million inputs for XML and 3.8 million for
@@ -73,6 +91,8 @@ one finding was a difference of policy: Jackson refuses half a surrogate pair in
 replaces it as it does in a value. It is kept as a test.
 
 ## Speed: the target is missed
+
+These are the first figures; [later work](ingest-speed.md) has the current ones.
 
 The target was to parse and encode as fast as Aalto and Jackson merely parse. One run of
 `spinecut bench ingest --size 64MB`:

@@ -32,7 +32,7 @@ deep shape nearly all of a draft is unmatched runs, kept as plain rows. For a 1.
 | plain | 3,215 MB | 19 CPU s | 24 CPU s |
 | zstd level 1 | 1,121 MB | 27 to 30 CPU s | 16 to 17 CPU s |
 
-The CPU is about even, and a 20 GB document needs 15 GB for drafts where it would have needed 43. Compression stays.
+The CPU is about even, and a 20 GB document needs 15 GB for drafts where it would have needed 43. Compression stays, though [columns later replaced zstd](ingest-speed.md).
 
 ## Speed
 
