@@ -58,10 +58,10 @@ times and in the page cache. Level 1 stayed until searches were measured too, an
 
 ## Namespace declarations
 
-Export first dropped them, and a namespace-aware reader refused the export of each of six real documents that have some. Storing
+Export first dropped them, and a namespace-aware reader refused the export of all five real documents that have some and that it can read. Storing
 them as attributes would have put a test for them in every attribute axis, rank and count. They travel as cells while a tile is
 built, and then go to a last, optional section that only export reads. Only a tile that has one pays, with one more copy of its rows.
-The reader now finds the same names in all six exports as in their sources.
+The reader now finds the same names in those exports as in their sources.
 
 ## Encoding is slower than planned
 

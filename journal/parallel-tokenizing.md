@@ -69,8 +69,8 @@ DBLP's doesn't.
 
 A slice that found no cut within 17 MiB was refused, though the same bytes passed inside a larger slice. We knew of two such
 stretches, empty CDATA sections and entities that start with markup. Reading the skimmer again found more, one of them ordinary:
-a chain with a CDATA section before each end tag had no cut at all, and 19 MB of it was refused. So was white space in a processing
-instruction, or two long tags in a row.
+a chain with a CDATA section before each end tag had no cut at all, and 20 MB of it was refused. Nor had white space in a processing
+instruction, or a leaf with two long tags.
 
 All of those now have cuts, except where a cut could leave an empty text node open across slices: a run of empty CDATA sections
 and of entities whose first character isn't known. Resolving that at sealing would make pieces with no rows. Instead the tokenizer
