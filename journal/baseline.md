@@ -1,0 +1,34 @@
+# The baseline
+
+The tag `baseline` is commit `d3f42dfd1d1f05dd85eab20a46d5aefb3b22f3cd`: the first with the whole main job, its manual
+and its journal. Later commits are compared with it by `./spinecut bench`, whose flags stay as they are.
+
+The first run at 20 GB was on `e0f316b`, which lacks the journal and has the same kernels:
+
+```sh
+./spinecut bench shapes --workers 64 --size 20GB --shapes balanced,chain,caterpillar \
+  --queries Q1,Q2,Q3,Q4,Q5 --warmups 5
+```
+
+That is 64 workers with 256 MB heaps on one 32-core AMD EPYC VM, which other work kept at a load average
+of 45 to 200. So the times are upper bounds, and only the ratios mean much. Every answer equalled the
+sequential evaluator's.
+
+| Document | Nodes, with attributes | Depth | Chunks | Stored |
+|---|---|---|---|---|
+| balanced | 3,043,664,787 | 17 | 3,241 | 15.3% |
+| chain | 2,598,954,675 | 1,299,477,337 | 3,241 | 13.1% |
+| caterpillar | 2,986,671,317 | 497,778,554 | 3,240 | 15.0% |
+
+| Median ms of 7 (summary bytes a chunk) | Q1 | Q2 | Q3 | Q4 | Q5 |
+|---|---|---|---|---|---|
+| balanced | 565 (31) | 359 (32) | 818 (44) | 251 (34) | 1,222 (62) |
+| chain | 418 (28) | 287 (29) | 705 (43) | 204 (29) | 1,016 (60) |
+| caterpillar | 425 (38) | 310 (40) | 847 (57) | 228 (40) | 1,310 (81) |
+
+The worst deep shape took 1.07 times the balanced time. Counting all 32 cores as ours, Q1, Q2 and Q4 ran at
+168 to 409 million nodes a second a core, and Q3 at 110 to 116, short of the 150 that we wanted by then.
+
+The very first query took 14 s, and the first of other classes up to 5.7 s: 64 JVMs were compiling the same
+loops at once on a host with no core to spare. [docs/performance.md](../docs/performance.md) and
+[docs/scaling.md](../docs/scaling.md) have figures from quiet machines.
