@@ -3,7 +3,7 @@
 The tag `baseline` is commit `d3f42dfd1d1f05dd85eab20a46d5aefb3b22f3cd`: the first with the whole main job, its manual
 and its journal. Later commits are compared with it by `./spinecut bench`, whose flags stay as they are.
 
-The first run at 20 GB was on `e0f316b`, which lacks the journal and has the same kernels:
+The first run at 20 GB was on `e0f316b`, which lacks the journal and runs these queries the same way:
 
 ```sh
 ./spinecut bench shapes --workers 64 --size 20GB --shapes balanced,chain,caterpillar \

@@ -10,11 +10,17 @@ interface FoldKernel {
   long MINUS_INFINITY = -(1L << 61);
 
   /**
-   * All that decides a kernel's code. Constants and names don't, so queries share kernels.
+   * All that decides a kernel's code. Names and values don't, so queries share kernels.
    *
-   * @param used which cells of a row's matrix may be other than zero
+   * @param sources for each cell of a row's matrix, {@link #ZERO}, {@link #ONE}, or the first cell that has the same column
    */
-  record Form(Matrices matrices, List<Boolean> used) {
+  record Form(Matrices matrices, List<Integer> sources) {
+    /** A cell that is the semiring's zero on every row of the tile. */
+    static final int ZERO = -1;
+
+    /** A cell that is the semiring's one on every row of the tile. */
+    static final int ONE = -2;
+
     boolean isMaxPlus() {
       return matrices.semiring() == Semiring.MAX_PLUS;
     }
@@ -38,7 +44,7 @@ interface FoldKernel {
    *
    * @param spineDepth for a summarizing kernel, the depth of the hole or of the last spine row
    *     passed, or 0 before the hole
-   * @param cells each cell's column, which is read at the row and-ed with the cell's stride
+   * @param cells the column of each cell that is its own source
    * @param stacks by total and depth, the terms of the rows so far whose parent is yet to come
    * @param totals where an applying kernel writes each row's totals
    * @param spine the matrix that a summarizing kernel carries up the spine, in place of terms
@@ -50,7 +56,6 @@ interface FoldKernel {
       int to,
       int spineDepth,
       long[][] cells,
-      int[] strides,
       long[][] stacks,
       long[][] totals,
       long[] spine);

@@ -18,8 +18,7 @@ import java.lang.invoke.MethodType;
 import java.util.function.IntConsumer;
 
 /**
- * Generates the kernel for a form of fold, with every loop over totals and cells unrolled, zero
- * cells left out, and the spine's matrix in local variables.
+ * Generates the kernel for a form of fold, with every loop over totals and cells unrolled, zeros and ones left out, and the spine's matrix in local variables.
  */
 final class FoldKernels {
   private record Key(FoldKernel.Form form, int spineColumns) {}
@@ -34,10 +33,9 @@ final class FoldKernels {
   private static final int INDEX = 4;
   private static final int SPINE_DEPTH = 5;
   private static final int CELLS = 6;
-  private static final int STRIDES = 7;
-  private static final int STACKS = 8;
-  private static final int TOTALS = 9;
-  private static final int SPINE = 10;
+  private static final int STACKS = 7;
+  private static final int TOTALS = 8;
+  private static final int SPINE = 9;
 
   private final FoldKernel.Form form;
   private final int spineColumns;
@@ -48,7 +46,6 @@ final class FoldKernels {
 
   // Slots of local variables, by cell or by total.
   private final int[] columns;
-  private final int[] strides;
   private final int[] coefficients;
   private final int[] spine;
   private final int[] stacks;
@@ -66,7 +63,6 @@ final class FoldKernels {
     this.totals = form.matrices().totals();
     this.width = totals + 1;
     columns = locals(TypeKind.REFERENCE, totals * width);
-    strides = locals(TypeKind.INT, totals * width);
     coefficients = locals(TypeKind.LONG, totals * width);
     spine = locals(TypeKind.LONG, totals * width);
     stacks = locals(TypeKind.REFERENCE, totals);
@@ -120,10 +116,7 @@ final class FoldKernels {
   }
 
   private void method() {
-    forEachUsedCell(cell -> {
-      code.aload(CELLS).loadConstant(cell).aaload().astore(columns[cell]);
-      code.aload(STRIDES).loadConstant(cell).iaload().istore(strides[cell]);
-    });
+    forEachColumn(cell -> code.aload(CELLS).loadConstant(cell).aaload().astore(columns[cell]));
     for (int total = 0; total < totals; total++) {
       code.aload(STACKS).loadConstant(total).aaload().astore(stacks[total]);
       code.aload(TOTALS).loadConstant(total).aaload().astore(outputs[total]);
@@ -143,7 +136,7 @@ final class FoldKernels {
     }
     for (int total = 0; total < totals; total++) {
       code.aload(stacks[total]).iload(depth).dup2().laload();
-      term(total, seen, true);
+      term(total, seen, true, false);
       combine(form.adds(total));
       code.lastore();
     }
@@ -162,13 +155,7 @@ final class FoldKernels {
         code.aload(outputs[total]).iload(row).lload(seen[total]).lastore();
       }
     }
-    forEachUsedCell(cell ->
-        code.aload(columns[cell])
-            .iload(row)
-            .iload(strides[cell])
-            .iand()
-            .laload()
-            .lstore(coefficients[cell]));
+    forEachColumn(cell -> code.aload(columns[cell]).iload(row).laload().lstore(coefficients[cell]));
   }
 
   /** Column by column: puts the row's other children beside the spine, then the row on top. */
@@ -183,30 +170,50 @@ final class FoldKernels {
         code.lstore(lane[total]);
       }
       for (int total = 0; total < totals; total++) {
-        term(total, lane, column == 0);
+        term(total, lane, column == 0, form.isMaxPlus());
         code.lstore(spine[total * width + column]);
       }
     }
   }
 
-  /** Pushes a term. Starting from the zero keeps minus infinity from running away. */
-  private void term(int total, int[] operands, boolean withConstant) {
-    if (withConstant && form.used().get(total * width)) {
-      code.lload(coefficients[total * width]);
-    } else {
+  /**
+   * Pushes a term. On the spine it is clamped to keep minus infinity from running away; elsewhere a
+   * sum's terms are finite, and a maximum starts from minus infinity anyway.
+   */
+  private void term(int total, int[] operands, boolean withConstant, boolean clamped) {
+    boolean started = clamped;
+    if (clamped) {
       code.loadConstant(form.zero());
     }
-    for (int operand = 0; operand < totals; operand++) {
-      int cell = total * width + operand + 1;
-      if (form.used().get(cell)) {
-        code.lload(coefficients[cell]).lload(operands[operand]);
-        if (form.isMaxPlus()) {
-          code.ladd();
-        } else {
-          code.lmul();
+    for (int column = withConstant ? 0 : 1; column < width; column++) {
+      int source = form.sources().get(total * width + column);
+      if (source != FoldKernel.Form.ZERO) {
+        product(source, column == 0 ? -1 : operands[column - 1]);
+        if (started) {
+          combine(!form.isMaxPlus());
         }
-        combine(!form.isMaxPlus());
+        started = true;
       }
+    }
+    if (!started) {
+      code.loadConstant(form.zero());
+    }
+  }
+
+  /** Pushes a coefficient times the operand in a slot, or alone for a slot of -1. */
+  private void product(int source, int operand) {
+    if (source == FoldKernel.Form.ONE) {
+      if (operand < 0) {
+        code.loadConstant(form.matrices().semiring().one().longValue());
+      } else {
+        code.lload(operand);
+      }
+    } else if (operand < 0) {
+      code.lload(coefficients[source]);
+    } else if (form.isMaxPlus()) {
+      code.lload(coefficients[source]).lload(operand).ladd();
+    } else {
+      code.lload(coefficients[source]).lload(operand).lmul();
     }
   }
 
@@ -219,9 +226,9 @@ final class FoldKernels {
     }
   }
 
-  private void forEachUsedCell(IntConsumer action) {
+  private void forEachColumn(IntConsumer action) {
     for (int cell = 0; cell < columns.length; cell++) {
-      if (form.used().get(cell)) {
+      if (form.sources().get(cell) == cell) {
         action.accept(cell);
       }
     }

@@ -41,7 +41,6 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
 
   private final Matrices matrices;
   private final List<Operator<Numbers>> cells;
-  private final FoldKernel.Form form;
   private final Matrix empty;
   private final Matrix hole;
 
@@ -49,8 +48,6 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
     super("fold", List.of(matrices.semiring(), matrices.products()), cells);
     this.matrices = matrices;
     this.cells = cells;
-    this.form =
-        new FoldKernel.Form(matrices, cells.stream().map(cell -> cell != Arithmetic.NONE).toList());
     this.empty = matrices.empty();
     this.hole = matrices.hole();
   }
@@ -74,7 +71,7 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
 
   @Override
   public Matrix summarize(Frame frame) {
-    NarrowFold narrow = NarrowFold.of(form, frame.shape(), columns(frame), empty);
+    NarrowFold narrow = NarrowFold.of(matrices, frame.shape(), columns(frame), empty);
     return narrow != null
         ? narrow.summarize()
         : foldWide(frame, hole, new Matrix[frame.shape().rows()]);
@@ -83,7 +80,7 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
   @Override
   public List<Numbers> evaluate(Frame frame) {
     Matrix inside = frame.boundary(this).inside();
-    NarrowFold narrow = NarrowFold.of(form, frame.shape(), columns(frame), inside);
+    NarrowFold narrow = NarrowFold.of(matrices, frame.shape(), columns(frame), inside);
     if (narrow != null) {
       return narrow.apply();
     }

@@ -21,24 +21,26 @@ final class NarrowFold {
   /** How many rows to climb with every column before looking whether they have run parallel. */
   private static final int STRETCH = 256;
 
-  private final FoldKernel.Form form;
   private final Matrices matrices;
   private final Shape shape;
   private final int scale;
   private final long[][] cells;
-  private final int[] strides;
   private final long[] inHole;
   private final long[][] stacks;
   private final long[] contributing;
+  private final List<Integer> sources = new ArrayList<>();
+
+  /** Its sources are filled in by {@link #load}. */
+  private final FoldKernel.Form form;
+
   private long bound;
 
-  private NarrowFold(FoldKernel.Form form, Shape shape, int scale) {
-    this.form = form;
-    this.matrices = form.matrices();
+  private NarrowFold(Matrices matrices, Shape shape, int scale) {
+    this.form = new FoldKernel.Form(matrices, sources);
+    this.matrices = matrices;
     this.shape = shape;
     this.scale = scale;
-    this.cells = new long[form.used().size()][];
-    this.strides = new int[cells.length];
+    this.cells = new long[matrices.totals() * matrices.width()][];
     this.contributing = shape.scratch().emptyMask();
     this.inHole = new long[matrices.totals()];
     this.stacks = new long[matrices.totals()][];
@@ -46,7 +48,7 @@ final class NarrowFold {
 
   /** Null if some number is too wide. */
   static @Nullable NarrowFold of(
-      FoldKernel.Form form, Shape shape, List<Numbers> columns, Matrix inside) {
+      Matrices matrices, Shape shape, List<Numbers> columns, Matrix inside) {
     int scale = 0;
     for (int cell = 0; cell < columns.size(); cell++) {
       if (!(columns.get(cell) instanceof Narrow narrow)) {
@@ -55,7 +57,7 @@ final class NarrowFold {
       BigDecimal given = inside.cells()[cell];
       scale = Math.max(scale, Math.max(narrow.scale(), given == null ? 0 : given.scale()));
     }
-    NarrowFold fold = new NarrowFold(form, shape, scale);
+    NarrowFold fold = new NarrowFold(matrices, shape, scale);
     return fold.load(columns, inside) ? fold : null;
   }
 
@@ -68,10 +70,11 @@ final class NarrowFold {
     long terms = (long) shape.rows() * matrices.totals();
     long largest = 0;
     for (int cell = 0; cell < cells.length; cell++) {
-      if (!form.used().get(cell)) {
+      Narrow column = (Narrow) columns.get(cell);
+      if (scratch.isEmpty(column.valid())) {
+        sources.add(FoldKernel.Form.ZERO);
         continue;
       }
-      Narrow column = (Narrow) columns.get(cell);
       boolean addsConstant = cell % matrices.width() == 0 && form.adds(cell / matrices.width());
       Bits.or(
           contributing,
@@ -80,8 +83,7 @@ final class NarrowFold {
           shape.rows());
       int twin = columns.indexOf(column);
       if (twin < cell && scaleOf(twin) == scaleOf(cell)) {
-        cells[cell] = cells[twin];
-        strides[cell] = strides[twin];
+        sources.add(sources.get(twin));
         continue;
       }
       column = column.scale() > scaleOf(cell) ? null : column.atScale(scaleOf(cell));
@@ -90,13 +92,14 @@ final class NarrowFold {
       }
       largest = Math.max(largest, column.bound());
       if (scratch.isEmpty(scratch.and(column.valid(), shape.real()))) {
-        cells[cell] = new long[] {form.zero()};
+        sources.add(FoldKernel.Form.ZERO);
       } else if (column.isConstant()
+          && column.constantValue() == matrices.semiring().one().longValue()
           && scratch.isEmpty(scratch.andNot(shape.real(), column.valid()))) {
-        cells[cell] = new long[] {column.constantValue()};
+        sources.add(FoldKernel.Form.ONE);
       } else {
+        sources.add(cell);
         cells[cell] = column.filled(form.zero(), shape.real());
-        strides[cell] = -1;
       }
     }
     bound = largest * terms;
@@ -158,9 +161,7 @@ final class NarrowFold {
             from,
             to,
             spineDepth,
-            cells,
-            strides,
-            stacks,
+            cells, stacks,
             totals,
             spine);
   }

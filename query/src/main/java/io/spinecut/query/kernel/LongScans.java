@@ -98,6 +98,10 @@ public final class LongScans {
 
   private static void ancestor(
       boolean sum, Shape.Visits visits, char[] depths, long[] values, long[] stack, long[] into) {
+    if (sum && visits.isEveryRow()) {
+      sumAncestors(depths, values, stack, into, visits.count());
+      return;
+    }
     int[] rows = visits.rows();
     for (int at = 0, count = visits.count(); at < count; at++) {
       int row = rows[at];
@@ -110,6 +114,10 @@ public final class LongScans {
 
   private static void descendant(
       boolean sum, Shape.Visits visits, char[] depths, long[] values, long[] stack, long[] into) {
+    if (sum && visits.isEveryRow()) {
+      sumDescendants(depths, values, stack, into, visits.count());
+      return;
+    }
     long identity = sum ? 0 : Long.MIN_VALUE;
     int[] rows = visits.rows();
     for (int at = visits.count() - 1; at >= 0; at--) {
@@ -118,6 +126,26 @@ public final class LongScans {
       long seen = stack[depth + 1];
       stack[depth + 1] = identity;
       stack[depth] = combine(sum, combine(sum, stack[depth], values[row]), seen);
+      into[row] = seen;
+    }
+  }
+
+  /** The commonest case of {@link #ancestor}, with no list of rows and so fewer bounds to check. */
+  private static void sumAncestors(char[] depths, long[] values, long[] stack, long[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      int depth = depths[row];
+      long seen = stack[depth];
+      stack[depth + 1] = seen + values[row];
+      into[row] = seen;
+    }
+  }
+
+  private static void sumDescendants(char[] depths, long[] values, long[] stack, long[] into, int rows) {
+    for (int row = rows - 1; row >= 0; row--) {
+      int depth = depths[row];
+      long seen = stack[depth + 1];
+      stack[depth + 1] = 0;
+      stack[depth] += values[row] + seen;
       into[row] = seen;
     }
   }

@@ -152,7 +152,12 @@ public final class Shape {
   }
 
   /** Some rows in order, and the index among them of the hole, or -1. */
-  public record Visits(int[] rows, int count, int hole) {}
+  public record Visits(int[] rows, int count, int hole) {
+    /** Whether they are the first {@code count} rows. */
+    boolean isEveryRow() {
+      return count == 0 || rows[count - 1] == count - 1;
+    }
+  }
 
   /** For each row, the row after its last descendant. */
   public int[] ends() {
