@@ -12,7 +12,8 @@ interface FoldKernel {
   /**
    * All that decides a kernel's code. Names and values don't, so queries share kernels.
    *
-   * @param sources for each cell of a row's matrix, {@link #ZERO}, {@link #ONE}, or the first cell that has the same column
+   * @param sources for each cell of a row's matrix, {@link #ZERO}, {@link #ONE}, or the first cell
+   *     that has the same column
    */
   record Form(Matrices matrices, List<Integer> sources) {
     /** A cell that is the semiring's zero on every row of the tile. */

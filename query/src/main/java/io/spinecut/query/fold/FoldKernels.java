@@ -18,7 +18,8 @@ import java.lang.invoke.MethodType;
 import java.util.function.IntConsumer;
 
 /**
- * Generates the kernel for a form of fold, with every loop over totals and cells unrolled, zeros and ones left out, and the spine's matrix in local variables.
+ * Generates the kernel for a form of fold, with every loop over totals and cells unrolled, zeros
+ * and ones left out, and the spine's matrix in local variables.
  */
 final class FoldKernels {
   private record Key(FoldKernel.Form form, int spineColumns) {}

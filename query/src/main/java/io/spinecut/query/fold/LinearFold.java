@@ -5,7 +5,6 @@ import io.spinecut.query.column.Wide;
 import io.spinecut.query.fold.Matrices.Matrix;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;

@@ -155,15 +155,7 @@ final class NarrowFold {
       long[][] totals,
       long[] spine) {
     return FoldKernels.get(form, spineColumns)
-        .run(
-            visits.rows(),
-            shape.depths(),
-            from,
-            to,
-            spineDepth,
-            cells, stacks,
-            totals,
-            spine);
+        .run(visits.rows(), shape.depths(), from, to, spineDepth, cells, stacks, totals, spine);
   }
 
   /**

@@ -131,7 +131,8 @@ public final class LongScans {
   }
 
   /** The commonest case of {@link #ancestor}, with no list of rows and so fewer bounds to check. */
-  private static void sumAncestors(char[] depths, long[] values, long[] stack, long[] into, int rows) {
+  private static void sumAncestors(
+      char[] depths, long[] values, long[] stack, long[] into, int rows) {
     for (int row = 0; row < rows; row++) {
       int depth = depths[row];
       long seen = stack[depth];
@@ -140,7 +141,8 @@ public final class LongScans {
     }
   }
 
-  private static void sumDescendants(char[] depths, long[] values, long[] stack, long[] into, int rows) {
+  private static void sumDescendants(
+      char[] depths, long[] values, long[] stack, long[] into, int rows) {
     for (int row = rows - 1; row >= 0; row--) {
       int depth = depths[row];
       long seen = stack[depth + 1];
