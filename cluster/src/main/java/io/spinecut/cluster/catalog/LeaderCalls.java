@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets a request to whichever voter leads. It asks the last known leader, and if that one declines
  * or is late it keeps asking all the others too. So a paused leader costs no timeout, only its
- * successor's election.
+ * successor's election. Calls take turns at that search and share what it finds, so that a backlog
+ * of them doesn't bury the voters just as they try to elect.
  */
 final class LeaderCalls {
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -33,19 +35,24 @@ final class LeaderCalls {
   /** A voter's reply, or why there was none. */
   private record Outcome(String address, LeaderReply reply, @Nullable Throwable failure) {}
 
+  /** A voter that has answered as the leader, and how many answers have come before. */
+  private record Sighting(String address, long number) {}
+
   private final Function<String, Channel> channels;
   private final Set<String> addresses;
-  private volatile String leader;
+  private final AtomicLong nextSearchNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong sightings = new AtomicLong();
+  private volatile Sighting leader;
 
   LeaderCalls(Function<String, Channel> channels, List<String> addresses) {
     this.channels = channels;
     this.addresses = new CopyOnWriteArraySet<>(addresses);
-    leader = addresses.getFirst();
+    leader = new Sighting(addresses.getFirst(), 0);
   }
 
   /** The voter that last answered as the leader. */
   String leader() {
-    return leader;
+    return leader.address;
   }
 
   /** The request may reach a leader more than once. */
@@ -71,11 +78,15 @@ final class LeaderCalls {
     long nextRound = start;
     BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
     Set<String> waiting = new HashSet<>();
-    Set<String> answered = new HashSet<>();
     String lastFailure = "";
+    Sighting followed = leader;
     for (int round = 0; System.nanoTime() - start < patience.toNanos(); ) {
       if (System.nanoTime() - nextRound >= 0) {
-        for (String address : round == 0 ? Set.of(leader) : addresses) {
+        Sighting latest = leader;
+        Set<String> asked =
+            round == 0 || !latest.equals(followed) ? Set.of(latest.address) : Set.of();
+        followed = latest;
+        for (String address : round > 0 && takeSearch() ? addresses : asked) {
           if (waiting.add(address)) {
             request.accept(
                 CatalogVoterGrpc.newStub(channels.apply(address)), into(outcomes, address));
@@ -88,14 +99,12 @@ final class LeaderCalls {
         continue;
       }
       if (outcome.reply.hasResult()) {
-        leader = outcome.address;
+        leader = new Sighting(outcome.address, sightings.incrementAndGet());
         return outcome.reply.getResult();
       }
       waiting.remove(outcome.address);
       outcome.reply.getVotersList().forEach(voter -> addresses.add(voter.getAddress()));
-      if (outcome.failure == null) {
-        answered.add(outcome.address);
-      } else {
+      if (outcome.failure != null) {
         lastFailure =
             "; " + outcome.address + ": " + RpcErrors.fromStatus(outcome.failure).getMessage();
       }
@@ -103,9 +112,14 @@ final class LeaderCalls {
         nextRound = System.nanoTime();
       }
     }
-    throw unavailable(
-        "no leader answered in %s ms; %s other voters did%s"
-            .formatted(patience.toMillis(), answered.size(), lastFailure));
+    throw unavailable("no leader answered in " + patience.toMillis() + " ms" + lastFailure);
+  }
+
+  /** Whether it is this call's turn to ask every voter. */
+  private boolean takeSearch() {
+    long now = System.nanoTime();
+    long due = nextSearchNanos.get();
+    return now - due >= 0 && nextSearchNanos.compareAndSet(due, now + ROUND_NANOS);
   }
 
   private static SpinecutException unavailable(String why) {

@@ -58,27 +58,54 @@ final class Appender extends LogAppenderBase {
     peer = follower.getId().toString();
   }
 
+  /**
+   * This must not throw. Ratis would start another appender, and go on working out what is
+   * committed from the acknowledgements that this one had.
+   */
   @Override
-  public void run() throws InterruptedException, IOException {
+  public void run() throws InterruptedException {
     while (isRunning()) {
       try {
-        sendWhatIsDue();
-      } catch (ExecutionException e) {
-        if (reachable) {
-          LOGGER.warn("Voter {} is out of reach: {}", peer, String.valueOf(e.getCause()));
+        takeTurn();
+      } catch (IOException | RuntimeException e) {
+        if (isRunning()) {
+          LOGGER.warn("Cannot send to voter {}, so this leader resigns", peer, e);
+          deposedBy(admissions.term() + 1);
         }
-        reachable = false;
-        Thread.sleep(RETRY_MILLIS);
       }
-      // Ratis lets no entry follow a leader's first until that commits, so voters that restart in
-      // the meantime could never get a barrier. A new election gives them one.
-      if (!getServer().getInfo().isLeaderReady()
-          && admissions.nanosInOffice() > FIRST_COMMIT_NANOS) {
-        onFollowerTerm(admissions.term() + 1);
+    }
+  }
+
+  private void takeTurn() throws InterruptedException, IOException {
+    try {
+      sendWhatIsDue();
+    } catch (ExecutionException e) {
+      if (reachable) {
+        LOGGER.warn("Voter {} is out of reach: {}", peer, String.valueOf(e.getCause()));
       }
-      if (isRunning() && !shouldSendAppendEntries()) {
-        getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
-      }
+      reachable = false;
+      Thread.sleep(RETRY_MILLIS);
+    }
+    // Ratis lets no entry follow a leader's first until that commits, so voters that restart in
+    // the meantime could never get a barrier. A new election gives them one.
+    if (!getServer().getInfo().isLeaderReady() && admissions.nanosInOffice() > FIRST_COMMIT_NANOS) {
+      onFollowerTerm(admissions.term() + 1);
+    }
+    if (isRunning() && !shouldSendAppendEntries()) {
+      getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /**
+   * Ratis's own version takes the server's lock, which a leader that steps down holds for up to 5 s
+   * while it waits for its appenders to end. For that long it could neither vote nor follow.
+   */
+  @Override
+  public boolean onFollowerTerm(long term) {
+    try {
+      return isRunning() && getLeaderState().onFollowerTerm(getFollower(), term);
+    } catch (IllegalStateException termIsOver) {
+      return false;
     }
   }
 

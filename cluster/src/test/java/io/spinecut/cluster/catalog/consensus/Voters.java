@@ -45,6 +45,7 @@ final class Voters implements AutoCloseable {
   private final List<Integer> ports = freePorts(6);
   private final Map<Integer, Running> running = new ConcurrentHashMap<>();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Set<List<Integer>> faultyLinks = ConcurrentHashMap.newKeySet();
   private final RpcServer nobody = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of());
   private final List<String> stops = new CopyOnWriteArrayList<>();
   private boolean gated = true;
@@ -137,6 +138,11 @@ final class Voters implements AutoCloseable {
   /** Calls from one voter to another fail from now on. Clients still reach both. */
   void cut(int from, int to) {
     cutLinks.add(List.of(from, to));
+  }
+
+  /** The next call from one voter to another throws what no caller expects. */
+  void throwOnce(int from, int to) {
+    faultyLinks.add(List.of(from, to));
   }
 
   void isolate(int voter) {
@@ -255,6 +261,9 @@ final class Voters implements AutoCloseable {
 
   private Channel link(int from, String address) {
     int to = ports.indexOf(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
+    if (faultyLinks.remove(List.of(from, to))) {
+      throw new IllegalStateException("a planted fault");
+    }
     return channels.get(cutLinks.contains(List.of(from, to)) ? nobody.address() : address);
   }
 

@@ -1,0 +1,102 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ways in which trouble with a leader could keep a voter or the whole catalog stuck. */
+class LeaderTroubleTest {
+  @TempDir Path dir;
+
+  @Test
+  void aLeaderWhoseAppenderThrowsResigns() {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog(Duration.ofSeconds(20));
+      registerWorkers(catalog, 3);
+      int leader = voters.leader();
+      long term = voters.status(leader).getTerm();
+      voters.throwOnce(leader, (leader + 1) % ALL.length);
+      Voters.await("a new term", () -> voters.status(voters.leader()).getTerm() > term);
+
+      assertThat(ingest(catalog, "doc").getNumber()).isEqualTo(1);
+    }
+  }
+
+  /** Ratis holds this lock while it steps down and waits for the appenders to end. */
+  @Test
+  void theAppendersOfADeposedLeaderDoNotWaitForItsLock() throws InterruptedException {
+    try (Voters voters = Voters.found(dir)) {
+      int leader = voters.leader();
+      synchronized (voters.voter(leader).replica().division()) {
+        voters.isolate(leader);
+        Voters.await(
+            "a successor",
+            () ->
+                others(leader)
+                    .anyMatch(
+                        other -> voters.status(other).getState() == VoterStatus.State.LEADER));
+        voters.heal();
+        Thread.sleep(1_000);
+
+        assertThat(Thread.getAllStackTraces().keySet())
+            .filteredOn(thread -> thread.getName().matches("c" + leader + "\\W.*LogAppenderDaemon"))
+            .isNotEmpty()
+            .noneMatch(thread -> thread.getState() == Thread.State.BLOCKED);
+      }
+      Voters.await(
+          "its stepping down",
+          () -> voters.status(leader).getState() == VoterStatus.State.FOLLOWER);
+    }
+  }
+
+  @Test
+  void aBacklogOfCallsSearchesForTheLeaderNoHarderThanOneCall() {
+    try (Voters voters = Voters.found(dir)) {
+      AtomicInteger requests = new AtomicInteger();
+      Catalog catalog =
+          RemoteCatalog.connect(
+              address -> {
+                requests.incrementAndGet();
+                return voters.channel(voters.addresses().indexOf(address));
+              },
+              voters.addresses(),
+              Duration.ofSeconds(60));
+      int calls = 300;
+      IntStream.of(ALL).forEach(voters::isolate);
+      Voters.await(
+          "no leader",
+          () ->
+              IntStream.of(ALL)
+                  .noneMatch(voter -> voters.status(voter).getState() == VoterStatus.State.LEADER));
+      long start = System.nanoTime();
+      List<CompletableFuture<?>> backlog = new ArrayList<>();
+      while (backlog.size() < calls) {
+        backlog.add(CompletableFuture.supplyAsync(catalog::members, Thread::startVirtualThread));
+      }
+      Voters.await("some searches", () -> requests.get() > calls + 10 * ALL.length);
+      voters.heal();
+      backlog.forEach(CompletableFuture::join);
+
+      long rounds = Duration.ofNanos(System.nanoTime() - start).toMillis() / 50 + 1;
+      assertThat((long) requests.get()).isLessThan(4 * calls + rounds * ALL.length);
+    }
+  }
+
+  private static IntStream others(int voter) {
+    return IntStream.of(ALL).filter(other -> other != voter);
+  }
+}
