@@ -34,7 +34,8 @@ final class CatalogCommands extends Documented {
         .addSubcommand("replace", new Replace(terminal))
         .addSubcommand("override", new OverrideGate(terminal))
         .addSubcommand("backup", new Backup(terminal))
-        .addSubcommand("restore", new Restore(terminal));
+        .addSubcommand("restore", new Restore(terminal))
+        .addSubcommand("admin-token", new AdminToken(terminal));
   }
 
   abstract static class AdminCommand extends BaseCommand {
@@ -151,6 +152,20 @@ final class CatalogCommands extends Documented {
     @Override
     void run(CatalogAdmin admin) throws IOException {
       admin.backup(backup);
+    }
+  }
+
+  @Command(
+      description = "Print a new admin token: after a restore, or when all are lost.",
+      footer = "  spinecut catalog admin-token --config c1.properties")
+  static final class AdminToken extends AdminCommand {
+    AdminToken(Terminal terminal) {
+      super(terminal);
+    }
+
+    @Override
+    void run(CatalogAdmin admin) throws IOException {
+      terminal.println(admin.newAdminToken());
     }
   }
 

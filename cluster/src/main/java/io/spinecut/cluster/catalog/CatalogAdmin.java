@@ -7,11 +7,14 @@ import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterBlockingSt
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Replacement;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +66,19 @@ public final class CatalogAdmin {
   public void replace(String name, String address) {
     Replacement request = Replacement.newBuilder().setName(name).setAddress(address).build();
     Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.replace(request, replies)));
+  }
+
+  /** Makes a token for the user {@code admin} and returns its secret. */
+  public String newAdminToken() {
+    String secret = Tokens.generate();
+    var token =
+        Token.newBuilder()
+            .setUser("admin")
+            .setRole(Token.Role.ADMIN)
+            .setHash(TokenTable.hash(secret));
+    Command add = Command.newBuilder().setAddToken(token).build();
+    Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(add, replies)));
+    return secret;
   }
 
   /** Saves everything acknowledged before this call. The file appears whole or not at all. */

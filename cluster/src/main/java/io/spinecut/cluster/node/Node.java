@@ -136,7 +136,9 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Repeating it at every start is harmless: a token that was revoked stays revoked. */
+  /**
+   * Only a catalog that has never had a token takes this one, which may have been revoked since.
+   */
   private void addFirstToken(Path hashFile, Catalog catalog) {
     if (!Files.exists(hashFile)) {
       return;
@@ -150,10 +152,10 @@ public final class Node implements AutoCloseable {
     AtomicBoolean added = new AtomicBoolean();
     Runnable add =
         () -> {
-          if (!added.get()) {
+          if (!added.get() && catalog.tokens().isEmpty()) {
             catalog.addToken("admin", Token.Role.ADMIN, hash);
-            added.set(true);
           }
+          added.set(true);
         };
     parts.add(new Chore("first-token", Duration.ZERO, Duration.ofSeconds(1), add));
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** Real nodes in this process: a catalog node c1, a coordinator q1, and workers w1 to w4. */
 final class TestCluster implements AutoCloseable {
@@ -36,16 +37,22 @@ final class TestCluster implements AutoCloseable {
   final String adminToken;
   volatile Fault fault = Fault.NONE;
   private final Map<String, Node> nodes = new LinkedHashMap<>();
-  private final String catalog = "c1@127.0.0.1:" + freePort();
+  private final String catalog;
 
   TestCluster(Path dir) {
+    this(dir, List.of("c1"));
+  }
+
+  TestCluster(Path dir, List<String> voters) {
     this.dir = dir;
+    catalog =
+        voters.stream().map(id -> id + "@127.0.0.1:" + freePort()).collect(Collectors.joining(","));
     adminToken = ClusterSecrets.create(dir.resolve("secrets"), List.of());
-    Node.bootstrap(config("c1", Map.of()));
+    voters.forEach(id -> Node.bootstrap(config(id, Map.of())));
     // Small documents then have many chunks.
     System.setProperty(SLICE_BYTES, "32768");
     try {
-      start("c1", Map.of());
+      voters.forEach(id -> start(id, Map.of()));
     } finally {
       System.clearProperty(SLICE_BYTES);
     }
@@ -131,7 +138,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  private static int freePort() {
+  static int freePort() {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return socket.getLocalPort();
     } catch (IOException e) {

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class Seating {
   private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
 
+  /** Ratis refuses any change after which the voters that stay are no majority. */
+  private static final int FEWEST_VOTERS = 3;
+
   private final Replica replica;
   private final Function<String, Channel> channels;
 
@@ -78,6 +81,11 @@ final class Seating {
     if (voters.stream().anyMatch(peer -> !peer.equals(old) && isNamed(peer, newcomer.getName()))) {
       throw Refusals.conflict(
           "VOTER_NAME_IN_USE", "Another voter is named '" + newcomer.getName() + "'.");
+    }
+    if (voters.size() < FEWEST_VOTERS) {
+      throw Refusals.conflict(
+          "TOO_FEW_VOTERS",
+          "A voter can be replaced only among three or more. Restore a backup instead.");
     }
     List<Peer> wanted =
         voters.stream().map(peer -> peer.equals(old) ? newcomer.getPeer() : peer).toList();

@@ -52,7 +52,7 @@ public final class CatalogState {
     if (timeline.isRestored()) {
       timeline.beginEpoch();
       uploads.orphanOpenUploads();
-      tokens.forgetLiveTokens();
+      tokens.revokeAll();
     }
     timeline.takeDue().forEach(this::fire);
     Result result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);

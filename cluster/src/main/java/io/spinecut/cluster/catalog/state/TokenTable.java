@@ -59,10 +59,8 @@ public final class TokenTable {
   }
 
   /** After a restore, any token may be one that was revoked since the backup. */
-  void forgetLiveTokens() {
-    list().stream()
-        .filter(token -> !token.getRevoked())
-        .forEach(token -> tokens.delete(token.getId()));
+  void revokeAll() {
+    list().forEach(token -> revoke(token.getId()));
   }
 
   private Token save(Token.Builder token) {

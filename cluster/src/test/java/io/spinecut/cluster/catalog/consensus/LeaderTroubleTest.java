@@ -92,7 +92,7 @@ class LeaderTroubleTest {
       backlog.forEach(CompletableFuture::join);
 
       long rounds = Duration.ofNanos(System.nanoTime() - start).toMillis() / 50 + 1;
-      assertThat((long) requests.get()).isLessThan(4 * calls + rounds * ALL.length);
+      assertThat((long) requests.get()).isLessThan(4L * calls + rounds * ALL.length);
     }
   }
 

@@ -76,7 +76,10 @@ class CatalogStateTest {
         Command.newBuilder().setGetChanges(Command.Since.getDefaultInstance()).build();
     assertThat(state.read(changes)).isEmpty();
 
-    assertThat(apply(changes.toBuilder()).getChanges().getTokensList()).isEmpty();
+    assertThat(apply(changes.toBuilder()).getChanges().getTokensList())
+        .singleElement()
+        .matches(Token::getRevoked);
+    assertThat(apply(Command.newBuilder().setAddToken(token)).getTokens(0).getRevoked()).isTrue();
     stamp = stamp(1, 1_000_000, WALL);
     assertRefused("NO_SUCH_DOCUMENT", () -> apply(remove("doc")));
     assertThat(stateOf("open")).isEqualTo(Upload.State.ORPHANED);

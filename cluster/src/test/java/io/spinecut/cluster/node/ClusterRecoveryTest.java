@@ -1,0 +1,93 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.catalog.state.TokenTable;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.security.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator does when catalog nodes are lost, on whole nodes. */
+class ClusterRecoveryTest {
+  private static final String REPLACE = "/v1/admin/voters/replace";
+
+  @TempDir Path dir;
+
+  @Test
+  void noTokenOutlivesARestore() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
+      NodeConfig config = cluster.config("c1", Map.of());
+      CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+      ApiUser first = cluster.admin("q1");
+      ApiUser second = cluster.newUser("q1", "second", "admin");
+      voters.backup(dir.resolve("backup"));
+      second
+          .delete("/v1/admin/tokens/" + TokenTable.id(TokenTable.hash(first.token())))
+          .expect(200);
+
+      cluster.stop("c1");
+      Files.move(dir.resolve("c1"), dir.resolve("lost"));
+      Voter.restore(Node.voterConfig(config), dir.resolve("backup"));
+      cluster.start("c1", Map.of());
+      ApiUser fresh = first.withToken(voters.newAdminToken());
+      TestCluster.await(() -> fresh.get("/v1/admin/tokens").status() == 200);
+
+      assertThat(fresh.get("/v1/admin/tokens").json().path("tokens")).hasSize(1);
+      assertThat(first.get("/v1/status").refusal(401)).isEqualTo("TOKEN_INVALID");
+      assertThat(second.get("/v1/status").refusal(401)).isEqualTo("TOKEN_INVALID");
+    }
+  }
+
+  @Test
+  void aVoterIsReplacedThroughTheApi() {
+    try (TestCluster cluster = new TestCluster(dir, List.of("c1", "c2", "c3"))) {
+      ApiUser admin = cluster.admin("q1");
+      admin.ingest("doc", "<a><b/><b/></a>");
+      TestCluster.await(
+          () -> counts(cluster, "c1") && counts(cluster, "c2") && counts(cluster, "c3"));
+      cluster.stop("c3");
+      Map<String, String> request = Map.of("name", "c3", "address", startNewcomer(cluster));
+
+      admin.post(REPLACE, request).expect(200);
+      admin.post(REPLACE, request).expect(200);
+      TestCluster.await(() -> counts(cluster, "c9"));
+      cluster.stop("c2");
+
+      assertThat(admin.query("after", "doc", "count(//b)").answer()).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void theOnlyVoterCannotBeReplaced() {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      Map<String, String> request = Map.of("name", "c1", "address", startNewcomer(cluster));
+      assertThat(cluster.admin("q1").post(REPLACE, request).refusal(409))
+          .isEqualTo("TOO_FEW_VOTERS");
+    }
+  }
+
+  private static String startNewcomer(TestCluster cluster) {
+    String address = "127.0.0.1:" + TestCluster.freePort();
+    cluster.start("c9", Map.of("catalog", "c9@" + address));
+    return address;
+  }
+
+  private static boolean counts(TestCluster cluster, String voter) {
+    for (JsonNode node : cluster.admin("q1").get("/v1/status").json().path("nodes")) {
+      if (node.path("id").asText().equals(voter)) {
+        return List.of("leader", "follower").contains(node.path("voter").asText());
+      }
+    }
+    return false;
+  }
+}
