@@ -37,6 +37,13 @@ for $p in //_[score] group by $by := $p/by return count($p) div count(//score) (
 for $p in //_[score] group by $by := $p/by let $n := count($p) group by $n return [$n, count($by)] (: => 1, 2; 2, 1 :)
 max(for $p in //_[score] group by $by := $p/by return sum($p/count(.//_))) (: => 4 :)
 for $p in //_[score] group by $by := $p/by return count($p//_) (: => error AMBIGUOUS_PATH :)
+for $p in //_[score], $t in $p/tags/_ group by $t return [$t, min($p/score), max($p//score), $p//by = 'bob'] (: => x, 5, 5, true; y, 0.5, 5, true :)
+for $p in //_[score], $t in $p/tags/_ group by $k := 1 return sum($p/score) (: => error AMBIGUOUS_PATH :)
+for $p in //_[score], $t in $p/tags/_ group by $k := 1 return sum($p/score/number()) (: => error AMBIGUOUS_PATH :)
+for $p in //_[score], $t in $p/tags/_ let $s := $p/score group by $k := 1 return sum($s) (: => 10.5 :)
+for $p in //_[score] group by $by := $p/by return max($p/position()) (: => error UNSUPPORTED :)
+for $p in //_[score] group by $by := $p/by return max($p/score/last()) (: => error UNSUPPORTED :)
+for $p in //_[by] group by $by := $p/by, $s := $p/score group by $by return [$by, count($s)] (: => ann, 2; bob, 1; cy, 1 :)
 //_/count(distinct-values(.//by)) (: => error NOT_LINEAR :)
 
 (: Functions of one's own :)

@@ -112,7 +112,7 @@ final class Atoms {
         Amounts amounts = text.text().number(context.where(text.present())).where(text.present());
         yield new Numeric(amounts, text.present().and(amounts.valid().not()), Unit.NUMBER);
       }
-      default -> throw Refusal.type("a date can only be compared, sorted or shown");
+      default -> throw Refusal.type("a date is not a number: to-unix-time() gives its seconds");
     };
   }
 
@@ -128,13 +128,17 @@ final class Atoms {
   /**
    * The number of a text, failing the query where it is neither a number nor, if allowed, blank.
    */
-  static Amounts checkedNumber(Context context, Textual text, boolean allowBlank) {
+  static Amounts checkedNumber(Context context, Textual text, boolean allowBlank, String advice) {
     Context present = context.where(text.present());
     Amounts amounts = text.text().number(present);
     Mask failing = allowBlank ? text.text().nonNumeric(present, amounts) : amounts.valid().not();
     String subject = text.text() instanceof Text.Attribute(String name, _) ? "@" + name : "a value";
     refuseValue(
-        present, text.text(), failing, "NOT_A_NUMBER", subject + " has to be a number here");
+        present,
+        text.text(),
+        failing,
+        "NOT_A_NUMBER",
+        subject + " has to be a number here" + advice);
     return amounts.where(text.present());
   }
 

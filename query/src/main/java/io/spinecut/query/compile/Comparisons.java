@@ -65,6 +65,12 @@ final class Comparisons {
     if (left instanceof Atom first && right instanceof Atom second) {
       return atoms(context, relation, first, second);
     }
+    if (left instanceof Words words) {
+      return words.compare(context, relation, right);
+    }
+    if (right instanceof Words words) {
+      return words.compare(context, relation.swapped(), left);
+    }
     if (right.isConstant() && !(left instanceof Atom)) {
       return any(context, left, (inner, atom) -> sequences(inner, relation, atom, right));
     }

@@ -133,7 +133,7 @@ final class Flwors {
               name,
               names.contains(name)
                   ? groups.key(names.indexOf(name))
-                  : new Value.Members(groups, tuples.variable(name), Mask.ALL));
+                  : new Value.Members(groups, tuples.variable(name), Mask.ALL, false));
     }
     order = List.of();
     return grouped;

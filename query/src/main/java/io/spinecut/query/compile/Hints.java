@@ -4,14 +4,20 @@ import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Exprs;
 import io.spinecut.query.syntax.NodeTest;
 import io.spinecut.query.syntax.Program;
+import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Tells the user of names in a query that occur nowhere in the document. */
+/**
+ * Tells the user of names in a query that occur nowhere in the document, and of {@link Pitfalls}.
+ */
 final class Hints {
   private static final int MAX_HINTS = 5;
 
@@ -21,11 +27,12 @@ final class Hints {
     Set<NodeTest> tests = new LinkedHashSet<>();
     program.functions().forEach(function -> collect(function.body(), tests));
     collect(program.body(), tests);
-    return tests.stream()
-        .filter(test -> !profile.mayOccur(Labels.of(test).toTest()))
-        .limit(MAX_HINTS)
-        .map(test -> hint(test, profile))
-        .toList();
+    Stream<String> missing =
+        tests.stream()
+            .filter(test -> !profile.mayOccur(Labels.of(test).toTest()))
+            .limit(MAX_HINTS)
+            .map(test -> hint(test, profile));
+    return Stream.concat(missing, Pitfalls.of(program, profile).stream()).limit(MAX_HINTS).toList();
   }
 
   private static void collect(Expr expr, Set<NodeTest> tests) {
@@ -49,15 +56,25 @@ final class Hints {
             new NodeTest(element ? NodeKind.ATTRIBUTE : NodeKind.ELEMENT, name),
             new NodeTest(kind, "*:" + local))) {
       if (!local.equals("*") && profile.mayOccur(Labels.of(other).toTest())) {
-        return missing + "; did you mean " + Labels.of(other) + "?";
+        return missing
+            + "; did you mean "
+            + (!element && other.kind() != kind ? "the element " : "")
+            + Labels.of(other)
+            + "?";
       }
     }
-    LabelTest alike =
-        new LabelTest(
-            Set.of(kind),
-            null,
-            label -> Spelling.closest(name, List.of(label.name()).stream()).isPresent());
+    // A profile answers only yes or no, so the names are noted as it tries them. Workers, which
+    // are just told the answer, show no hints.
+    Set<String> names = new HashSet<>();
+    Predicate<Label> noting =
+        label -> {
+          names.add(label.name());
+          return false;
+        };
+    boolean unlisted = profile.mayOccur(new LabelTest(Set.of(kind), null, noting));
     return missing
-        + (profile.mayOccur(alike) ? ", but one is spelled much like it: see 'describe'" : "");
+        + Spelling.closest(name, names.stream().filter(_ -> !unlisted))
+            .map(close -> "; did you mean " + (element ? "" : "@") + close + "?")
+            .orElse("");
   }
 }

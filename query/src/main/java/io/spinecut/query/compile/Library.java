@@ -26,13 +26,13 @@ final class Library {
       Map.of(
           "reverse", "use 'order by ... descending', or [last()]",
           "sort", "use 'for ... order by'",
-          "tokenize", "test for a word with matches(., '(^| )word( |$)')",
           "doc", "a query runs on one document, which is '/'",
           "id", "write //*[@id = '...']",
           "namespace-uri", "names match as written in the file: write prefix:*",
           "node-name", "use name()",
-          "year-from-date", "use substring(., 1, 4)",
-          "year-from-dateTime", "use substring(., 1, 4)",
+          "xs:dayTimeDuration", "subtract seconds, as in to-unix-time($b) - to-unix-time($a)",
+          "current-date", "an answer never changes, so write the date: xs:date('2026-01-31')",
+          "current-dateTime", "an answer never changes, so write the time in xs:dateTime('...')",
           "format-number", "use round(x, places)");
 
   private final Map<String, Function> functions = new TreeMap<>();
@@ -45,6 +45,7 @@ final class Library {
     NodeFunctions.register(library);
     NumberFunctions.register(library);
     StringFunctions.register(library);
+    DateFunctions.register(library);
     return library;
   }
 

@@ -50,13 +50,6 @@ final class NumberFunctions {
     }
     library.addOfAtoms(
         "xs:boolean", 1, 1, (context, atoms) -> Atoms.castToTruth(context, atoms.getFirst()));
-    library.addOfAtoms(
-        "xs:date", 1, 1, (context, atoms) -> Dates.cast(context, atoms.getFirst(), Unit.DATE));
-    library.addOfAtoms(
-        "xs:dateTime",
-        1,
-        1,
-        (context, atoms) -> Dates.cast(context, atoms.getFirst(), Unit.DATE_TIME));
   }
 
   static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {
@@ -104,7 +97,7 @@ final class NumberFunctions {
 
   private static Numeric cast(Context context, Atom atom) {
     if (atom instanceof Textual text) {
-      return Numeric.of(Atoms.checkedNumber(context, text, false));
+      return Numeric.of(Atoms.checkedNumber(context, text, false, ""));
     }
     Numeric number = Atoms.number(context, atom);
     context.check(number.nan(), "NOT_A_NUMBER", "NaN can't be cast to a number");

@@ -89,9 +89,14 @@ final class Paths {
   }
 
   private Value slash(Context context, Value left, Right right) {
-    if (left instanceof Members(Groups groups, Value body, Mask kept)) {
-      Value each = slash(context.where(kept).enter(groups.members()), requireOwn(body), right);
-      return new Members(groups, Sequences.isNodes(each) ? requireOwn(each) : each, kept);
+    if (left instanceof Members(Groups groups, Value body, Mask kept, boolean overlapping)) {
+      Value each =
+          slash(
+              context.where(kept).enter(groups.members()),
+              body,
+              (inner, self) -> right.at(inner.withItem(self, Sequences.UNKNOWN_PLACE), self));
+      boolean own = isOwn(body) && (!Sequences.isNodes(each) || isOwn(each));
+      return new Members(groups, each, kept, overlapping || !own);
     }
     Nodes from = Sequences.nodes(context, left);
     Context inner =
@@ -103,14 +108,8 @@ final class Paths {
     return new Each(from, each);
   }
 
-  /** A path drops duplicates, which a group's total can do only if no two members share a node. */
-  private static Value requireOwn(Value nodes) {
-    if (!(nodes instanceof Nodes(Route route, _)) || !route.isDownByLevels()) {
-      throw new Refusal(
-          "AMBIGUOUS_PATH",
-          "two members of a group could share the nodes of this path. Take child and attribute steps"
-              + " from a group, or aggregate for each member, as in sum($p/count(.//a))");
-    }
-    return nodes;
+  /** A path drops duplicates, which a group's sum can do only if no two members share a node. */
+  private static boolean isOwn(Value nodes) {
+    return nodes instanceof Nodes(Route route, _) && route.isDownByLevels();
   }
 }

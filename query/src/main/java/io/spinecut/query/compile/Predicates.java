@@ -96,6 +96,7 @@ final class Predicates {
         }
         yield new Items(List.copyOf(range.fromEnd() ? kept.reversed() : kept), range.isSingle());
       }
+      case Words words when range.isSingle() -> words.at(context, range);
       case Table table -> Tables.window(context, table, range);
       default ->
           Sequences.map(

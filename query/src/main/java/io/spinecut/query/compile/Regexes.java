@@ -7,6 +7,7 @@ import io.spinecut.query.operator.Strings;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** {@code matches} and {@code replace}, on RE2/J, which takes time linear in the text. */
 final class Regexes {
@@ -31,18 +32,22 @@ final class Regexes {
   private Regexes() {}
 
   static Mask matches(Context context, List<Text> arguments) {
-    Pattern pattern =
-        compile(arguments.get(1), arguments.size() > 2 ? literal(arguments.get(2)) : "");
+    String flags = arguments.size() > 2 ? literal(arguments.get(2)) : "";
+    Pattern pattern = compile(arguments.get(1), flags);
     Text text = arguments.getFirst();
     String literal = text.literal();
     if (literal != null) {
       return Mask.of(pattern.matcher(literal).find());
     }
+    Predicate<String> mayMatch = RequiredText.test(literal(arguments.get(1)), flags);
     return Mask.of(
         Strings.test(
             "matches " + identify(pattern),
             text.whole(context),
-            value -> pattern.matcher(value.toString()).find()));
+            value -> {
+              String string = value.toString();
+              return mayMatch.test(string) && pattern.matcher(string).find();
+            }));
   }
 
   static Text replace(Context context, List<Text> arguments) {
@@ -67,7 +72,17 @@ final class Regexes {
         text -> pattern.matcher(text).replaceAll(replacement));
   }
 
-  private static String identify(Pattern pattern) {
+  /** The separator for {@code tokenize}, given its pattern and any flags. */
+  static Pattern separator(List<Text> arguments) {
+    Pattern pattern =
+        compile(arguments.getFirst(), arguments.size() > 1 ? literal(arguments.get(1)) : "");
+    if (pattern.matcher("").find()) {
+      throw bad("tokenize needs a pattern that doesn't match the empty string");
+    }
+    return pattern;
+  }
+
+  static String identify(Pattern pattern) {
     return pattern.flags() + " " + pattern.pattern();
   }
 
@@ -80,7 +95,7 @@ final class Regexes {
     return literal;
   }
 
-  private static Pattern compile(Text regex, String flags) {
+  static Pattern compile(Text regex, String flags) {
     String written = literal(regex);
     if (!flags.matches("[imsq]*")) {
       throw bad("the flags are i, m, s and q");
@@ -127,7 +142,8 @@ final class Regexes {
       if (next == '\\' && at + 1 < regex.length()) {
         char escaped = regex.charAt(++at);
         if (Character.isLetterOrDigit(escaped) && "nrtpPdDwWsS".indexOf(escaped) < 0) {
-          throw bad("\\" + escaped + " isn't supported in a pattern");
+          String advice = escaped == 'b' ? ": for a whole word write (^|\\W)word(\\W|$)" : "";
+          throw bad("\\" + escaped + " isn't supported in a pattern" + advice);
         }
         String members = CLASSES.get(escaped);
         result.append(members == null ? "\\" + escaped : inClass ? members : "[" + members + "]");

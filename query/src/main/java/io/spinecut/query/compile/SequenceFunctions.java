@@ -43,7 +43,8 @@ final class SequenceFunctions {
         (inner, item, _) -> {
           Atom atom = ((Atom) item).here();
           if (atom instanceof Textual text && text.untyped()) {
-            return Numeric.of(Atoms.checkedNumber(inner, text, true));
+            String advice = datesToo ? ", unless xs:date, xs:dateTime or string converts it" : "";
+            return Numeric.of(Atoms.checkedNumber(inner, text, true, advice));
           }
           return datesToo && atom instanceof Numeric ? atom : Atoms.operand(inner, atom);
         });

@@ -60,9 +60,13 @@ final class Sequences {
       case Items items -> mapItems(context, items, mapper, alone);
       case Table(Context rows, List<SortKey> order, Value body) ->
           new Table(rows, order, map(context.enter(rows), body, mapper, false));
-      case Members(Groups groups, Value body, Mask kept) ->
+      case Members(Groups groups, Value body, Mask kept, boolean overlapping) ->
           new Members(
-              groups, map(context.where(kept).enter(groups.members()), body, mapper, false), kept);
+              groups,
+              map(context.where(kept).enter(groups.members()), body, mapper, false),
+              kept,
+              overlapping);
+      case Words _ -> throw Words.refuse();
     };
   }
 
@@ -121,7 +125,7 @@ final class Sequences {
 
   /** Nodes become their values, and arrays their members. */
   static Value atomize(Context context, Value value) {
-    return value instanceof Atom
+    return value instanceof Atom || value instanceof Words
         ? value
         : map(
             context,
@@ -151,7 +155,14 @@ final class Sequences {
               .orElse(gather.nothing());
       case Table(Context rows, _, Value body) ->
           gather.whole(gather.keep(rows.wanted(), total(context.enter(rows), body, gather, share)));
-      case Members(Groups groups, Value body, Mask kept) ->
+      case Words _ -> throw Words.refuse();
+      case Members members when members.overlapping() && gather.counts() ->
+          throw new Refusal(
+              "AMBIGUOUS_PATH",
+              "two members of a group could share the nodes of this path, and add them twice. If"
+                  + " each member is to count them, bind the value before 'group by', as in"
+                  + " let $n := count($p//a), and take sum($n). min, max and exists take any path");
+      case Members(Groups groups, Value body, Mask kept, _) ->
           gather.keep(
               kept,
               gather.grouped(
@@ -182,10 +193,16 @@ final class Sequences {
   }
 
   static Amounts count(Context context, Value value) {
+    if (value instanceof Words words) {
+      return words.count(context);
+    }
     return total(context, value, Gathers.SUM, (_, item) -> presence(item).indicator()).orZero();
   }
 
   static Mask exists(Context context, Value value) {
+    if (value instanceof Words words) {
+      return words.count(context).compare(Relation.GREATER, Amounts.ZERO);
+    }
     return total(context, value, Gathers.ANY, (_, item) -> presence(item));
   }
 
@@ -197,14 +214,14 @@ final class Sequences {
       case Table table -> isNodes(table.body());
       case Members members -> isNodes(members.body());
       case Items items -> items.items().stream().allMatch(Sequences::isNodes);
-      case Atom _, Row _ -> false;
+      case Atom _, Row _, Words _ -> false;
     };
   }
 
   /** Whether every item is sure to be an atom. */
   static boolean isAtoms(Value value) {
     return switch (value) {
-      case Atom _ -> true;
+      case Atom _, Words _ -> true;
       case Each each -> isAtoms(each.body());
       case Table table -> isAtoms(table.body());
       case Members members -> isAtoms(members.body());
@@ -217,6 +234,7 @@ final class Sequences {
   static Atom sample(Value atoms) {
     return switch (atoms) {
       case Atom atom -> atom.here();
+      case Words words -> words.source();
       case Each each -> sample(each.body());
       case Table table -> sample(table.body());
       case Members members -> sample(members.body());
@@ -290,6 +308,7 @@ final class Sequences {
           throw Refusal.unsupported(
               "a group's nodes can be counted, or followed along child and attribute steps");
       case Atom atom -> throw Refusal.type("expected nodes but found " + atom.type());
+      case Words _ -> throw Refusal.type("expected nodes but found strings");
       case Row _ -> throw Refusal.type("expected nodes but found an array");
     };
   }
@@ -348,7 +367,7 @@ final class Sequences {
       case Each each -> isAtMostOne(each.over()) && isAtMostOne(each.body());
       case Items(List<Value> items, boolean exclusive) ->
           (exclusive || items.size() <= 1) && items.stream().allMatch(Sequences::isAtMostOne);
-      case Table _, Members _ -> false;
+      case Table _, Members _, Words _ -> false;
     };
   }
 
@@ -370,6 +389,7 @@ final class Sequences {
   static Atom anyOne(Context context, Value atoms) {
     return switch (atoms) {
       case Atom atom -> atom;
+      case Words words -> words.at(context, new PositionRange(false, 1, 1));
       case Each(Nodes over, Value body) -> {
         Atom item = anyOne(context.enter(over), body);
         if (over.route().links().isEmpty()) {
@@ -388,7 +408,7 @@ final class Sequences {
               .orElse(Atoms.ABSENT);
       case Table(Context rows, _, Value body) ->
           Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
-      case Members(Groups groups, Value body, Mask kept) ->
+      case Members(Groups groups, Value body, Mask kept, _) ->
           switch (anyOne(context.where(kept).enter(groups.members()), body).here()) {
             case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
                 new Numeric(

@@ -72,6 +72,7 @@ final class StringFunctions {
     library.addOfAtoms(
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
+    library.add("tokenize", 1, 3, Words::tokenize);
   }
 
   private static List<Text> texts(List<Atom> atoms) {

@@ -42,11 +42,19 @@ final class Tables {
   }
 
   private static Context detach(Context context, Value value, String function) {
+    if (value instanceof Members) {
+      throw Refusal.unsupported(
+          function
+              + " doesn't take a group's items. To count distinct values, group twice, as in"
+              + " group by $key, $value group by $key return [$key, count($value)]. For the latest"
+              + " date, write max($p/xs:date(@date))");
+    }
     if (!value.isConstant()) {
       throw Refusal.join(
           function
-              + " needs all of a sequence at once, which for each node's own sequence can take"
-              + " quadratic time. Use it on a path from the root, or use 'group by'");
+              + " takes a path from the root, and not each node's own sequence. Give each item a"
+              + " row, as in for $p in //book, $a in $p/author return [$p/title, $a], or use"
+              + " 'group by'");
     }
     return context.detach();
   }
@@ -88,6 +96,11 @@ final class Tables {
       case Items(List<Value> items, _)
           when items.stream().filter(item -> !isEmpty(item)).count() <= 1 ->
           items.forEach(item -> flatten(context, order, item, parts));
+      case Words _ -> throw Words.refuse();
+      case Items(_, boolean exclusive) when !exclusive ->
+          throw Refusal.unsupported(
+              "each node or group gives one row: for several columns write [$a, $b] in place of"
+                  + " ($a, $b)");
       case Each _, Items _, Table _, Members _ -> {
         if (!Sequences.isAtMostOne(value) || !Sequences.isAtoms(value)) {
           throw Refusal.unsupported(
@@ -113,6 +126,7 @@ final class Tables {
       case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
       case Items items ->
           items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
+      case Words _ -> throw Words.refuse();
       case Members _ -> throw Refusal.unsupported("aggregate a group's items first");
       case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
     };

@@ -57,7 +57,7 @@ final class Terms {
 
   private static Atom checked(Context context, Atom atom) {
     if (atom instanceof Atom.Textual text && text.untyped()) {
-      return Atom.Numeric.of(Atoms.checkedNumber(context, text, false));
+      return Atom.Numeric.of(Atoms.checkedNumber(context, text, false, ""));
     }
     Atom.Numeric number = Atoms.operand(context, atom);
     context.check(number.nan(), "NOT_A_NUMBER", "a recursive function can't work with NaN");

@@ -45,7 +45,7 @@ final class Translator {
           case Value.Each each -> List.of(each.body());
           case Value.Table table -> List.of(table.body());
           case Value.Members members -> List.of(members.body());
-          case Atom _, Value.Nodes _ -> List.of();
+          case Atom _, Value.Nodes _, Words _ -> List.of();
         };
     int left = parts - 1;
     for (int i = 0; i < inner.size() && left >= 0; i++) {

@@ -5,7 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A sequence for every row of a {@link Focus}, described rather than computed. */
 sealed interface Value
-    permits Atom, Value.Nodes, Value.Each, Value.Items, Value.Row, Value.Table, Value.Members {
+    permits Atom,
+        Value.Nodes,
+        Value.Each,
+        Value.Items,
+        Value.Row,
+        Value.Table,
+        Value.Members,
+        Words {
 
   /** The same on the rows of the mask, and empty elsewhere. */
   Value where(Mask rows);
@@ -130,11 +137,15 @@ sealed interface Value
     }
   }
 
-  /** For each group, what the body is on the rows of its members. */
-  record Members(Groups grouping, Value body, Mask groups) implements Value {
+  /**
+   * For each group, what the body is on the rows of its members.
+   *
+   * @param overlapping whether several members may give an item that the sequence has only once
+   */
+  record Members(Groups grouping, Value body, Mask groups, boolean overlapping) implements Value {
     @Override
     public Value where(Mask rows) {
-      return new Members(grouping, body, groups.and(rows));
+      return new Members(grouping, body, groups.and(rows), overlapping);
     }
 
     @Override

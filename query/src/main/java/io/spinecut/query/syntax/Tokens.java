@@ -70,7 +70,8 @@ final class Tokens {
   }
 
   SpinecutException expected(String what) {
-    return error("QUERY_SYNTAX", "expected " + what + " but found " + peek().describe());
+    String advice = Slips.advice(tokens, next).map(text -> ": " + text).orElse("");
+    return error("QUERY_SYNTAX", "expected " + what + " but found " + peek().describe() + advice);
   }
 
   SpinecutException unsupported(String message) {

@@ -21,6 +21,13 @@ class PlansTest {
   private static final LocalDocument DOCUMENT =
       xml("<a w='1'><b w='600'><c w='995'/><score>7</score></b><a w='950' k='x'><p:item/></a></a>");
 
+  private static final LocalDocument POSTS =
+      LocalIngest.inMemory(
+          """
+          {"posts": [{"by": "ann", "score": 9, "views": 9}, {"by": "cy", "score": 41, "views": 100}]}
+          """,
+          IngestOptions.of(Format.JSON));
+
   private static LocalDocument xml(String text) {
     return LocalIngest.inMemory(
         text, IngestOptions.of(Format.XML).withChunkBytes(text.length() / 3));
@@ -81,10 +88,66 @@ class PlansTest {
     assertThat(Answers.run("count(//a[w][@score] | //item | //Score | //zebra)", DOCUMENT).hints())
         .containsExactly(
             "no element in this document is named w; did you mean @w?",
-            "no attribute in this document is named score; did you mean score?",
+            "no attribute in this document is named score; did you mean the element score?",
             "no element in this document is named item; did you mean *:item?",
-            "no element in this document is named Score, but one is spelled much like it: see 'describe'",
+            "no element in this document is named Score; did you mean score?",
             "no element in this document is named zebra");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ~ ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          for $p in //_ order by $p/score descending return $p ~ number(score)
+          for $p in //_ let $s := $p/score[1] order by $s return $p ~ number(score)
+          //_[score > views] ~ number(score)
+          //posts/_[0] ~ positions start at 1
+          /json/posts/score ~ posts/_/score
+          //posts[score = 9] ~ posts/_/score
+          /posts/_ ~ /json/posts
+          """)
+  void hintsAtAQueryThatIsValidButHardlyMeant(String query, String hint) {
+    assertThat(Answers.run(query, POSTS).hints()).singleElement().asString().contains(hint);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ~ ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          for $p in //_ order by number($p/score), $p/by return $p ~ 2
+          /json/posts[_]/_[score > 5][score = views or by < score] ~ 1
+          """)
+  void givesNoHintForASoundQuery(String query, int rows) {
+    Query.Result result = Answers.run(query, POSTS);
+    assertThat(result.hints()).isEmpty();
+    assertThat(((Answer.Table) result.answer()).rows()).hasSize(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ~ ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          //a[b == 1] ~ write '='
+          //a[b <> 1] ~ write '!='
+          //a[b AND c] ~ write 'and'
+          for $a in //a order by $a DESC return $a ~ write 'descending'
+          for $a in //a order by $a limit 10 return $a ~ --limit
+          for $a in //a group by $a/b return 1 ~ $key :=
+          SELECT count(*) FROM a ~ not SQL
+          $.a[*].b ~ /json/a/_/b
+          .a[0].b ~ /json/a/_/b
+          count(//Task Info) ~ *[name() = 'a key']
+          for $a in //a return ($a/b, $a/c) ~ [$a, $b]
+          for $a in //a group by $k := $a/@k return distinct-values($a/b) ~ group twice
+          """)
+  void aHabitFromAnotherLanguageIsToldWhatToWrite(String query, String advice) {
+    assertThatThrownBy(() -> Query.parse(query)).hasMessageContaining(advice);
   }
 
   @Test

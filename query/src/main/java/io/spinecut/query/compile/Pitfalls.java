@@ -1,0 +1,136 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.syntax.Clause;
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Expr.Relation;
+import io.spinecut.query.syntax.Exprs;
+import io.spinecut.query.syntax.Program;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Finds what is valid in a query, but on this document hardly what its writer meant. */
+final class Pitfalls {
+  private final Profile profile;
+  private final Set<String> found = new LinkedHashSet<>();
+
+  /** The last step of the path that each variable was most recently bound to. */
+  private final Map<String, Optional<Expr.Step>> variables = new HashMap<>();
+
+  private Pitfalls(Profile profile) {
+    this.profile = profile;
+  }
+
+  static List<String> of(Program program, Profile profile) {
+    Pitfalls pitfalls = new Pitfalls(profile);
+    program.functions().forEach(function -> pitfalls.visit(function.body()));
+    pitfalls.visit(program.body());
+    return List.copyOf(pitfalls.found);
+  }
+
+  private void visit(Expr expr) {
+    switch (expr) {
+      case Expr.Flwor flwor -> flwor.clauses().forEach(this::visit);
+      case Expr.Comparison(_, Relation relation, _, Expr left, Expr right)
+          when relation != Relation.EQUAL && relation != Relation.NOT_EQUAL ->
+          numeric(right).flatMap(_ -> numeric(left)).ifPresent(step -> asStrings(step, "compare"));
+      case Expr.Path(_, Expr.Root _, Expr.Step step) -> checkRoot(step);
+      case Expr.Path(_, Expr left, Expr.Step step) ->
+          lastStep(left).ifPresent(parent -> checkMember(parent, step));
+      case Expr.Step step -> {
+        for (Expr predicate : step.predicates()) {
+          checkPosition(predicate);
+          Expr tested = predicate instanceof Expr.Comparison both ? both.left() : predicate;
+          if (tested instanceof Expr.Step child) {
+            checkMember(step, child);
+          }
+        }
+      }
+      case Expr.Filter filter -> checkPosition(filter.predicate());
+      default -> {}
+    }
+    Exprs.operands(expr).forEach(this::visit);
+  }
+
+  private void visit(Clause clause) {
+    switch (clause) {
+      case Clause.For(_, String name, Expr source) -> variables.put(name, lastStep(source));
+      case Clause.Let(_, String name, Expr value) -> variables.put(name, lastStep(value));
+      case Clause.OrderBy order ->
+          order
+              .keys()
+              .forEach(key -> numeric(key.value()).ifPresent(step -> asStrings(step, "sort")));
+      case Clause.Where _, Clause.GroupBy _ -> {}
+    }
+  }
+
+  private Optional<Expr.Step> lastStep(Expr expr) {
+    return switch (expr) {
+      case Expr.Step step when step.test().name() != null -> Optional.of(step);
+      case Expr.Path path -> lastStep(path.right());
+      case Expr.Filter filter -> lastStep(filter.base());
+      case Expr.Variable variable -> variables.getOrDefault(variable.name(), Optional.empty());
+      default -> Optional.empty();
+    };
+  }
+
+  /** The last step of a path to nodes that hold only numbers. */
+  private Optional<Expr.Step> numeric(Expr expr) {
+    return lastStep(expr)
+        .filter(step -> {
+          LabelTest test = Labels.of(step.test()).toTest();
+          return profile.mayOccur(test) && !profile.mayBeNonNumeric(test);
+        });
+  }
+
+  private void asStrings(Expr.Step step, String verb) {
+    found.add(
+        "%s holds numbers, but here they %s as strings, with 10 before 9: write number(%s)"
+            .formatted(Labels.of(step.test()), verb, Labels.of(step.test())));
+  }
+
+  private void checkPosition(Expr predicate) {
+    if (predicate instanceof Expr.NumberLiteral(_, BigDecimal value) && value.signum() == 0) {
+      found.add("[0] finds nothing: positions start at 1");
+    }
+  }
+
+  private void checkRoot(Expr.Step step) {
+    childName(step)
+        .filter(name -> !name.equals("json") && isOnly("json", type -> type != JsonType.NONE))
+        .ifPresent(name -> found.add("the root of a JSON document is json: try /json/" + name));
+  }
+
+  private void checkMember(Expr.Step parent, Expr.Step child) {
+    String array = String.valueOf(parent.test().name());
+    childName(child)
+        .filter(name -> !name.equals("_") && parent.test().kind() == NodeKind.ELEMENT)
+        .filter(_ -> isOnly(array, type -> type == JsonType.ARRAY))
+        .ifPresent(name ->
+            found.add(
+                "%s is an array, whose items are named _: try %s/_/%s"
+                    .formatted(array, array, name)));
+  }
+
+  private static Optional<String> childName(Expr.Step step) {
+    return Optional.ofNullable(step.test().name())
+        .filter(name -> step.axis() == Axis.CHILD && !name.contains("*"));
+  }
+
+  /** Whether there are elements of this name, and all have such a type. */
+  private boolean isOnly(String name, Predicate<JsonType> types) {
+    return profile.mayOccur(LabelTest.named(NodeKind.ELEMENT, name))
+        && !profile.mayOccur(
+            new LabelTest(Set.of(NodeKind.ELEMENT), name, label -> !types.test(label.type())));
+  }
+}
