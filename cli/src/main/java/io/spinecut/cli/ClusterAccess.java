@@ -1,6 +1,7 @@
 package io.spinecut.cli;
 
 import io.spinecut.cli.launch.ClusterFile;
+import io.spinecut.cli.output.Printable;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.Authority;
 import io.spinecut.client.ClientSettings;
@@ -10,6 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cluster that a command is meant for. */
@@ -22,14 +26,28 @@ public final class ClusterAccess {
       Optional<String> urls = terminal.variable("SPINECUT_URL");
       ClientSettings settings =
           dir == null && urls.isPresent() ? remote(terminal, urls.get()) : local(terminal, dir);
-      return settings.withPatience(
-          terminal
-              .variable("SPINECUT_RETRY_SECONDS")
-              .map(seconds -> Duration.ofSeconds(Integer.parseUnsignedInt(seconds)))
-              .orElse(settings.patience()));
+      return settings
+          .withOnDelay(sayingEachCauseOnce(terminal))
+          .withPatience(
+              terminal
+                  .variable("SPINECUT_RETRY_SECONDS")
+                  .map(seconds -> Duration.ofSeconds(Integer.parseUnsignedInt(seconds)))
+                  .orElse(settings.patience()));
     } catch (IllegalArgumentException e) {
       throw new UsageException("check the SPINECUT_ environment variables: " + e.getMessage());
     }
+  }
+
+  private static Consumer<ApiException> sayingEachCauseOnce(Terminal terminal) {
+    Set<String> said = ConcurrentHashMap.newKeySet();
+    return failure -> {
+      if (said.add(failure.code())) {
+        terminal
+            .err()
+            .println(
+                "spinecut: still trying: " + Printable.of(String.valueOf(failure.getMessage())));
+      }
+    };
   }
 
   private static ClientSettings remote(Terminal terminal, String urls) throws IOException {
@@ -56,6 +74,7 @@ public final class ClusterAccess {
     }
     ClientSettings settings = ClusterFile.read(dir);
     String token = terminal.variable("SPINECUT_TOKEN").orElse(settings.token());
-    return new ClientSettings(settings.urls(), token, settings.patience(), settings.tls());
+    return new ClientSettings(
+        settings.urls(), token, settings.patience(), settings.tls(), settings.onDelay());
   }
 }

@@ -27,6 +27,8 @@ public final class Execution {
   public static final int TRY_AGAIN = 75;
   public static final int CLOSED_PIPE = 141;
 
+  static final int HELP_WIDTH = 100;
+
   private Execution() {}
 
   /** Call this after the subcommands have been added. */
@@ -36,7 +38,7 @@ public final class Execution {
         .setErr(new PrintWriter(new OutputStreamWriter(err, UTF_8), true))
         .setExpandAtFiles(false) // A query may begin with @.
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setUsageHelpWidth(100)
+        .setUsageHelpWidth(HELP_WIDTH)
         .setParameterExceptionHandler((e, _) -> reportUsage(e, err))
         .setExecutionExceptionHandler((e, _, _) -> report(e, err))
         .execute(arguments);

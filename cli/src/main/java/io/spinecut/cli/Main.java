@@ -38,6 +38,10 @@ public final class Main {
     }
     CommandLine root = new CommandLine(new Main());
     Commands.addTo(root, terminal, arguments.length == 0 ? "" : arguments[0]);
+    if (arguments.length == 0) {
+      root.setUsageHelpWidth(Execution.HELP_WIDTH).usage(terminal.err());
+      return Execution.USAGE;
+    }
     return Execution.run(root, terminal, arguments);
   }
 

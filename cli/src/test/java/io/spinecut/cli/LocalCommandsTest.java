@@ -80,8 +80,33 @@ class LocalCommandsTest {
   }
 
   @Test
+  void saysWhatToDoWithAnArchiveOrSwappedArguments() throws IOException {
+    String archive = Files.writeString(folder.resolve("a.tar.gz"), "").toString();
+    assertThat(shell().error(WRONG_INPUT, "eval", archive, "1")).contains("tar -xOf");
+    String file = Files.writeString(folder.resolve("a.xml"), "<a/>").toString();
+    assertThat(shell().error(USAGE, "ingest", file, "forum")).contains("ingest forum " + file);
+  }
+
+  @Test
+  void saysWhenANodesTextIsCut() {
+    Shell shell = shell().withInput("<r><a>short</a><b>" + "x".repeat(300) + "</b></r>");
+    assertThat(shell.run("eval", "-", "//*", "-o", "csv").err()).containsOnlyOnce("/string()");
+    assertThat(shell.run("eval", "-", "//a", "-o", "csv").err()).isEmpty();
+  }
+
+  @Test
+  void alignsProseOnTheLeftEvenIfItStartsWithADigit() {
+    assertThat(
+            shell()
+                .withInput("<a>1984 and after</a>")
+                .output("eval", "-", "[/a/string(), 1234567]"))
+        .startsWith("string  ")
+        .contains("    value\n");
+  }
+
+  @Test
   void wrongUsageIsStatusTwo() {
-    assertThat(shell().error(USAGE)).contains("--help");
+    assertThat(shell().error(USAGE)).contains("--help", "ingest");
     assertThat(shell().error(USAGE, "qeury")).contains("query");
     assertThat(shell().error(USAGE, "generate", "--shape", "ring", "--size", "1"))
         .contains("chain");
@@ -95,8 +120,10 @@ class LocalCommandsTest {
       reserved.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       String url = "http://127.0.0.1:" + reserved.getLocalPort();
       var environment =
-          Map.of("SPINECUT_URL", url, "SPINECUT_TOKEN", "any", "SPINECUT_RETRY_SECONDS", "0");
-      assertThat(new Shell(environment, "").error(TRY_AGAIN, "query", "d", "1")).contains(url);
+          Map.of("SPINECUT_URL", url, "SPINECUT_TOKEN", "any", "SPINECUT_RETRY_SECONDS", "4");
+      assertThat(new Shell(environment, "").error(TRY_AGAIN, "query", "d", "1"))
+          .contains(url)
+          .containsOnlyOnce("still trying");
     }
   }
 }

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
@@ -12,9 +13,14 @@ import javax.net.ssl.SSLSocketFactory;
  * @param urls the coordinators; any of them serves any request
  * @param patience how long a request is retried after its first failure
  * @param tls what to trust for https, if not the JVM's own authorities; see {@link Authority}
+ * @param onDelay told of the failure before each retry of a request that has failed for 2 s or more
  */
 public record ClientSettings(
-    List<URI> urls, String token, Duration patience, Optional<SSLSocketFactory> tls) {
+    List<URI> urls,
+    String token,
+    Duration patience,
+    Optional<SSLSocketFactory> tls,
+    Consumer<ApiException> onDelay) {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
 
   public ClientSettings {
@@ -35,15 +41,19 @@ public record ClientSettings(
 
   public static ClientSettings of(List<String> urls, String token) {
     List<URI> parsed = urls.stream().map(url -> URI.create(url.strip())).toList();
-    return new ClientSettings(parsed, token.strip(), DEFAULT_PATIENCE, Optional.empty());
+    return new ClientSettings(parsed, token.strip(), DEFAULT_PATIENCE, Optional.empty(), _ -> {});
   }
 
   public ClientSettings withPatience(Duration newPatience) {
-    return new ClientSettings(urls, token, newPatience, tls);
+    return new ClientSettings(urls, token, newPatience, tls, onDelay);
   }
 
   public ClientSettings withTls(SSLSocketFactory sockets) {
-    return new ClientSettings(urls, token, patience, Optional.of(sockets));
+    return new ClientSettings(urls, token, patience, Optional.of(sockets), onDelay);
+  }
+
+  public ClientSettings withOnDelay(Consumer<ApiException> listener) {
+    return new ClientSettings(urls, token, patience, tls, listener);
   }
 
   /** Leaves the token out, so that it reaches no log. */

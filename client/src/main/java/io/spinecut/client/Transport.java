@@ -30,6 +30,7 @@ final class Transport {
   /** Starting a streamed body again is costly, so it waits longer for a silent coordinator. */
   private static final long STREAM_SILENT_AFTER_NANOS = MILLISECONDS.toNanos(10_000);
 
+  private static final long DELAYED_AFTER_NANOS = MILLISECONDS.toNanos(2_000);
   private static final long LONGEST_BACKOFF_MILLIS = 500;
 
   private final ClientSettings settings;
@@ -144,6 +145,9 @@ final class Transport {
     private void startAnother() {
       if (failure != null && System.nanoTime() - troubleNanos >= settings.patience().toNanos()) {
         throw failure;
+      }
+      if (failure != null && System.nanoTime() - troubleNanos >= DELAYED_AFTER_NANOS) {
+        settings.onDelay().accept(failure);
       }
       if (request.stream != null) {
         abortRunning();

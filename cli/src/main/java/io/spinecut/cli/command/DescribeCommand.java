@@ -2,6 +2,7 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
 import java.io.IOException;
@@ -40,14 +41,14 @@ final class DescribeCommand extends ClientCommand {
       return;
     }
     terminal.println(
-        "%s version %s (versions: %s)\n%s of %s in %s chunks, %s a copy\n%s nodes, depth %s\n"
+        "%s version %s (versions: %s)\n%s of %s in %s, %s a copy\n%s nodes, depth %s\n"
             .formatted(
                 facts.text("document"),
                 facts.text("version"),
                 String.join(", ", facts.texts("versions")),
                 ByteSize.format(facts.count("sourceBytes")),
                 facts.text("format"),
-                facts.text("chunks"),
+                Counts.of(facts.count("chunks"), "chunk"),
                 ByteSize.format(facts.count("storedBytes")),
                 facts.text("nodes"),
                 facts.text("depth")));

@@ -2,6 +2,7 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.UsageException;
+import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.Meter;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.DocumentVersion;
@@ -9,7 +10,9 @@ import io.spinecut.client.Ids;
 import io.spinecut.client.Parts;
 import io.spinecut.client.Source;
 import io.spinecut.client.Upload;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -74,6 +77,9 @@ final class IngestCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
+    if (!file.toString().equals("-") && Files.notExists(file) && new File(document).isFile()) {
+      throw new UsageException("the name comes first: spinecut ingest " + file + " " + document);
+    }
     Source source = SourceOptions.open(file, terminal);
     String uploadId = id != null ? id : Ids.next();
     boolean unpacks = !source.repeatable() || UnpackedSource.isNeeded(source);
@@ -124,7 +130,12 @@ final class IngestCommand extends ClientCommand {
   }
 
   private static String summary(DocumentVersion saved) {
-    return "%s version %d: %d nodes, depth %d, %d chunks"
-        .formatted(saved.document(), saved.version(), saved.nodes(), saved.depth(), saved.chunks());
+    return "%s version %d: %d nodes, depth %d, %s"
+        .formatted(
+            saved.document(),
+            saved.version(),
+            saved.nodes(),
+            saved.depth(),
+            Counts.of(saved.chunks(), "chunk"));
   }
 }

@@ -3,15 +3,19 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.Terminal;
 import io.spinecut.client.Source;
 import io.spinecut.formats.Format;
+import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How to read a FILE argument. */
 final class SourceOptions {
   static final String HELP = "XML, JSON or JSON Lines, compressed or not; - is standard input.";
+  private static final Pattern ARCHIVE =
+      Pattern.compile("(?i)\\.(zip|7z|tgz|tar(\\.(gz|bz2|xz|zst))?)$");
 
   @Option(
       names = "--format",
@@ -23,6 +27,12 @@ final class SourceOptions {
   @Nullable Path dtd;
 
   static Source open(Path file, Terminal terminal) throws IOException {
+    if (ARCHIVE.matcher(file.toString()).find()) {
+      throw SpinecutException.invalid(
+          "ARCHIVE",
+          file
+              + " is an archive of files: unpack one into standard input, as in 'unzip -p' or 'tar -xOf', and give - as the file");
+    }
     return file.toString().equals("-") ? Source.of(terminal.in()) : Source.of(file);
   }
 

@@ -2,6 +2,7 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.JsonObject;
@@ -37,10 +38,10 @@ final class StatusCommand extends ClientCommand {
                 catalog.count("voters"),
                 status.leader().orElse("none")));
     terminal.println(
-        "%d versions in %d chunks: %d short of copies, %d out of reach%s\n"
+        "%s in %s: %d short of copies, %d out of reach%s\n"
             .formatted(
-                status.json().count("versions"),
-                chunks.count("total"),
+                Counts.of(status.json().count("versions"), "version"),
+                Counts.of(chunks.count("total"), "chunk"),
                 chunks.count("underReplicated"),
                 chunks.count("unavailable"),
                 status.acceptsIngest() ? "" : "; ingest is refused"));
@@ -55,5 +56,12 @@ final class StatusCommand extends ClientCommand {
           node.count("freeBytes") > 0 ? ByteSize.format(node.count("freeBytes")) : "");
     }
     table.print(terminal);
+    if (status.json().objects("nodes").stream()
+        .anyMatch(node -> node.text("state").equals("down"))) {
+      terminal
+          .err()
+          .println(
+              "hint: start the nodes that are down, even if their folders are lost; on a local cluster 'spinecut up' does that");
+    }
   }
 }

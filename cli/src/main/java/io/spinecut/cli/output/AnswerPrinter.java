@@ -9,6 +9,7 @@ import io.spinecut.client.Answer.Node;
 import io.spinecut.client.Answer.Scalar;
 import io.spinecut.client.Answer.Table;
 import io.spinecut.client.JsonObject;
+import io.spinecut.query.plan.Field;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class AnswerPrinter {
   private static final List<String> NODE_COLUMNS =
       List.of("position", "depth", "kind", "name", "attributes", "text");
+  private static final int NODE_TEXT = Field.NodeCase.TEXT_CODE_POINTS;
 
   private final Terminal terminal;
   private final OutputFormat format;
   private @Nullable TextTable table;
   private boolean started;
+  private boolean noted;
 
   /** Whether the answer is a list of nodes, whose parts then get a column each. */
   private boolean spreadNodes;
@@ -57,6 +60,7 @@ public final class AnswerPrinter {
       table = new TextTable(headings);
     }
     started = true;
+    noteCutText(page);
     for (List<Cell> row : page.rows()) {
       if (table != null) {
         table.add(texts(row));
@@ -73,6 +77,28 @@ public final class AnswerPrinter {
       table.print(terminal);
     }
     terminal.out().write(lines.toString().getBytes(UTF_8));
+  }
+
+  /** A file of rows that silently lacked the end of each long text would pass for complete. */
+  private void noteCutText(Table page) {
+    for (List<Cell> row : page.rows()) {
+      if (!noted
+          && (spreadNodes || format == OutputFormat.JSONL)
+          && row.stream().anyMatch(AnswerPrinter::fillsItsText)) {
+        noted = true;
+        terminal
+            .err()
+            .println(
+                "hint: a node shows only its first "
+                    + NODE_TEXT
+                    + " characters; end the path with /string() for all");
+      }
+    }
+  }
+
+  private static boolean fillsItsText(Cell cell) {
+    return cell instanceof Node node
+        && node.text().codePointCount(0, node.text().length()) >= NODE_TEXT;
   }
 
   private List<String> texts(List<Cell> row) {

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Aligned columns for people to read. Columns of numbers are aligned on the right. */
 public final class TextTable {
+  private static final int LONGEST_UNIT = " MiB/s".length();
+
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] widths;
   private final boolean[] textual;
@@ -42,7 +44,7 @@ public final class TextTable {
     for (int column = 0; column < row.size(); column++) {
       String cell = row.get(column);
       widths[column] = Math.max(widths[column], width(cell));
-      textual[column] |= !cell.isEmpty() && "-0123456789∞".indexOf(cell.charAt(0)) < 0;
+      textual[column] |= !cell.isEmpty() && !isFigure(cell);
     }
     rows.add(row);
   }
@@ -64,6 +66,15 @@ public final class TextTable {
       line.append(left ? cell + padding : padding + cell).append("  ");
     }
     return line.toString().stripTrailing();
+  }
+
+  /** A number, perhaps with a unit, but not prose that happens to start with a digit. */
+  private static boolean isFigure(String cell) {
+    int digits = 0;
+    while (digits < cell.length() && "-.,0123456789∞".indexOf(cell.charAt(digits)) >= 0) {
+      digits++;
+    }
+    return digits > 0 && cell.length() - digits <= LONGEST_UNIT;
   }
 
   private static int width(String cell) {
