@@ -4,12 +4,16 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Table;
 
 /** One line of a history. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Ingest.class),
   @JsonSubTypes.Type(Event.Query.class),
+  @JsonSubTypes.Type(Event.Page.class),
+  @JsonSubTypes.Type(Event.Export.class),
+  @JsonSubTypes.Type(Event.Retain.class),
   @JsonSubTypes.Type(Event.Cancel.class),
   @JsonSubTypes.Type(Event.Remove.class),
   @JsonSubTypes.Type(Event.Listing.class),
@@ -24,8 +28,13 @@ public sealed interface Event {
     Reply reply();
   }
 
-  /** One attempt to store a document. Only the reply 201 acknowledges it. */
-  record Ingest(String document, String key, Recipe recipe, Reply reply) implements Exchange {}
+  /**
+   * One attempt to store a document. Only the reply 201 acknowledges it.
+   *
+   * @param ifMatch the version that must be the latest, or 0 for no condition
+   */
+  record Ingest(String document, String key, Recipe recipe, long ifMatch, Reply reply)
+      implements Exchange {}
 
   /**
    * One PUT of a query, or a GET of it.
@@ -35,6 +44,19 @@ public sealed interface Event {
   record Query(
       String document, String id, Question question, long version, boolean put, Reply reply)
       implements Exchange {}
+
+  /** One request for a page of a table: a PUT for offset 0, and a GET for any other. */
+  record Page(
+      String document, long version, String id, Table table, int offset, int limit, Reply reply)
+      implements Exchange {}
+
+  /** One export. A whole reply is recorded as its {@code version} and its text's {@code digest}. */
+  record Export(String document, long version, Reply reply) implements Exchange {}
+
+  /**
+   * One attempt to keep only the newest versions. Such a document has one setting, and no removals.
+   */
+  record Retain(String document, int keep, Reply reply) implements Exchange {}
 
   /** One attempt to cancel a query. */
   record Cancel(String document, String id, Reply reply) implements Exchange {}

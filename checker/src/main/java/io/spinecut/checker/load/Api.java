@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Digest;
 import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -36,8 +39,11 @@ public final class Api implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration INGEST_PATIENCE = Duration.ofSeconds(40);
 
-  /** What a resumable upload stores. */
-  record Upload(String document, String key, Recipe recipe) {}
+  /** What an ingest stores. {@code ifMatch} is 0 for no condition. */
+  record Upload(String document, String key, Recipe recipe, long ifMatch) {}
+
+  /** A table's query under its ID, and the size of its pages. */
+  record Paging(Saved saved, String id, Table table, int limit) {}
 
   private final List<String> urls;
   private final String token;
@@ -82,27 +88,31 @@ public final class Api implements AutoCloseable {
   }
 
   /** Sends the document in one request, which breaks off after {@code sent} bytes. */
-  Reply put(String url, String document, String key, Recipe recipe, byte[] text, int sent)
-      throws InterruptedException {
+  Reply put(String url, Upload of, byte[] text, int sent) throws InterruptedException {
     var body =
         HttpRequest.BodyPublishers.fromPublisher(
             HttpRequest.BodyPublishers.ofByteArray(text, 0, sent), text.length);
-    String path = "/v1/documents/" + document + "?format=" + recipe.format();
-    Reply reply =
-        send(url, request(url, path).header("Idempotency-Key", key).PUT(body), INGEST_PATIENCE);
-    history.add(new Event.Ingest(document, key, recipe, reply));
-    return reply;
+    String path = "/v1/documents/" + of.document() + "?format=" + of.recipe().format();
+    return ingest(url, of, request(url, path).PUT(body));
   }
 
   /** One request of a resumable upload. */
   Reply upload(String url, Upload of, String method, String path, byte[] body)
       throws InterruptedException {
-    var request =
+    return ingest(
+        url,
+        of,
         request(url, "/v1/uploads" + path)
-            .header("Idempotency-Key", of.key())
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-    Reply reply = send(url, request, INGEST_PATIENCE);
-    history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), reply));
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body)));
+  }
+
+  private Reply ingest(String url, Upload of, HttpRequest.Builder request)
+      throws InterruptedException {
+    if (of.ifMatch() != 0) {
+      request.header("If-Match", Long.toString(of.ifMatch()));
+    }
+    Reply reply = send(url, request.header("Idempotency-Key", of.key()), INGEST_PATIENCE);
+    history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), of.ifMatch(), reply));
     return reply;
   }
 
@@ -120,6 +130,51 @@ public final class Api implements AutoCloseable {
     Reply reply = send(url, request, PATIENCE);
     history.add(
         new Event.Query(ask.document(), ask.id(), ask.question(), ask.version(), put, reply));
+    return reply;
+  }
+
+  Reply page(String url, Paging of, int offset) throws InterruptedException {
+    Saved saved = of.saved();
+    String path = "/v1/queries/" + of.id() + "?wait=3000";
+    ObjectNode body =
+        JSON.createObjectNode()
+            .put("document", saved.document())
+            .put("version", saved.version())
+            .put("query", of.table().text(saved.recipe().json()))
+            .put("limit", of.limit());
+    var request =
+        offset == 0
+            ? request(url, path).PUT(HttpRequest.BodyPublishers.ofString(body.toString()))
+            : request(url, path + "&offset=" + offset + "&limit=" + of.limit());
+    Reply reply = send(url, request, PATIENCE);
+    history.add(
+        new Event.Page(
+            saved.document(), saved.version(), of.id(), of.table(), offset, of.limit(), reply));
+    return reply;
+  }
+
+  Reply export(String url, Saved saved) throws InterruptedException {
+    String path = "/v1/documents/" + saved.document() + "/content?version=" + saved.version();
+    Reply reply = send(url, request(url, path), INGEST_PATIENCE, Api::digest);
+    history.add(new Event.Export(saved.document(), saved.version(), reply));
+    return reply;
+  }
+
+  private static JsonNode digest(HttpResponse<String> export) {
+    return export.statusCode() != 200
+        ? parse(export)
+        : JSON.createObjectNode()
+            .put("version", export.headers().firstValueAsLong("Spinecut-Version").orElse(0))
+            .put("digest", Digest.of(export.body()));
+  }
+
+  Reply retain(String url, String document, int keep) throws InterruptedException {
+    var body =
+        HttpRequest.BodyPublishers.ofString(
+            JSON.createObjectNode().put("keepVersions", keep).toString());
+    Reply reply =
+        send(url, request(url, "/v1/documents/" + document + "/retention").PUT(body), PATIENCE);
+    history.add(new Event.Retain(document, keep, reply));
     return reply;
   }
 
@@ -175,11 +230,20 @@ public final class Api implements AutoCloseable {
 
   private Reply send(String url, HttpRequest.Builder request, Duration patience)
       throws InterruptedException {
+    return send(url, request, patience, Api::parse);
+  }
+
+  private Reply send(
+      String url,
+      HttpRequest.Builder request,
+      Duration patience,
+      Function<HttpResponse<String>, JsonNode> body)
+      throws InterruptedException {
     long start = history.now();
     var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
       HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
-      return new Reply(url, start, history.now(), response.statusCode(), parse(response.body()));
+      return new Reply(url, start, history.now(), response.statusCode(), body.apply(response));
     } catch (ExecutionException | TimeoutException e) {
       return new Reply(url, start, history.now(), 0, JSON.valueToTree(e.toString()));
     } finally {
@@ -187,11 +251,11 @@ public final class Api implements AutoCloseable {
     }
   }
 
-  private static JsonNode parse(String body) {
+  private static JsonNode parse(HttpResponse<String> response) {
     try {
-      return JSON.readTree(body);
+      return JSON.readTree(response.body());
     } catch (IOException notJson) {
-      return JSON.valueToTree(body);
+      return JSON.valueToTree(response.body());
     }
   }
 

@@ -3,6 +3,7 @@ package io.spinecut.checker.load;
 import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Table;
 import io.spinecut.checker.model.Tree;
 import java.util.Optional;
 import java.util.Random;
@@ -43,25 +44,28 @@ public final class Client {
   /** Stores the document in one request. Empty if it was refused for good. */
   public Optional<Saved> ingest(String document, String key, Recipe recipe)
       throws InterruptedException {
-    byte[] text = new Tree(recipe).text();
-    return saved(
-        document,
-        key,
-        recipe,
-        persist(url -> api.put(url, document, key, recipe, text, text.length)));
+    return ingest(new Api.Upload(document, key, recipe, 0));
+  }
+
+  Optional<Saved> ingest(Api.Upload upload) throws InterruptedException {
+    byte[] text = new Tree(upload.recipe()).text();
+    return saved(upload, persist(url -> api.put(url, upload, text, text.length)));
   }
 
   /** Stores the document in steps, each through any coordinator. */
-  Optional<Saved> upload(String document, String key, Recipe recipe) throws InterruptedException {
-    byte[] text = new Tree(recipe).text();
-    return saved(
-        document, key, recipe, persist(url -> uploadOnce(url, document, key, recipe, text)));
+  Optional<Saved> upload(Api.Upload upload) throws InterruptedException {
+    byte[] text = new Tree(upload.recipe()).text();
+    return saved(upload, persist(url -> uploadOnce(url, upload, text)));
   }
 
-  private Reply uploadOnce(String url, String document, String key, Recipe recipe, byte[] text)
-      throws InterruptedException {
-    Api.Upload upload = new Api.Upload(document, key, recipe);
-    String begin = "?document=" + document + "&format=" + recipe.format() + "&size=" + text.length;
+  private Reply uploadOnce(String url, Api.Upload upload, byte[] text) throws InterruptedException {
+    String begin =
+        "?document="
+            + upload.document()
+            + "&format="
+            + upload.recipe().format()
+            + "&size="
+            + text.length;
     Reply reply = api.upload(url, upload, "POST", begin, new byte[0]);
     String path = "/" + reply.body().path("upload").asText();
     if (reply.succeeded() && reply.body().path("state").asText().equals("open")) {
@@ -72,9 +76,9 @@ public final class Client {
         : reply;
   }
 
-  private static Optional<Saved> saved(String document, String key, Recipe recipe, Reply reply) {
+  private static Optional<Saved> saved(Api.Upload upload, Reply reply) {
     return reply.status() == 201
-        ? Optional.of(Saved.of(document, key, recipe, reply))
+        ? Optional.of(Saved.of(upload.document(), upload.key(), upload.recipe(), reply))
         : Optional.empty();
   }
 
@@ -82,8 +86,25 @@ public final class Client {
     return persist(url -> api.ask(url, ask, true, 3_000));
   }
 
-  /** Asks every kind of question of one version. */
+  /** Reads a table's first page and two others, each through any coordinator. */
+  void browse(Saved saved) throws InterruptedException {
+    var paging =
+        new Api.Paging(
+            saved, UUID.randomUUID().toString(), Table.draw(random), random.nextInt(1, 60));
+    int total = persist(url -> api.page(url, paging, 0)).body().at("/answer/total").asInt();
+    for (int i = 0; i < 2 && total > 1; i++) {
+      int offset = random.nextInt(1, total);
+      persist(url -> api.page(url, paging, offset));
+    }
+  }
+
+  void export(Saved saved) throws InterruptedException {
+    persist(url -> api.export(url, saved));
+  }
+
+  /** Exports one version, and asks every kind of question of it. */
   public void examine(Saved saved) throws InterruptedException {
+    export(saved);
     for (Question.Kind kind : Question.Kind.values()) {
       query(
           newAsk(

@@ -6,6 +6,7 @@ import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Tree;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,14 +16,21 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Concurrent writers and readers. Two documents gain versions and lose old ones; a third is also
- * removed whole, at any moment, and so shows less about durability.
+ * removed whole, at any moment, and so shows less about durability. A fourth is written with {@code
+ * If-Match}, and loses its versions to retention.
  */
 public final class Workload implements AutoCloseable {
   private static final int WRITERS = 3;
   private static final int READERS = 8;
   private static final int KEPT_VERSIONS = 5;
 
-  private record Document(String name, boolean json, boolean removable) {}
+  private enum Use {
+    KEPT,
+    SCRATCH,
+    GUARDED
+  }
+
+  private record Document(String name, boolean json, Use use) {}
 
   private interface Step {
     void take(Client client, Random random) throws InterruptedException;
@@ -42,9 +50,10 @@ public final class Workload implements AutoCloseable {
     this.pause = pause;
     documents =
         List.of(
-            new Document("xml-" + seed, false, false),
-            new Document("json-" + seed, true, false),
-            new Document("scratch-" + seed, false, true));
+            new Document("xml-" + seed, false, Use.KEPT),
+            new Document("json-" + seed, true, Use.KEPT),
+            new Document("scratch-" + seed, false, Use.SCRATCH),
+            new Document("guarded-" + seed, true, Use.GUARDED));
     Random seeds = new Random(seed);
     for (int i = 0; i < WRITERS + READERS; i++) {
       Random random = new Random(seeds.nextLong());
@@ -89,18 +98,23 @@ public final class Workload implements AutoCloseable {
             document.json(),
             random.nextInt(3_000, 12_000),
             random.nextLong());
-    String key = UUID.randomUUID().toString();
+    var upload =
+        new Api.Upload(
+            document.name(),
+            UUID.randomUUID().toString(),
+            recipe,
+            condition(client, document, random));
     int style = random.nextInt(8);
     if (style == 0) {
       byte[] text = new Tree(recipe).text();
-      api.put(client.anyUrl(), document.name(), key, recipe, text, random.nextInt(text.length));
+      api.put(client.anyUrl(), upload, text, random.nextInt(text.length));
     }
-    Optional<Saved> saved =
-        style < 6
-            ? client.ingest(document.name(), key, recipe)
-            : client.upload(document.name(), key, recipe);
-    if (saved.isPresent() && !document.removable()) {
+    Optional<Saved> saved = style < 6 ? client.ingest(upload) : client.upload(upload);
+    if (saved.isPresent() && document.use() == Use.KEPT) {
       shelf.add(saved.get());
+    }
+    if (saved.isPresent() && document.use() == Use.GUARDED && upload.ifMatch() == 0) {
+      client.persist(url -> api.retain(url, document.name(), KEPT_VERSIONS));
     }
     client.query(fresh(document, random, 0));
     List<Saved> versions = shelf.versions(document.name());
@@ -108,7 +122,7 @@ public final class Workload implements AutoCloseable {
       Saved earlier = any(versions, random);
       client.ingest(earlier.document(), earlier.key(), earlier.recipe());
     }
-    if (document.removable() && random.nextInt(3) == 0) {
+    if (document.use() == Use.SCRATCH && random.nextInt(3) == 0) {
       client.persist(url -> api.remove(url, document.name(), 0));
     }
     if (versions.size() > KEPT_VERSIONS) {
@@ -120,6 +134,17 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Most often the latest version, for which writers then race. */
+  private static long condition(Client client, Document document, Random random)
+      throws InterruptedException {
+    List<Long> versions =
+        document.use() == Use.GUARDED ? client.list(document.name()).versions() : List.of();
+    if (versions.isEmpty()) {
+      return 0;
+    }
+    return random.nextInt(5) == 0 ? any(versions, random) : Collections.max(versions);
+  }
+
   private void read(Client client, Random random) throws InterruptedException {
     Document document = any(documents, random);
     List<Saved> versions = shelf.versions(document.name());
@@ -129,6 +154,10 @@ public final class Workload implements AutoCloseable {
       client.list(document.name());
     } else if (choice < 28 && earlier.isPresent()) {
       revisit(client, earlier.get(), random);
+    } else if (choice >= 96 && !versions.isEmpty()) {
+      client.export(any(versions, random));
+    } else if (choice >= 84 && !versions.isEmpty()) {
+      client.browse(any(versions, random));
     } else {
       long version = choice < 50 && !versions.isEmpty() ? any(versions, random).version() : 0;
       Ask ask = fresh(document, random, version);

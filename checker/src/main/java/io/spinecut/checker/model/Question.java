@@ -31,7 +31,11 @@ public record Question(Kind kind, int threshold) {
   }
 
   public String text(boolean json) {
-    return kind.template
+    return fill(kind.template, json, threshold);
+  }
+
+  static String fill(String template, boolean json, int threshold) {
+    return template
         .replace("N", json ? "_" : "n")
         .replace("W", json ? "w" : "@w")
         .replace("K", Integer.toString(threshold));

@@ -19,6 +19,9 @@ final class DocumentChecks {
   void run() {
     facts.ingests().forEach(this::checkIngest);
     facts.all(Event.Listing.class).forEach(this::checkListing);
+    facts
+        .all(Event.Retain.class)
+        .forEach(retain -> Verifier.requireExplained(verdict, retain, false));
     for (Event.Remove remove : facts.all(Event.Remove.class)) {
       Verifier.requireExplained(verdict, remove, Verifier.saysMissing(remove.reply()));
     }
@@ -33,7 +36,12 @@ final class DocumentChecks {
           reply.code().equals("UPLOAD_CLOSED") && facts.mayBeRemoved(attempt, version, reply.end());
       boolean raced =
           reply.code().equals("UPLOAD_SUPERSEDED") && overlapsAnother(attempt, attempts);
-      Verifier.requireExplained(verdict, attempt, closed || raced);
+      boolean outrun =
+          reply.code().equals("VERSION_MISMATCH")
+              && attempt.ifMatch() != 0
+              && attempts.stream().noneMatch(other -> other.reply().status() == 201)
+              && facts.mostNewer(attempt.document(), attempt.ifMatch(), reply.end()) > 0;
+      Verifier.requireExplained(verdict, attempt, closed || raced || outrun);
       if (reply.status() != 201) {
         continue;
       }
@@ -74,6 +82,14 @@ final class DocumentChecks {
             .allMatch(later -> later.reply().end() > begun),
         "a higher version was acknowledged before it began",
         ingest);
+    if (ingest.ifMatch() != 0) {
+      Long previous = versions.lowerKey(version);
+      verdict.require(
+          Promise.NO_LOST_UPDATE,
+          version > ingest.ifMatch() && (previous == null || previous <= ingest.ifMatch()),
+          "it followed version " + previous,
+          ingest);
+    }
   }
 
   private void checkListing(Event.Listing listing) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What a history says happened to each document, arranged for look-up. */
 final class Facts {
@@ -24,6 +25,8 @@ final class Facts {
   private final Map<String, List<Event.Ingest>> attempts = new LinkedHashMap<>();
   private final Map<String, NavigableMap<Long, Event.Ingest>> acknowledged = new HashMap<>();
   private final Map<String, List<Event.Remove>> removals = new HashMap<>();
+  private final List<Event.Retain> retentions;
+  private final Map<String, List<Event.Ingest>> unacknowledged = new HashMap<>();
   private final Map<Recipe, Tree> trees =
       new LinkedHashMap<>(16, 0.75f, true) {
         @Override
@@ -34,6 +37,7 @@ final class Facts {
 
   Facts(List<Event> events) {
     this.events = events;
+    retentions = all(Event.Retain.class);
     for (Event.Ingest ingest : all(Event.Ingest.class)) {
       attempts.computeIfAbsent(ingest.key(), _ -> new ArrayList<>()).add(ingest);
       if (ingest.recipe().json()) {
@@ -80,11 +84,33 @@ final class Facts {
 
   /** Ingests that may have committed without anyone hearing of it. */
   List<Event.Ingest> unacknowledged(String document) {
-    return attempts.values().stream()
-        .filter(tries -> tries.stream().noneMatch(attempt -> attempt.reply().status() == 201))
-        .map(List::getFirst)
-        .filter(ingest -> ingest.document().equals(document))
-        .toList();
+    return unacknowledged.computeIfAbsent(
+        document,
+        _ ->
+            attempts.values().stream()
+                .filter(tries ->
+                    tries.stream()
+                        .noneMatch(attempt -> attempt.reply().code().equals("VERSION_MISMATCH")))
+                .filter(
+                    tries -> tries.stream().noneMatch(attempt -> attempt.reply().status() == 201))
+                .map(List::getFirst)
+                .filter(ingest -> ingest.document().equals(document))
+                .toList());
+  }
+
+  /** The most versions above this one that can have been committed by this time. */
+  long mostNewer(String document, long version, long time) {
+    return Stream.concat(
+            acknowledged(document).tailMap(version, false).values().stream(),
+            unacknowledged(document).stream())
+        .filter(ingest -> begun(ingest) < time)
+        .count();
+  }
+
+  private long fewestNewer(String document, long version, long time) {
+    return acknowledged(document).tailMap(version, false).values().stream()
+        .filter(ingest -> ingest.reply().end() < time)
+        .count();
   }
 
   /**
@@ -110,7 +136,12 @@ final class Facts {
         return true;
       }
     }
-    return false;
+    return version != 0
+        && retentions.stream()
+            .anyMatch(retain ->
+                retain.document().equals(ingest.document())
+                    && retain.reply().start() < time
+                    && mostNewer(ingest.document(), version, time) >= retain.keep());
   }
 
   /** Whether the version's removal was acknowledged before this time. */
@@ -126,7 +157,12 @@ final class Facts {
         return true;
       }
     }
-    return false;
+    return retentions.stream()
+        .anyMatch(retain ->
+            retain.document().equals(document)
+                && retain.reply().succeeded()
+                && retain.reply().end() < time
+                && fewestNewer(document, version, time) >= retain.keep());
   }
 
   boolean isJson(String document) {
@@ -134,6 +170,10 @@ final class Facts {
   }
 
   String answer(Event.Ingest ingest, Question question) {
-    return question.answer(trees.computeIfAbsent(ingest.recipe(), Tree::new));
+    return question.answer(tree(ingest));
+  }
+
+  Tree tree(Event.Ingest ingest) {
+    return trees.computeIfAbsent(ingest.recipe(), Tree::new);
   }
 }

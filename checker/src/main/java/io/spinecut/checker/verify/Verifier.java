@@ -22,6 +22,7 @@ public final class Verifier {
     Facts facts = new Facts(events);
     new DocumentChecks(facts, verdict).run();
     new QueryChecks(facts, verdict).run();
+    new ContentChecks(facts, verdict).run();
     for (Event event : events) {
       switch (event) {
         case Event.Exchange exchange -> {

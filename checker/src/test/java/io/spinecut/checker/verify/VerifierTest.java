@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Digest;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Table;
 import io.spinecut.checker.model.Tree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +37,7 @@ class VerifierTest {
     query("first", 0, error(503, "CATALOG_UNAVAILABLE", true));
     query("first", 0, answer(1, 1));
     query("old", 1, answer(1, 1));
-    events.add(new Event.Ingest("d", "key3", recipe(3), reply(0, "")));
+    events.add(new Event.Ingest("d", "key3", recipe(3), 0, reply(0, "")));
     query("unacknowledged", 0, answer(3, 3));
     events.add(new Event.Listing("d", reply(200, "'versions': [1, 2, 3]")));
     assertBroken();
@@ -141,7 +143,7 @@ class VerifierTest {
 
   @Test
   void findsAnUploadClosedWithoutARemoval() {
-    events.add(new Event.Ingest("d", "key3", recipe(3), error(409, "UPLOAD_CLOSED", false)));
+    events.add(new Event.Ingest("d", "key3", recipe(3), 0, error(409, "UPLOAD_CLOSED", false)));
     assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
   }
 
@@ -170,6 +172,71 @@ class VerifierTest {
     assertBroken(Promise.RUN_IS_MEANINGFUL);
   }
 
+  @Test
+  void judgesAnExportByItsText() {
+    export(1, 1);
+    assertBroken();
+    export(2, 1);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void findsAVersionThatCannotBeExported() {
+    events.add(new Event.Export("d", 1, error(404, "NO_SUCH_VERSION", false)));
+    assertBroken(Promise.DURABLE);
+  }
+
+  @Test
+  void findsAPageThatSkipsARow() {
+    page(5, 5);
+    assertBroken();
+    page(5, 6);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void findsTwoWinnersOfOneCondition() {
+    events.add(new Event.Ingest("d", "key3", recipe(3), 2, reply(201, "'version': 3")));
+    assertBroken();
+    events.add(new Event.Ingest("d", "key4", recipe(4), 2, reply(201, "'version': 4")));
+    assertBroken(Promise.NO_LOST_UPDATE);
+  }
+
+  @Test
+  void findsAConditionRefusedThoughItHeld() {
+    events.add(new Event.Ingest("d", "key3", recipe(3), 1, error(409, "VERSION_MISMATCH", false)));
+    assertBroken();
+    events.add(new Event.Ingest("d", "key4", recipe(4), 2, error(409, "VERSION_MISMATCH", false)));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+  }
+
+  @Test
+  void findsRetentionThatKeepsTooMuchOrTooLittle() {
+    events.add(new Event.Retain("d", 2, reply(200, "")));
+    ingest(3, 3);
+    events.add(new Event.Listing("d", reply(200, "'versions': [2, 3]")));
+    assertBroken();
+    events.add(new Event.Listing("d", reply(200, "'versions': [1, 2, 3]")));
+    assertBroken(Promise.FRESH);
+    events.add(new Event.Listing("d", reply(200, "'versions': [3]")));
+    assertBroken(Promise.FRESH, Promise.DURABLE);
+  }
+
+  private void export(long version, int content) {
+    String body =
+        "'version': %d, 'digest': '%s'".formatted(version, Digest.of(new Tree(recipe(content))));
+    events.add(new Event.Export("d", version, reply(200, body)));
+  }
+
+  private void page(int offset, int firstRow) {
+    Table table = new Table(Table.Kind.SORTED, 0);
+    List<List<String>> rows = table.rows(new Tree(recipe(1)));
+    String body =
+        "'version': 1, 'answer': {'offset': %d, 'total': %d, 'rows': %s}"
+            .formatted(offset, rows.size(), rows.subList(firstRow, firstRow + 3));
+    events.add(new Event.Page("d", 1, "table", table, offset, 3, reply(200, body)));
+  }
+
   private void assertBroken(Promise... promises) {
     Verdict verdict = new Verdict();
     Verifier.verify(events, verdict);
@@ -183,7 +250,7 @@ class VerifierTest {
   private void ingest(int content, long version) {
     events.add(
         new Event.Ingest(
-            "d", "key" + content, recipe(content), reply(201, "'version': " + version)));
+            "d", "key" + content, recipe(content), 0, reply(201, "'version': " + version)));
   }
 
   private void query(String id, long version, Reply reply) {
