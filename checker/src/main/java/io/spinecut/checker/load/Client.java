@@ -5,6 +5,7 @@ import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Table;
 import io.spinecut.checker.model.Tree;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
@@ -68,12 +69,53 @@ public final class Client {
             + text.length;
     Reply reply = api.upload(url, upload, "POST", begin, new byte[0]);
     String path = "/" + reply.body().path("upload").asText();
-    if (reply.succeeded() && reply.body().path("state").asText().equals("open")) {
-      reply = api.upload(url, upload, "PUT", path, text);
+    if (isOpen(reply) && reply.body().path("saved").isEmpty() && random.nextBoolean()) {
+      reply = uploadInThirds(upload, path, text);
+    }
+    while (isOpen(reply)) {
+      reply = range(url, upload, path, text, firstGap(reply), text.length);
     }
     return reply.succeeded()
         ? api.upload(url, upload, "POST", path + "/commit", new byte[0])
         : reply;
+  }
+
+  /** The first third, the last and then the middle, each through any coordinator. */
+  private Reply uploadInThirds(Api.Upload upload, String path, byte[] text)
+      throws InterruptedException {
+    int lastThird = text.length * 2 / 3;
+    Reply reply = range(anyUrl(), upload, path, text, 0, text.length / 3);
+    if (isOpen(reply) && reply.body().path("splittable").asBoolean()) {
+      reply = range(anyUrl(), upload, path, text, lastThird, text.length);
+    }
+    if (isOpen(reply) && reply.body().path("saved").size() > 1) {
+      reply =
+          range(
+              anyUrl(),
+              upload,
+              path,
+              text,
+              firstGap(reply),
+              reply.body().at("/saved/1/start").asInt());
+    }
+    return reply;
+  }
+
+  private Reply range(String url, Api.Upload upload, String path, byte[] text, int offset, int stop)
+      throws InterruptedException {
+    String bounds = "?offset=" + offset + (stop < text.length ? "&stop=" + stop : "");
+    return api.upload(
+        url, upload, "PUT", path + bounds, Arrays.copyOfRange(text, offset, text.length));
+  }
+
+  private static boolean isOpen(Reply status) {
+    return status.succeeded() && status.body().path("state").asText().equals("open");
+  }
+
+  private static int firstGap(Reply status) {
+    return status.body().at("/saved/0/start").asInt() == 0
+        ? status.body().at("/saved/0/end").asInt()
+        : 0;
   }
 
   private static Optional<Saved> saved(Api.Upload upload, Reply reply) {

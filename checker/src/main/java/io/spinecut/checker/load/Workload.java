@@ -109,7 +109,7 @@ public final class Workload implements AutoCloseable {
       byte[] text = new Tree(recipe).text();
       api.put(client.anyUrl(), upload, text, random.nextInt(text.length));
     }
-    Optional<Saved> saved = style < 6 ? client.ingest(upload) : client.upload(upload);
+    Optional<Saved> saved = style < 5 ? client.ingest(upload) : client.upload(upload);
     if (saved.isPresent() && document.use() == Use.KEPT) {
       shelf.add(saved.get());
     }
