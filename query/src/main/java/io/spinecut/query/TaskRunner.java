@@ -1,5 +1,10 @@
 package io.spinecut.query;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.function.Supplier;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.query.memory.Heap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.query.engine.Messages;
@@ -48,13 +53,64 @@ public final class TaskRunner {
           .build();
   private final Deque<Scratch> idleScratch = new ConcurrentLinkedDeque<>();
 
+  /** Tasks share the heap, until one finds it full and asks to have it alone. */
+  private final ReadWriteLock heap = new ReentrantReadWriteLock();
+
+  /** The shared bytes, by identity, of calls whose other tasks need not fill the heap again. */
+  private final Cache<byte[], SpinecutException> refused =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
   /**
    * Runs one task of a {@link Superstep}. The result depends on nothing but the bytes and the
-   * chunk's content. Passing the same {@code Chunk} object in later supersteps saves work.
+   * chunk's content. Passing the same {@code Chunk} object in later supersteps saves work. A task that finds
+   * the heap full runs once more, alone, before it is refused.
    *
    * @param cancelled polled between tiles; if it says so, this throws
    */
   public byte[] run(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
+    Supplier<byte[]> task = () -> attempt(shared, chunk, input, cancelled);
+    heap.readLock().lock();
+    try {
+      return task.get();
+    } catch (SpinecutException e) {
+      if (!Heap.isFull(e)) {
+        throw e;
+      }
+    } finally {
+      heap.readLock().unlock();
+    }
+    return runAlone(shared, task);
+  }
+
+  private byte[] runAlone(byte[] shared, Supplier<byte[]> task) {
+    heap.writeLock().lock();
+    try {
+      forget();
+      return task.get();
+    } catch (SpinecutException e) {
+      if (!Heap.isFull(e)) {
+        throw e;
+      }
+      forget();
+      SpinecutException refusal = Heap.blame();
+      refused.put(shared, refusal);
+      throw refusal;
+    } finally {
+      heap.writeLock().unlock();
+    }
+  }
+
+  private void forget() {
+    sweeps.invalidateAll();
+    plans.invalidateAll();
+    idleScratch.clear();
+  }
+
+  private byte[] attempt(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
+    SpinecutException refusal = refused.getIfPresent(shared);
+    if (refusal != null) {
+      throw new SpinecutException(refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
+    }
     Prepared prepared = sweeps.get(ByteBuffer.wrap(shared), _ -> prepare(shared));
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
     Sweep.TileSummaries kept = summaries.computeIfAbsent(chunk, _ -> new Sweep.TileSummaries());

@@ -1,5 +1,8 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.queries.ResultGuard;
+import io.grpc.ClientInterceptors;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.DocumentRoutes;
@@ -39,6 +42,7 @@ final class Coordinator {
 
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
 
+  private final ResultGuard guard = new ResultGuard(Heap::admits);
   private final CatalogView view;
   private final Channels channels;
   private final Dispatcher dispatcher;
@@ -48,7 +52,7 @@ final class Coordinator {
   private Coordinator(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
     view = new CatalogView(catalog);
     channels = parts.add(new Channels(identity));
-    dispatcher = parts.add(new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT));
+    dispatcher = parts.add(new Dispatcher(id -> ClientInterceptors.intercept(channels.get(address(id)), guard), HedgePolicy.DEFAULT));
     Channels transfers = parts.add(Channels.forTransfers(identity));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
@@ -131,6 +135,6 @@ final class Coordinator {
   private Evaluator.Opened open(String queryId, Version version) {
     Manifest manifest = storage.manifests().load(version);
     return new Evaluator.Opened(
-        manifest, dispatcher.executor(queryId, new VersionLocations(view, version, manifest)));
+        manifest, dispatcher.executor(queryId, new VersionLocations(view, version, manifest)), guard);
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import io.spinecut.query.memory.Heap;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
@@ -14,6 +15,9 @@ import java.util.Locale;
 final class AnswerJson {
   /** It leaves room for the statistics within the ledger's limit. */
   static final int MAX_BYTES = 768 << 10;
+
+  /** The most that JSON takes for one character. */
+  private static final long ESCAPE_BYTES = 6;
 
   private static final JsonFactory FACTORY = new JsonFactory();
 
@@ -99,6 +103,7 @@ final class AnswerJson {
   }
 
   private static void writeCell(JsonGenerator json, Answer.Cell cell) throws IOException {
+    Heap.expect(cell instanceof Answer.Atom atom ? ESCAPE_BYTES * atom.text().length() : 1_000);
     switch (cell) {
       case Answer.Atom atom when atom.type() == Answer.Type.EMPTY -> json.writeNull();
       case Answer.Atom atom -> json.writeString(atom.text());

@@ -6,7 +6,7 @@ import io.spinecut.tree.Layout;
 
 /** Gets a version ready for a query. */
 public interface Evaluator {
-  record Opened(Layout layout, ClusterExecutor executor) {}
+  record Opened(Layout layout, ClusterExecutor executor, ResultGuard guard) {}
 
   /** Throws a retryable error if the version's manifest is out of reach. */
   Opened open(String queryId, Version version);

@@ -1,5 +1,6 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Relation;
@@ -208,6 +209,7 @@ public final class NumberMath {
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       BigDecimal value = compute.apply(row);
       if (value != null) {
+        Heap.expect(footprint(value));
         computed[row] = value;
         scale = Math.max(scale, value.scale());
         Bits.set(valid, row);
@@ -223,6 +225,11 @@ public final class NumberMath {
       bound = Math.max(bound, Math.abs(values[row]));
     }
     return Narrow.of(scratch, valid, values, scale, bound);
+  }
+
+  /** About how much memory a number takes. */
+  static long footprint(BigDecimal number) {
+    return 64 + number.unscaledValue().bitLength() / Byte.SIZE;
   }
 
   /** Two narrow columns at one scale. */

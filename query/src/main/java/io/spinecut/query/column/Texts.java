@@ -15,6 +15,9 @@ import java.util.function.UnaryOperator;
  * for the rows that are asked about.
  */
 public abstract class Texts {
+  /** What making a string may take for each character: a builder, its copies, and the UTF-8. */
+  public static final long BYTES_PER_CHARACTER = 12;
+
   protected final Scratch scratch;
 
   protected Texts(Scratch scratch) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.kernel.Scratch;
 import java.math.BigDecimal;
 import java.util.function.IntFunction;
@@ -22,6 +23,7 @@ public final class Wide extends Numbers {
     if (last == null || row != lastRow) {
       last = compute.apply(row);
       lastRow = row;
+      Heap.expect(NumberMath.footprint(last));
     }
     return last;
   }

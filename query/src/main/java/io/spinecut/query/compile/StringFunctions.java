@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
@@ -100,8 +101,13 @@ final class StringFunctions {
     if (growth == 1 && literal != null) {
       return Text.of(body.apply(literal));
     }
+    UnaryOperator<String> guarded =
+        value -> {
+          Heap.expect(Texts.BYTES_PER_CHARACTER * growth * value.length());
+          return body.apply(value);
+        };
     return new Text.Column(
-        Strings.map(name, text.whole(context), body),
+        Strings.map(name, text.whole(context), guarded),
         Mask.NONE,
         growth * text.column().growth(),
         null);

@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.query.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -167,6 +168,8 @@ public final class Scratch {
 
     A lend() {
       if (lent == arrays.size()) {
+        // Even a mask may stand for a column that the tile has just decoded.
+        Heap.expect(16L * capacity);
         arrays.add(maker.apply(capacity));
       }
       return arrays.get(lent++);

@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
 
@@ -31,6 +32,7 @@ public final class Utf8 {
   }
 
   public static byte[] copy(Slice text) {
+    Heap.expect(text.length());
     return Arrays.copyOfRange(text.bytes(), text.start(), text.end());
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
@@ -120,6 +121,7 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
         }
       }
       if (length + value.length() > bytes.length) {
+        Heap.expect(2L * (length + value.length()));
         bytes = Arrays.copyOf(bytes, 2 * (length + value.length()));
       }
       System.arraycopy(value.bytes(), value.start(), bytes, length, value.length());
@@ -136,6 +138,7 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
     if (abridgement instanceof Abridgement.Head(int bytes) && left.length >= bytes) {
       return left;
     }
+    Heap.expect(left.length + right.length);
     byte[] both = Arrays.copyOf(left, left.length + right.length);
     System.arraycopy(right, 0, both, left.length, right.length);
     return abridgement.abridge(Utf8.view(both));

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One value of a field, apart from any tile. The order is empty, NaN, then by type and value. */
 public sealed interface Datum extends Comparable<Datum> {
+  /** About what the objects around one value take. */
+  long OVERHEAD_BYTES = 100;
+
   /** A string, a Boolean, NaN or the empty sequence. */
   record Plain(Type type, String text) implements Datum {
     static final Datum EMPTY = new Plain(Type.EMPTY, "");
@@ -56,6 +59,11 @@ public sealed interface Datum extends Comparable<Datum> {
                   .mapToLong(it -> it.getKey().length() + it.getValue().length())
                   .sum();
     };
+  }
+
+  /** About how much memory it takes. */
+  default long footprint() {
+    return OVERHEAD_BYTES + 2 * characters();
   }
 
   default @Nullable BigDecimal number() {

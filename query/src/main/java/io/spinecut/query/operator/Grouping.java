@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
@@ -222,7 +223,9 @@ public final class Grouping extends Sink<Grouping.Groups> {
     if (totals == null) {
       for (Datum datum : key) {
         groups.characters += datum.characters();
+        Heap.expect(datum.footprint());
       }
+      Heap.expect(Datum.OVERHEAD_BYTES * aggregates.size());
       if (groups.totals.size() == MAX_GROUPS || groups.characters > MAX_KEY_CHARACTERS) {
         throw SpinecutException.invalid(
             "TOO_MANY_GROUPS",

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
@@ -29,6 +30,7 @@ public final class RowFunctions {
     private final List<? extends Operator<?>> arguments;
     private final @Nullable Object[] columns;
     private int row;
+    private long characters;
 
     private Row(Frame frame, List<? extends Operator<?>> arguments) {
       this.frame = frame;
@@ -38,6 +40,7 @@ public final class RowFunctions {
 
     private Row at(int row) {
       this.row = row;
+      characters = 0;
       return this;
     }
 
@@ -51,7 +54,10 @@ public final class RowFunctions {
     }
 
     public String text(int argument) {
-      return ((Texts) column(argument)).get(row);
+      String text = ((Texts) column(argument)).get(row);
+      characters += text.length();
+      Heap.expect(Texts.BYTES_PER_CHARACTER * text.length(), Texts.BYTES_PER_CHARACTER * characters);
+      return text;
     }
 
     /** Null where the argument isn't valid. */

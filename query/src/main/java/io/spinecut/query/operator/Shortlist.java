@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.SpinecutException;
 import java.util.Comparator;
 import java.util.List;
@@ -73,7 +74,9 @@ public final class Shortlist {
 
   void add(Entry entry) {
     if (entries.add(entry)) {
-      characters += entry.characters();
+      long added = entry.characters();
+      characters += added;
+      Heap.expect(2 * added + Datum.OVERHEAD_BYTES * (entry.keys().size() + entry.values().size()));
     }
     while (entries.size() > maxEntries
         || isTooLarge() && characters - entries.last().characters() > maxCharacters) {

@@ -1,5 +1,7 @@
 package io.spinecut.query.plan;
 
+import java.io.DataOutputStream;
+import io.spinecut.query.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compact forms of the values that codecs are made of. */
 public final class Wire {
+  /** About what the objects around a value that has been read take. */
+  private static final long VALUE_BYTES = 100;
+
   private Wire() {}
 
   /** Seven bits a byte, with the sign in the lowest bit. */
@@ -35,12 +40,17 @@ public final class Wire {
   }
 
   public static void writeBytes(DataOutput out, byte[] bytes) throws IOException {
+    // A message's buffer doubles as it grows, and is copied at the end.
+    long written = out instanceof DataOutputStream stream ? stream.size() : 0;
+    Heap.expect(2L * bytes.length, 2 * (written + bytes.length));
     writeLong(out, bytes.length);
     out.write(bytes);
   }
 
   public static byte[] readBytes(DataInput in) throws IOException {
-    byte[] bytes = new byte[readInt(in)];
+    int length = readInt(in);
+    Heap.expect(VALUE_BYTES + length);
+    byte[] bytes = new byte[length];
     in.readFully(bytes);
     return bytes;
   }
@@ -61,6 +71,7 @@ public final class Wire {
   public static BigDecimal readNumber(DataInput in) throws IOException {
     int scale = readInt(in);
     int length = readInt(in);
+    Heap.expect(VALUE_BYTES + length);
     if (length > Long.BYTES) {
       byte[] bytes = new byte[length];
       in.readFully(bytes);

@@ -13,11 +13,6 @@ import org.jspecify.annotations.Nullable;
 public record NodeTest(@Nullable NodeKind kind, @Nullable String name) {
   public static final NodeTest ANY = new NodeTest(null, null);
 
-  /** Whether the name is {@code prefix:*} or {@code *:local}. */
-  public boolean hasWildcard() {
-    return name != null && (name.startsWith("*:") || name.endsWith(":*"));
-  }
-
   public boolean matches(NodeKind nodeKind, String nodeName) {
     return (kind == null || kind == nodeKind) && matchesName(nodeName);
   }

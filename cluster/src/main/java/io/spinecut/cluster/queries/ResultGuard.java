@@ -1,0 +1,88 @@
+package io.spinecut.cluster.queries;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.spinecut.cluster.scheduler.ClusterExecutor;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.SpinecutException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * A superstep's results are held until the last has come. This watches them arrive from the
+ * workers, and when the heap is nearly full it stops the query that has received the most.
+ */
+public final class ResultGuard implements ClientInterceptor {
+  /** A query that has received less is not what filled the heap. */
+  private static final long BLAMELESS_BYTES = 1 << 20;
+
+  private final LongPredicate admits;
+  private final Set<ClusterExecutor> running = ConcurrentHashMap.newKeySet();
+
+  /** {@code admits} says whether there is room for so many more bytes. */
+  public ResultGuard(LongPredicate admits) {
+    this.admits = admits;
+  }
+
+  /** Runs a query that uses this executor. */
+  <T> T watch(ClusterExecutor executor, Supplier<T> query) {
+    running.add(executor);
+    try {
+      return query.get();
+    } catch (SpinecutException e) {
+      throw Heap.isFull(e) && received(executor) > BLAMELESS_BYTES ? Heap.blame() : e;
+    } finally {
+      running.remove(executor);
+    }
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              public void onMessage(R message) {
+                if (message instanceof TaskResults batch) {
+                  makeRoom(batch);
+                }
+                super.onMessage(message);
+              }
+            },
+            headers);
+      }
+    };
+  }
+
+  private void makeRoom(TaskResults batch) {
+    long bytes = 0;
+    for (TaskResults.Result result : batch.getResultsList()) {
+      bytes += result.getOutput().size();
+    }
+    if (bytes > 0 && !admits.test(bytes)) {
+      running.stream()
+          .map(executor -> Map.entry(executor, received(executor)))
+          .max(Comparator.comparingLong(Map.Entry::getValue))
+          .ifPresent(largest -> largest.getKey().stop(Heap.full()));
+    }
+  }
+
+  private static long received(ClusterExecutor executor) {
+    return executor.timeline().stream().mapToLong(SuperstepStats::getSummaryBytes).sum();
+  }
+}

@@ -1,0 +1,88 @@
+package io.spinecut.cluster.queries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.ClientInterceptors;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.ClusterExecutor;
+import io.spinecut.cluster.scheduler.Dispatcher;
+import io.spinecut.cluster.scheduler.HedgePolicy;
+import io.spinecut.cluster.scheduler.Locations;
+import io.spinecut.cluster.scheduler.TaskService;
+import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.query.Superstep;
+import io.spinecut.tree.SpinecutException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ResultGuardTest {
+  private static final int RESULT_BYTES = 100_000;
+
+  @Test
+  void stopsTheQueryThatFillsTheHeapAndNoOther() {
+    AtomicLong room = new AtomicLong(50L * RESULT_BYTES);
+    ResultGuard guard = new ResultGuard(bytes -> room.addAndGet(-bytes) >= 0);
+    try (TaskService worker = new TaskService((_, _, _, _) -> new byte[RESULT_BYTES], 1);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(worker));
+        Channels channels = new Channels(TestIdentity.NODE);
+        Dispatcher dispatcher =
+            new Dispatcher(
+                _ -> ClientInterceptors.intercept(channels.get(server.address()), guard),
+                HedgePolicy.DEFAULT)) {
+      ClusterExecutor small = dispatcher.executor("small", new OneWorker());
+      ClusterExecutor large = dispatcher.executor("large", new OneWorker());
+
+      List<byte[]> results =
+          guard.watch(
+              small,
+              () -> {
+                small.run(superstep(1));
+                assertRefused(guard, large);
+                room.set(Long.MAX_VALUE);
+                return small.run(superstep(2));
+              });
+
+      assertThat(results).hasSize(2);
+    }
+  }
+
+  private static void assertRefused(ResultGuard guard, ClusterExecutor large) {
+    assertThatThrownBy(() -> guard.watch(large, () -> large.run(superstep(200))))
+        .isInstanceOfSatisfying(
+            SpinecutException.class,
+            error -> assertThat(error.code()).isEqualTo("QUERY_OUT_OF_MEMORY"));
+  }
+
+  private static Superstep superstep(int tasks) {
+    return new Superstep(
+        1,
+        new byte[0],
+        IntStream.range(0, tasks).mapToObj(at -> new Superstep.Task(at, new byte[0])).toList());
+  }
+
+  private static final class OneWorker implements Locations {
+    @Override
+    public String upload() {
+      return "upload";
+    }
+
+    @Override
+    public int checksum(int chunk) {
+      return 0;
+    }
+
+    @Override
+    public long cost(int chunk) {
+      return 1;
+    }
+
+    @Override
+    public List<Holder> holders(int chunk) {
+      return List.of(new Holder("w1", 1));
+    }
+  }
+}

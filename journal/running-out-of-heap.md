@@ -1,0 +1,35 @@
+# Refusing a query before the heap runs out
+
+Nodes run with `ExitOnOutOfMemoryError`, and a task whose worker dies goes to the other copies. So one
+query that exhausts a heap could take down every worker that it touches.
+
+## The stated limits didn't prevent it
+
+Each limit bounds one thing, and memory is their product. Four queries inside every limit ended a 128 MB
+process with four threads: 100 products of an attribute in one predicate, 240,000 groups with 20 sums each,
+a `replace` that makes a 250 KB string 250 times as long, and 100,000 sums of 7,800 digits.
+A coordinator also holds every chunk's partial groups or sorted rows until the last has come.
+
+## Options
+
+- **Tighter limits.** They would have to suit the smallest heap with the most threads, and would refuse
+  ordinary queries on a large one. Not built.
+- **Catching `OutOfMemoryError`.** It may strike a network or Raft thread instead. Not built.
+- **Counting each query's bytes.** Every structure needs an exact size and a release, and one that is
+  forgotten still ends the process. Not built.
+- **Looking at the real heap**, which was chosen. Code that grows announces a rough size, and about once
+  for each 512 KB announced, `Heap` reads the old generation's use. Past 85% it collects, and refuses if
+  more than 75% is left.
+
+## Whose fault it is
+
+The task that finds the heap full may be an innocent one. So a worker drops its caches and runs the task
+again, alone. Only if that fails too, and a third of the old generation is free once it has let go, is the
+query refused for good. This also answers a query that fits on one thread but not on eight. A coordinator
+stops the query that has received the most.
+
+## What it costs
+
+`QUERY_OUT_OF_MEMORY` depends on the heap's size and on the cut, unlike every other error of a query. The
+ledger still gives an ID one outcome. Merging partial results as they arrive would let a coordinator
+answer some queries that it now refuses; that isn't built.
