@@ -85,7 +85,8 @@ final class MappedChunks {
       if (mapping.bytes().byteSize() != location.file.length()) {
         throw WorkerStore.corrupt(location.file);
       }
-      return new Mapped(location, mapping, ChunkFile.open(mapping.bytes()), new AtomicInteger(1));
+      Chunk chunk = WorkerStore.readMapping(() -> ChunkFile.open(mapping.bytes()));
+      return new Mapped(location, mapping, chunk, new AtomicInteger(1));
     } catch (RuntimeException e) {
       mapping.close();
       store.check(location.holding, location.file, _ -> {});

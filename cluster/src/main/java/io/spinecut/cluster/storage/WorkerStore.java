@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import java.util.function.Supplier;
 import static io.spinecut.tree.SpinecutException.Kind.CORRUPT;
 import static io.spinecut.tree.SpinecutException.Kind.UNAVAILABLE;
 
@@ -294,12 +295,24 @@ public final class WorkerStore implements AutoCloseable {
   /** Maps a file for a reader that checks what it reads. If that fails, the file is set aside. */
   public <T> T withMapped(Holding holding, FileName file, Function<MemorySegment, T> reader) {
     try (Disk.Mapping mapping = map(holding, file)) {
-      return reader.apply(mapping.bytes());
+      return readMapping(() -> reader.apply(mapping.bytes()));
     } catch (SpinecutException e) {
       if (e.kind() == CORRUPT) {
         check(holding, file, _ -> {});
       }
       throw e;
+    }
+  }
+
+  /**
+   * Runs code that reads a mapped file. If the file has shrunk or its disk has failed, compiled code
+   * raises the error only some time after the read, so it is caught here, around the whole reader.
+   */
+  public static <T> T readMapping(Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (InternalError e) {
+      throw new SpinecutException(CORRUPT, "CORRUPT_COPY", "a mapped file can't be read: " + e, e);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.spinecut.cluster.storage;
 
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.lang.foreign.ValueLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +63,22 @@ final class WorkerStoreTest {
     assertThat(read(chunk)).isPositive();
     reader.close();
     assertThatThrownBy(() -> read(chunk)).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aFileThatShrinksUnderItsMappingIsSetAside() {
+    Path file = dir.resolve("holdings/ab-2-0/" + name);
+    assertRefused(
+        "CORRUPT_COPY",
+        () ->
+            store.withMapped(
+                target.getHolding(),
+                name,
+                bytes -> {
+                  assertThatCode(() -> Files.write(file, new byte[0])).doesNotThrowAnyException();
+                  return Arrays.toString(bytes.toArray(ValueLayout.JAVA_BYTE));
+                }));
+    assertThat(store.corruptCopies()).isEqualTo(1);
   }
 
   @Test
