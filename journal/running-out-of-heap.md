@@ -18,8 +18,8 @@ A coordinator also holds every chunk's partial groups or sorted rows until the l
 - **Counting each query's bytes.** Every structure needs an exact size and a release, and one that is
   forgotten still ends the process. Not built.
 - **Looking at the real heap**, which was chosen. Code that grows announces a rough size, and about once
-  for each 512 KB announced, `Heap` reads the old generation's use. Past 85% it collects, and refuses if
-  more than 75% is left.
+  for each 512 KB announced, `Heap` reads the old generation's use. Past 90% it collects, and refuses if
+  more than 82% is still in use. That leaves queries room beside an ingest that has taken its whole budget.
 
 ## Whose fault it is
 

@@ -1,18 +1,15 @@
 package io.spinecut.query;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.function.Supplier;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.query.memory.Heap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Sweep;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.SpinecutException;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +20,10 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Runs tasks on a worker. One instance serves every thread; all that it keeps is a cache. */
 public final class TaskRunner {
@@ -62,8 +62,8 @@ public final class TaskRunner {
 
   /**
    * Runs one task of a {@link Superstep}. The result depends on nothing but the bytes and the
-   * chunk's content. Passing the same {@code Chunk} object in later supersteps saves work. A task that finds
-   * the heap full runs once more, alone, before it is refused.
+   * chunk's content. Passing the same {@code Chunk} object in later supersteps saves work. A task
+   * that finds the heap full runs once more, alone, before it is refused.
    *
    * @param cancelled polled between tiles; if it says so, this throws
    */
@@ -109,7 +109,8 @@ public final class TaskRunner {
   private byte[] attempt(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
     SpinecutException refusal = refused.getIfPresent(shared);
     if (refusal != null) {
-      throw new SpinecutException(refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
+      throw new SpinecutException(
+          refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
     }
     Prepared prepared = sweeps.get(ByteBuffer.wrap(shared), _ -> prepare(shared));
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;

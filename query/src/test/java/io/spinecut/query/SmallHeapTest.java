@@ -18,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Queries within every stated limit, in a process that has a small heap and dies if it runs out. */
+/**
+ * Queries within every stated limit, in a process that has a small heap and dies if it runs out.
+ */
 public class SmallHeapTest {
   private static final String REFUSED = "QUERY_OUT_OF_MEMORY";
 
@@ -65,26 +67,44 @@ public class SmallHeapTest {
       case "operators" -> run(source, 100_000, small, products(300));
       case "fits-alone" -> run(source, 400_000, small, products(60));
       case "groups" ->
-          run(source, 240_000, small,
+          run(
+              source,
+              240_000,
+              small,
               "for $a in //a group by $w := number($a/@w) return [$w, "
-                  + list(30, ", ", at -> "sum($a/(@w + " + at + "))") + "]");
+                  + list(30, ", ", at -> "sum($a/(@w + " + at + "))")
+                  + "]");
       case "strings" ->
-          run(source, 100, at -> "<a w='1'>" + (at % 10 + "x").repeat(100_000) + "</a>",
+          run(
+              source,
+              100,
+              at -> "<a w='1'>" + (at % 10 + "x").repeat(100_000) + "</a>",
               list(30, " + ", at -> "count(//*[not(@w = " + at + ")][lower-case(.) = 'y'])"));
       case "long-string" ->
-          run(source, 2, _ -> "<a>" + "x".repeat(250_000) + "</a>",
+          run(
+              source,
+              2,
+              _ -> "<a>" + "x".repeat(250_000) + "</a>",
               "count(//a[string-length(replace(., 'x', '" + "\u20ac".repeat(250) + "')) > 5])");
       case "digits" ->
-          run(source, 100_000, small,
+          run(
+              source,
+              100_000,
+              small,
               "for $a in //a group by $w := number($a/@w) return [$w, "
-                  + list(8, ", ", at -> "sum($a/(@w * " + "9".repeat(390) + at + "))") + "]");
+                  + list(8, ", ", at -> "sum($a/(@w * " + "9".repeat(390) + at + "))")
+                  + "]");
       default -> throw new IllegalArgumentException(arguments[0]);
     }
   }
 
   private static String products(int count) {
-    return "count(//a[" + list(count / 20, " and ", group ->
-        "(" + list(20, " + ", at -> "@w*@w*" + (20 * group + at + 2)) + ") >= 0") + "])";
+    return "count(//a["
+        + list(
+            count / 20,
+            " and ",
+            group -> "(" + list(20, " + ", at -> "@w*@w*" + (20 * group + at + 2)) + ") >= 0")
+        + "])";
   }
 
   private static String list(int count, String separator, IntFunction<String> item) {
@@ -107,7 +127,8 @@ public class SmallHeapTest {
       for (String text : new String[] {query, "count(/r)"}) {
         try {
           Answer answer = Query.parse(text).run(document.manifest(), Page.FIRST, executor).answer();
-          System.out.println(answer instanceof Answer.Scalar scalar ? scalar.value().text() : "a table");
+          System.out.println(
+              answer instanceof Answer.Scalar scalar ? scalar.value().text() : "a table");
         } catch (SpinecutException e) {
           System.out.println(e.getMessage() + "\n" + e.code());
         }

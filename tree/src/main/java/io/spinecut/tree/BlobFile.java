@@ -43,7 +43,8 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
 
   /**
    * All reading goes through here. A copy from a mapping whose file has shrunk or whose disk has
-   * failed throws, where a checksum taken in place would bring the process down. Once compiled, it returns instead, and an {@link InternalError} follows a little later.
+   * failed throws, where a checksum taken in place would bring the process down. Once compiled, it
+   * returns instead, and an {@link InternalError} follows a little later.
    */
   void copy(long offset, byte[] into, int length) {
     if (offset + length > bytes.byteSize()) {

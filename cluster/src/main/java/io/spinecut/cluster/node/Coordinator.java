@@ -1,8 +1,6 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.queries.ResultGuard;
 import io.grpc.ClientInterceptors;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.DocumentRoutes;
@@ -17,6 +15,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.queries.ResultGuard;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.Dispatcher;
@@ -28,6 +27,7 @@ import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Chore;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Manifest;
 import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
@@ -52,7 +52,11 @@ final class Coordinator {
   private Coordinator(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
     view = new CatalogView(catalog);
     channels = parts.add(new Channels(identity));
-    dispatcher = parts.add(new Dispatcher(id -> ClientInterceptors.intercept(channels.get(address(id)), guard), HedgePolicy.DEFAULT));
+    dispatcher =
+        parts.add(
+            new Dispatcher(
+                id -> ClientInterceptors.intercept(channels.get(address(id)), guard),
+                HedgePolicy.DEFAULT));
     Channels transfers = parts.add(Channels.forTransfers(identity));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
@@ -135,6 +139,8 @@ final class Coordinator {
   private Evaluator.Opened open(String queryId, Version version) {
     Manifest manifest = storage.manifests().load(version);
     return new Evaluator.Opened(
-        manifest, dispatcher.executor(queryId, new VersionLocations(view, version, manifest)), guard);
+        manifest,
+        dispatcher.executor(queryId, new VersionLocations(view, version, manifest)),
+        guard);
   }
 }

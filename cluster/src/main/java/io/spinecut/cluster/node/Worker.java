@@ -54,7 +54,8 @@ final class Worker {
     TaskRunner runner = new TaskRunner();
     return (upload, task, shared, cancelled) -> {
       try (OpenChunk copy = open(store, upload, task)) {
-        return WorkerStore.readMapping(() -> runner.run(shared, copy.chunk(), task.getInput().toByteArray(), cancelled));
+        return WorkerStore.readMapping(
+            () -> runner.run(shared, copy.chunk(), task.getInput().toByteArray(), cancelled));
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {
           // The check reads the whole file, and the task must not wait for it.

@@ -1,10 +1,10 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.query.memory.Heap;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.spinecut.query.Answer;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

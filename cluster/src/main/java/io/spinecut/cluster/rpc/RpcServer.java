@@ -30,8 +30,11 @@ public final class RpcServer implements AutoCloseable {
    */
   public interface NonBlocking {}
 
-  /** The largest message that a node takes. It is copied a few times before anything can refuse it. */
-  public static final int MAX_MESSAGE_BYTES = (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+  /**
+   * The largest message that a node takes. It is copied a few times before anything can refuse it.
+   */
+  public static final int MAX_MESSAGE_BYTES =
+      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   static final int MAX_METADATA_BYTES = 32 << 10;
 

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.storage;
 
-import java.util.function.Supplier;
 import static io.spinecut.tree.SpinecutException.Kind.CORRUPT;
 import static io.spinecut.tree.SpinecutException.Kind.UNAVAILABLE;
 
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -305,8 +305,9 @@ public final class WorkerStore implements AutoCloseable {
   }
 
   /**
-   * Runs code that reads a mapped file. If the file has shrunk or its disk has failed, compiled code
-   * raises the error only some time after the read, so it is caught here, around the whole reader.
+   * Runs code that reads a mapped file. If the file has shrunk or its disk has failed, compiled
+   * code raises the error only some time after the read, so it is caught here, around the whole
+   * reader.
    */
   public static <T> T readMapping(Supplier<T> reader) {
     try {

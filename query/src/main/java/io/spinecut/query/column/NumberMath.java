@@ -1,10 +1,10 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -229,7 +229,7 @@ public final class NumberMath {
 
   /** About how much memory a number takes. */
   static long footprint(BigDecimal number) {
-    return 64 + number.unscaledValue().bitLength() / Byte.SIZE;
+    return 64L + number.unscaledValue().bitLength() / Byte.SIZE;
   }
 
   /** Two narrow columns at one scale. */

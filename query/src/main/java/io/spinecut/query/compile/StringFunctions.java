@@ -1,10 +1,10 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.Abridging;
 import io.spinecut.query.operator.Listing;

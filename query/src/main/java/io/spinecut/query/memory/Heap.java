@@ -26,10 +26,12 @@ public final class Heap {
 
   private static final long CAPACITY = OLD.getUsage().getMax();
 
-  /** The gap between the two keeps a heap just under the limit from being collected again and again. */
-  private static final long COLLECT_AT = CAPACITY / 100 * 85;
+  /**
+   * The gap between the two keeps a heap just under the limit from being collected again and again.
+   */
+  private static final long COLLECT_AT = share(90, 83);
 
-  private static final long LIMIT = CAPACITY / 100 * 75;
+  private static final long LIMIT = share(82, 75);
 
   private Heap() {}
 
@@ -69,8 +71,14 @@ public final class Heap {
         ? full()
         : SpinecutException.invalid(
             "QUERY_OUT_OF_MEMORY",
-            ("the query needs more memory than a heap of " + (Runtime.getRuntime().maxMemory() >> 20))
+            ("the query needs more memory than a heap of "
+                    + (Runtime.getRuntime().maxMemory() >> 20))
                 + " MB has; filter first, ask for fewer groups, rows or columns, or raise the heap");
+  }
+
+  /** Where the old generation is only a part of the heap, the rest is a margin already. */
+  private static long share(int percentOfOld, int percentOfHeap) {
+    return Math.min(CAPACITY / 100 * percentOfOld, Runtime.getRuntime().maxMemory() / 100 * percentOfHeap);
   }
 
   /** Sampling needs no state that threads would share. */

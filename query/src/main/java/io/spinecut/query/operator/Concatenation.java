@@ -1,6 +1,5 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
@@ -8,6 +7,7 @@ import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;

@@ -1,12 +1,12 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;

@@ -1,10 +1,10 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -56,7 +56,8 @@ public final class RowFunctions {
     public String text(int argument) {
       String text = ((Texts) column(argument)).get(row);
       characters += text.length();
-      Heap.expect(Texts.BYTES_PER_CHARACTER * text.length(), Texts.BYTES_PER_CHARACTER * characters);
+      Heap.expect(
+          Texts.BYTES_PER_CHARACTER * text.length(), Texts.BYTES_PER_CHARACTER * characters);
       return text;
     }
 

@@ -1,6 +1,7 @@
 package io.spinecut.query.plan;
 
 import io.spinecut.query.memory.Heap;
+
 /**
  * All that a part needs to know about the rest of the document, as two summaries.
  *

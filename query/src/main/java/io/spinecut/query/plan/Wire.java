@@ -1,9 +1,9 @@
 package io.spinecut.query.plan;
 
-import java.io.DataOutputStream;
 import io.spinecut.query.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
