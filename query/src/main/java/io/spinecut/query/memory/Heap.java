@@ -78,7 +78,8 @@ public final class Heap {
 
   /** Where the old generation is only a part of the heap, the rest is a margin already. */
   private static long share(int percentOfOld, int percentOfHeap) {
-    return Math.min(CAPACITY / 100 * percentOfOld, Runtime.getRuntime().maxMemory() / 100 * percentOfHeap);
+    return Math.min(
+        CAPACITY / 100 * percentOfOld, Runtime.getRuntime().maxMemory() / 100 * percentOfHeap);
   }
 
   /** Sampling needs no state that threads would share. */
