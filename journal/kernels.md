@@ -56,6 +56,23 @@ differential test needed 10,000 cases to find it.
 every vector, and was 22% of a profile while passing all tests. A flat loop with a blend fixed it. After a
 change to a kernel, look at the allocation profile.
 
+## Third round: the classes that set the p99
+
+Fold kernels now leave out the cells that are 0 or 1 on a whole tile, and a sum over every row has a loop
+with no list of rows. Side by side, twice, in CPU ms a GB of XML:
+
+| | Balanced Q3, Q5, Q6 | Caterpillar Q3, Q5, Q6 |
+|---|---|---|
+| before | 390, 349, 461 and 391, 490, 459 | 242, 452, 475 and 227, 481, 548 |
+| after | 257, 334, 331 and 259, 297, 471 | 221, 303, 391 and 214, 343, 453 |
+
+JSON didn't move. With `-XX:UseAVX=2` nothing fell off a cliff: the XML caterpillar took 179, 144, 318, 232, 478
+and 528 for Q1 to Q6.
+
+None of this is enough for the busy hour at 1 GB a core. Four queries a second leave each 250 ms a GB before
+the queue grows without end, and the mix costs more than that. We did that sum for the p99 of one query, and
+not for the load, until the benchmark showed it.
+
 ## Tile size
 
 We suspected that five columns of 32,768 longs overflow a core's 1 MB cache. Smaller tiles gained nothing
