@@ -7,7 +7,72 @@ A fold needs both sides of each such node. The published algorithm ships one sid
 traffic in proportion to depth. Which opens meet which closes doesn't depend on the query, so ingest does it once.
 
 An early probe, an executable model, moved 0% of a chain's nodes, 10% of a comb's, 33% of a caterpillar's and 35% of a
-balanced tree's. The exchange per query wasn't built here, so there is no timing against it.
+balanced tree's.
+
+## Against exchanging runs in every query
+
+![Time and traffic against depth](../docs/images/designs-against-depth.svg)
+
+`./spinecut bench designs pairing --items 300000000 --depths 1000,100000,1000000,10000000,0` runs three designs on the same
+plain columns with the same hand-written loops, so that only the exchange differs, and Spinecut's engine beside them:
+
+- **Paired:** a run and its partner are in one place, and one loop goes over both.
+- **Published:** chunks stay contiguous. Each close run sends one value a level to its opens. This is our reconstruction,
+  since we had only the papers' abstracts, and it is tuned: values are bit-packed (1 bit a level for Q1, 13 for Q3), bare
+  closes send nothing, every row is read once, and the matching is given to it for nothing.
+- **Merger:** both runs send their values to the coordinator, which joins them.
+
+**All of it ran on one thread**, on a busy 32-core AMD EPYC VM. Messages are packed and unpacked but never sent, so the
+rivals' network time and the published design's extra round aren't counted. A cell is the workers' CPU ms + the serial CPU
+ms, and the bytes shipped, as medians of three checked queries. Documents have 300 million elements in about 500 chunks.
+
+| Q3 | Depth | Spinecut | Paired | Published | Merger |
+|---|---|---|---|---|---|
+| chain | 10³ | 1,083 + 8, 28 KB | 625 + 0, 17 KB | 636 + 0, 50 KB | 706 + 1, 597 KB |
+| chain | 10⁶ | 1,374 + 8, 18 KB | 669 + 0, 17 KB | 932 + 0, 582 KB | 1,265 + 395, 476 MB |
+| chain | 3 × 10⁸ | 1,364 + 11, 24 KB | 649 + 1, 17 KB | 682 + 0, 20 KB | 1,349 + 365, 659 MB |
+| caterpillar | 10³ | 1,062 + 10, 24 KB | 418 + 1, 15 KB | 477 + 1, 433 KB | 443 + 1, 905 KB |
+| caterpillar | 10⁶ | 952 + 7, 24 KB | 434 + 0, 15 KB | 967 + 0, 143 MB | 998 + 213, 340 MB |
+| caterpillar | 10⁸ | 1,006 + 12, 28 KB | 502 + 1, 15 KB | 930 + 0, 160 MB | 954 + 272, 380 MB |
+| left comb | 10³ | 1,134 + 10, 25 KB | 450 + 0, 15 KB | 426 + 0, 439 KB | 424 + 1, 932 KB |
+| left comb | 10⁶ | 1,067 + 10, 22 KB | 548 + 0, 15 KB | 853 + 0, 203 MB | 1,006 + 441, 482 MB |
+| left comb | 1.5 × 10⁸ | 1,442 + 16, 27 KB | 420 + 1, 15 KB | 1,187 + 0, 241 MB | 1,205 + 377, 570 MB |
+| left comb, twice the size | 3 × 10⁸ | 2,325 + 11, 55 KB | 1,132 + 1, 31 KB | 2,207 + 1, 481 MB | 2,062 + 806, 1,139 MB |
+
+| Q1 | Depth | Spinecut | Paired | Published | Merger |
+|---|---|---|---|---|---|
+| chain | 10³ | 630 + 6, 19 KB | 769 + 1, 17 KB | 776 + 1, 24 KB | 1,044 + 1, 68 KB |
+| chain | 3 × 10⁸ | 603 + 9, 15 KB | 937 + 1, 17 KB | 864 + 1, 20 KB | 1,216 + 149, 39 MB |
+| caterpillar | 10³ | 596 + 8, 17 KB | 683 + 1, 15 KB | 732 + 1, 53 KB | 744 + 1, 91 KB |
+| caterpillar | 10⁸ | 615 + 10, 18 KB | 841 + 1, 15 KB | 975 + 0, 13 MB | 1,114 + 121, 26 MB |
+| left comb | 10³ | 597 + 10, 17 KB | 1,342 + 0, 15 KB | 1,349 + 1, 55 KB | 1,349 + 1, 95 KB |
+| left comb | 1.5 × 10⁸ | 402 + 7, 17 KB | 703 + 1, 15 KB | 1,016 + 0, 19 MB | 1,331 + 142, 39 MB |
+| left comb, twice the size | 3 × 10⁸ | 950 + 9, 36 KB | 1,243 + 1, 31 KB | 2,213 + 1, 39 MB | 2,326 + 287, 77 MB |
+
+Times compare only within a row: the same loop varied by up to two times between documents. A caterpillar of depth 3 × 10⁸
+didn't fit in the memory that we had. JSON and the other queries weren't measured.
+
+- **Traffic is the real difference.** Paired, it is 30 to 60 bytes a chunk at any depth. The published exchange ships 6% of a
+  deep comb's source in every Q3, which by proportion is 58 GB a terabyte. It stops growing once a spine outgrows a chunk.
+- **CPU differs less than we expected.** On the deepest combs and caterpillars the exchange costs 1.6 to 2.8 times the paired loop
+  on Q3 and 1.2 to 1.8 on Q1, over this run and a later one. At depth 10³, or on one bare chain, pairing gains nothing.
+- **The merger doesn't scale.** A tenth to over a quarter of its work is serial, so no cluster speeds it up more than 4 to 10 times.
+- **Our engine's generality costs as much as the exchange does.** On Q3 the hand-written published design took less CPU than
+  the engine, which also decodes and checks its chunks. After the change in [generated-code.md](generated-code.md), the engine
+  took 806 ms against its 1,048 on the deepest caterpillar, 1,084 against 1,159 on the comb and 1,051 against 671 on the
+  chain. The plot and the tables are from before that change. The engine's serial part includes compiling the query.
+
+The same command times Spinecut's real ingest of those documents, in CPU seconds to tokenize + to move and seal:
+
+| About 4 GB of XML | Depth 10³ | Deepest, runs as rows | Deepest, runs as columns (today) | Moved today, of 604 MB stored |
+|---|---|---|---|---|
+| chain | 26 + 0.4 | 56 + 29 | 31 + 20 | 119 MB |
+| left comb | 24 + 0.4 | 45 + 19 | 34 + 18 | 361 MB |
+| caterpillar | 23 + 0.4 | 47 + 18 | 33 + 16 | 300 MB |
+
+So pairing at most doubles a deep ingest; we didn't build an ingest without it, and take the shallow one as its cost. A comb or
+caterpillar repays the bytes in 2 runs of Q3 or about 20 of Q1, and the CPU in about 60 or 130. A bare chain never repays it.
+Documents are stored once and asked about all day, and it is the query that someone waits for, so pairing stays.
 
 ## Decisions
 

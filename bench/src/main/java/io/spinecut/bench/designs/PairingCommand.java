@@ -27,7 +27,7 @@ final class PairingCommand extends BaseCommand {
   @Option(
       names = "--items",
       paramLabel = "N",
-      description = "Of each document; each takes about 15 bytes of heap. Default: 30000000.")
+      description = "Of each document; each takes about 16 bytes of heap. Default: 30000000.")
   private long items = 30_000_000;
 
   @Option(

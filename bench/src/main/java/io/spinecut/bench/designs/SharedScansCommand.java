@@ -1,5 +1,7 @@
 package io.spinecut.bench.designs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.bench.load.Arrival;
 import io.spinecut.bench.load.StandardHour;
 import io.spinecut.cli.Terminal;
@@ -26,7 +28,7 @@ import picocli.CommandLine.Option;
     description = "Play the busy hour and its burst on one core, with and without shared scans.",
     footer = "  spinecut bench designs shared-scans --core-megabytes 1000,250")
 final class SharedScansCommand extends BaseCommand {
-  private static final int WARM_UP_QUERIES = 300;
+  private static final int WARM_UP_QUERIES = 150;
 
   @Option(
       names = "--megabytes",
@@ -61,24 +63,50 @@ final class SharedScansCommand extends BaseCommand {
     List<LocalDocument> documents = new ArrayList<>();
     try {
       Map<Specimen, SharedScan> scans = new LinkedHashMap<>();
+      Map<Specimen, Engine> engines = new LinkedHashMap<>();
       for (SyntheticDocument source : StandardHour.documents(megabytes * 1_000_000L, seed)) {
         IngestOptions options = IngestOptions.of(Format.parse(source.notation().toString()));
-        documents.add(LocalIngest.onDisk(source.open(0, 1), options));
-        scans.put(
-            new Specimen(source.shape().toString(), source),
-            new SharedScan(
-                new TileLayout(documents.getLast().manifest(), documents.getLast().chunks())));
+        LocalDocument document = LocalIngest.onDisk(source.open(0, 1), options);
+        documents.add(document);
+        Specimen specimen = new Specimen(source.shape().toString(), source);
+        scans.put(specimen, new SharedScan(new TileLayout(document.manifest(), document.chunks())));
+        engines.put(specimen, new Engine(document.manifest(), document.chunks()));
       }
+      calibrate(scans, engines);
       compare(scans);
     } finally {
       documents.forEach(LocalDocument::close);
     }
   }
 
+  /**
+   * Warms up, and shows what a task for each tile adds to the engine's usual task for each chunk.
+   */
+  private void calibrate(Map<Specimen, SharedScan> scans, Map<Specimen, Engine> engines)
+      throws IOException {
+    List<Arrival> arrivals = StandardHour.arrivals(List.copyOf(scans.keySet()), seed);
+    double byChunk = 0;
+    double byTile = 0;
+    for (int at = 0; at < 2 * WARM_UP_QUERIES; at++) {
+      Arrival arrival = arrivals.get(at);
+      int counted = at < WARM_UP_QUERIES ? 0 : 1;
+      byChunk +=
+          counted
+              * requireNonNull(engines.get(arrival.specimen()))
+                  .measure(arrival.query())
+                  .workerMillis();
+      byTile +=
+          counted * requireNonNull(scans.get(arrival.specimen())).run(List.of(arrival.query()))[0];
+    }
+    terminal.println(
+        String.format(
+            Locale.ROOT,
+            "A task for each tile costs %.2f times a task for each chunk.",
+            byTile / byChunk));
+  }
+
   private void compare(Map<Specimen, SharedScan> scans) throws IOException {
     List<Specimen> specimens = List.copyOf(scans.keySet());
-    List<Arrival> warmUp = StandardHour.arrivals(specimens, seed).subList(0, WARM_UP_QUERIES);
-    alternate(List.of(new Replay(scans, warmUp, 1, 1)));
     for (int round = 0; round < shares.size(); round++) {
       List<Arrival> arrivals = StandardHour.arrivals(specimens, seed + 1 + round);
       double scale = (double) shares.get(round) / megabytes;
