@@ -95,8 +95,12 @@ record Words(Textual source, Pattern separator) implements Value {
             name(relation.name()),
             List.of(Atoms.text(source).whole(context), Atoms.text(other).whole(context)),
             row -> {
+              String text = row.text(0);
+              if (relation == Relation.EQUAL && !text.contains(row.text(1))) {
+                return false;
+              }
               Slice value = Slice.of(row.text(1));
-              return split(row.text(0)).stream()
+              return split(text).stream()
                   .anyMatch(part -> relation.holds(Utf8.compare(Slice.of(part), value)));
             });
     return other.present().and(Mask.of(holds));
