@@ -36,6 +36,8 @@
 //*/count(* ! ..) (: => 3; 3; 2; 0; 1; 1; 0; 0; 0; 2; 0; 1; 0; 0 :)
 //*/max(ancestor::a/*//b/@w) (: => 7; 7; 7; 7; 7; 7; 7 :)
 //*/count(ancestor::a/*//b) (: => error AMBIGUOUS_PATH :)
+//*/count(a//(a | .//descendant::b)) (: => error AMBIGUOUS_PATH :)
+min(//b/count(a//(b[1] | c//.//a))) (: => error AMBIGUOUS_PATH :)
 
 (: Positions :)
 //*[1]/string(@w) (: => 1; 2; 3; 4; 6; 7; 11; 13 :)

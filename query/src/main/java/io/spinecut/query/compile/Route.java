@@ -229,7 +229,9 @@ record Route(List<Link> links) {
               .map(branch -> branch.spread(gather, values))
               .reduce(gather::join)
               .orElseThrow();
-      case Pick _, Descend _ -> throw new IllegalStateException("can't spread over " + link);
+      // A route that was already rewritten to count each node once can't be rewritten again.
+      case Descend _ -> throw Refusal.ambiguousPath();
+      case Pick _ -> throw new IllegalStateException("can't spread over " + link);
     };
   }
 

@@ -173,12 +173,7 @@ final class Sequences {
   private static <T> T along(Nodes nodes, Gather<T> gather, T values) {
     Route route = gather.counts() ? Counting.once(nodes.route()) : nodes.route();
     if (route == null) {
-      throw new Refusal(
-          "AMBIGUOUS_PATH",
-          "this path can reach one node in several ways, so adding along it could count the node"
-              + " twice. End it with one step and put the rest in a predicate, as in"
-              + " descendant::*[b] for descendant::b/.., or go on from one node, as in"
-              + " ancestor::a[1]/b//c. min, max and exists take any path");
+      throw Refusal.ambiguousPath();
     }
     return route.backward(gather, values);
   }
