@@ -8,6 +8,7 @@ import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
 import io.spinecut.bench.scale.FullSizeCommand;
+import io.spinecut.bench.scale.ModelCommand;
 import io.spinecut.bench.tree.ChunksCommand;
 import io.spinecut.cli.Execution;
 import io.spinecut.cli.Terminal;
@@ -30,6 +31,7 @@ public final class Bench {
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
+            .addSubcommand("model", new ModelCommand(terminal))
             .addSubcommand("designs", DesignsCommand.of(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));
