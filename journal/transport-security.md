@@ -27,11 +27,40 @@ over all nine processes. The first round includes the JIT's work.
 | A query on a tiny document, median of 300, ms | 22, 32, 23, 21 | 28, 25, 24, 22 |
 
 After the first round, TLS adds 6 to 14% to ingest's CPU. For queries the difference is lost in the noise.
-These are queries one at a time: the busy hour itself was not run both ways, and TLS on the API was not
-measured. So mutual TLS is always on.
+These are queries one at a time: the busy hour itself was not run with and without mutual TLS. So mutual
+TLS is always on.
 
 The tiny query is slow either way, against a goal of 10 ms. In other runs its superstep took about 3 ms, and
 most of the rest was its two catalog writes. The work now overlaps the first of them.
+
+## TLS on the API
+
+[Security](../docs/security.md#the-cost-of-tls-on-the-api) has the method and the last runs. These came
+before them on the same processes, which had `warmup = off`. Each pair of runs swapped which side went first.
+
+| | HTTP | HTTPS |
+|---|---|---|
+| Ingest of 500 MB, s | 11.7, 4.7, 4.1 | 7.9, 5.9, 4.6 |
+| coordinator's CPU, s | 10.4, 4.9, 3.4 | 12.2, 5.4, 3.7 |
+| Busy hour with `--no-reingest`, median wait, ms | 44, 27, 28, 22 | 41, 35, 25, 22 |
+| p99, ms | 161, 62, 162, 57 | 98, 93, 88, 62 |
+| coordinator's CPU, s | 15.3, 8.3, 7.4, 6.2 | 15.8, 10.1, 7.9, 6.5 |
+
+The coordinator's CPU fell with every run, by more than the two sides differed, so we repeated the ingests
+at the end. That mattered: here TLS seems to add about a tenth to an upload's CPU on the coordinator, and
+once warm it adds about half. The client pays more than the coordinator, 2.6 s against 0.9 s for 500 MB. It is
+a new JVM each time, and we did not separate its start from its cost for each byte.
+
+## The guide, tried
+
+We followed [the deployment guide](../docs/deployment.md) from the release archive, in five network
+namespaces on one bridge, with a client in a sixth. Each had a catalog node and a worker, run by a user other
+than root. Over HTTPS, `status` showed five voters and five machines, a 10 MB document was stored with three
+copies, and a new `read` token got the same answer as `eval` and was refused `rm`.
+
+The trial used scratch folders, an existing user, 512 MB heaps, `warmup = off` and a `machine` for each
+namespace. We started the unit's command by hand: the unit passes `systemd-analyze verify`, but systemd did
+not run it. The trial stopped before the guide's sections on growing and upgrading.
 
 ## One certificate, and no host names
 
