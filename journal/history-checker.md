@@ -76,6 +76,21 @@ and each task had one result.
 The fourth gives the answers that a stale leader would, but was planted in the ledger and not in the path to a deposed leader. The
 third shows a limit of the names: lost data looks like an error that stays retryable, so it is reported as a failure to recover.
 
+## The second check
+
+A second model, which had written neither the cluster nor the checker, listed the promises afresh and added five that the load never
+touched. `VerifierTest` spoils a history for each of the first four; no bug was planted in the cluster for them.
+
+| Added | Judged by | Why so |
+|---|---|---|
+| Pages of plain, sorted and grouped tables | the rows at that offset, and the total | a later page is computed again, perhaps by another coordinator |
+| Exports | a digest of the source | a truncated reply must never look whole; the digest keeps the history small |
+| `If-Match` | no acknowledged version between the condition and the result; a refusal needs a newer version | both halves of a compare-and-set can fail |
+| Retention | bounds on how many newer versions existed at the time | it removes versions without a request to record |
+| Ranges sent out of order | the answers and exports of the version | ranges are joined from guesses about where a token starts |
+
+No rule was relaxed. One became stricter: an ingest refused with `VERSION_MISMATCH` can't account for a version that nobody was told of.
+
 ## The short run
 
 `ShortRunTest` took 61 s on a busy 32-core AMD EPYC VM, and the same run 122 s as an unprivileged user on two cores of a smaller VM.
