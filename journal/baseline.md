@@ -27,7 +27,9 @@ sequential evaluator's.
 | caterpillar | 425 (38) | 310 (40) | 847 (57) | 228 (40) | 1,310 (81) |
 
 The worst deep shape took 1.07 times the balanced time. Counting all 32 cores as ours, Q1, Q2 and Q4 ran at
-168 to 409 million nodes a second a core, and Q3 at 110 to 116, short of the 150 that we wanted by then.
+168 to 409 million nodes a second a core, and Q3 at 110 to 116, short of the 150 that we wanted by then. The same run on a quieter host and a
+later commit gave Q3 313 to 347 ([performance](../docs/performance.md#20-gb-on-64-workers)); we didn't separate the
+load's share of that from the kernels'.
 
 The very first query took 14 s, and the first of other classes up to 5.7 s: 64 JVMs were compiling the same
 loops at once on a host with no core to spare. [docs/performance.md](../docs/performance.md) and
