@@ -84,7 +84,8 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
           throw new IOException("Too few voters can vouch for their disks");
         }
       }
-      return reply;
+      // A voter that has lost its seat starts afresh, where Ratis would only close it.
+      return reply.toBuilder().setShouldShutdown(false).build();
     } catch (ExecutionException e) {
       throw new IOException(id + " is out of reach", e);
     } catch (InterruptedException e) {

@@ -45,10 +45,12 @@ final class Replica implements AutoCloseable {
       Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
 
   private final Peer self;
+  private final boolean beganEmpty;
   private final VoteGate gate;
   private final LogApplier applier;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final RaftEndpoint endpoint;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final Map<ClientInvocationId, CompletableFuture<Optional<Result>>> waiting =
@@ -60,6 +62,7 @@ final class Replica implements AutoCloseable {
       throws IOException {
     Seat seat = folder.seat();
     self = Peer.newBuilder().setId(seat.getId()).setAddress(config.address()).build();
+    beganEmpty = folder.takeNewId();
     gate = new VoteGate(seat.getId(), config.grace());
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
     GatedRpc rpc = new GatedRpc(gate, new RaftLinks(channels, gate), () -> tickWanted.set(true));
@@ -84,6 +87,15 @@ final class Replica implements AutoCloseable {
       applier.close();
       throw e;
     }
+    endpoint = new RaftEndpoint(division, gate);
+  }
+
+  Peer self() {
+    return self;
+  }
+
+  RaftEndpoint endpoint() {
+    return endpoint;
   }
 
   VoteGate gate() {
@@ -114,7 +126,7 @@ final class Replica implements AutoCloseable {
     }
     return division.getInfo().isAlive()
         ? Optional.empty()
-        : Optional.of("another voter has taken its seat, or its store failed as logged above");
+        : Optional.of("its store failed as logged above");
   }
 
   /**
@@ -173,6 +185,21 @@ final class Replica implements AutoCloseable {
 
   boolean isSeated() {
     return division.getRaftConf().getPeer(server.getId()) != null;
+  }
+
+  /** Whether it began empty and has no seat, so that it may ask for one. */
+  boolean isNewcomer() {
+    return beganEmpty && !isSeated();
+  }
+
+  /** Whether no leader treats it as a voter, as none would if another disk had taken its seat. */
+  boolean doubtsSeat() {
+    return !gate.isAdmitted() || !isSeated() || division.getInfo().getLeaderId() == null;
+  }
+
+  /** Ratis closes a server whose log says that it is no voter, though the log may be behind. */
+  boolean hasResignedSeat() {
+    return logFailure == null && !division.getInfo().isAlive() && !isSeated();
   }
 
   VoterStatus status() {

@@ -5,54 +5,76 @@ import io.grpc.StatusRuntimeException;
 import io.spinecut.cluster.catalog.PeerIds;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.LeaderReply;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Replacement;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a lost voter's seat to one that started on an empty folder. */
+/**
+ * Gives a lost voter's seat to one that started on an empty folder, and tells a disk from before
+ * that change that it has no seat. An ID asks for a seat only in the boot that drew it, so an ID
+ * that has lost its seat never counts again, and its log can be set aside.
+ */
 final class Seating {
   private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
+  private static final String SEAT_LOST = "SEAT_LOST";
 
   /** Ratis refuses any change after which the voters that stay are no majority. */
   private static final int FEWEST_VOTERS = 3;
 
-  private final Replica replica;
+  private final VoterConfig config;
   private final Function<String, Channel> channels;
 
-  Seating(Replica replica, Function<String, Channel> channels) {
-    this.replica = replica;
+  Seating(VoterConfig config, Function<String, Channel> channels) {
+    this.config = config;
     this.channels = channels;
   }
 
   /** On a newcomer: asks for the seat that has its name and address, if there is one. */
-  void askForOwnSeat(VoterConfig config) {
+  void askForOwnSeat() {
     Replacement request =
         Replacement.newBuilder()
             .setName(config.name())
             .setAddress(config.address())
             .setSameAddress(true)
             .build();
-    for (String address : config.addresses().values()) {
-      try {
-        if (voter(address).replace(request).hasResult()) {
-          return;
-        }
-      } catch (StatusRuntimeException e) {
-        LOG.debug("No seat yet from {}", address, e);
-      }
-    }
+    askLeader(voter -> voter.replace(request));
+  }
+
+  /** On any other voter: whether a leader says that it has no seat. Silence says nothing. */
+  boolean isLost(Peer self) {
+    return askLeader(voter -> voter.confirmSeat(self)).getRefusal().getCode().equals(SEAT_LOST);
   }
 
   /** On the leader. Returns false if the caller should ask again. */
-  boolean replace(Replacement request) throws IOException {
+  boolean confirm(Replica replica, Peer peer) {
+    RaftPeerId id = RaftPeerId.valueOf(peer.getId());
+    RaftConfiguration voters = replica.division().getRaftConf();
+    if (voters.getPeer(id) != null) {
+      return true;
+    }
+    // A new entry shows that this leader is not deposed, and that these voters are committed.
+    if (replica.submit(Replica.TICK).join().isEmpty()
+        || !voters.equals(replica.division().getRaftConf())) {
+      return false;
+    }
+    throw Refusals.conflict(SEAT_LOST, "Voter " + id + " has no seat.");
+  }
+
+  /** On the leader. Returns false if the caller should ask again. */
+  boolean replace(Replica replica, Replacement request) throws IOException {
     VoterStatus newcomer = statusAt(request.getAddress());
     List<Peer> voters = replica.voters();
     if (voters.contains(newcomer.getPeer())) {
@@ -94,6 +116,28 @@ final class Seating {
       LOG.info("Voter {} has taken the seat of {}", newcomer.getPeer().getId(), old.getId());
     }
     return changed;
+  }
+
+  /** The leader's result, or an empty one if none answers. */
+  private Result askLeader(
+      Function<CatalogVoterGrpc.CatalogVoterBlockingStub, LeaderReply> question) {
+    List<String> addresses = new ArrayList<>(config.addresses().values());
+    for (int next = 0; next < addresses.size(); next++) {
+      try {
+        LeaderReply reply = question.apply(voter(addresses.get(next)));
+        if (reply.hasResult()) {
+          return reply.getResult();
+        }
+        for (Peer peer : reply.getVotersList()) {
+          if (!addresses.contains(peer.getAddress())) {
+            addresses.add(peer.getAddress());
+          }
+        }
+      } catch (RuntimeException e) {
+        LOG.debug("No word on a seat from {}", addresses.get(next), e);
+      }
+    }
+    return Result.getDefaultInstance();
   }
 
   private VoterStatus statusAt(String address) {

@@ -62,6 +62,13 @@ final class SpareMetadata {
     }
   }
 
+  /** Forgets the files of a log that is being set aside. */
+  void discard() throws IOException {
+    for (String name : NAMES) {
+      Files.deleteIfExists(spares.resolve(name + ".spare"));
+    }
+  }
+
   private static boolean hasContent(Path file) throws IOException {
     return Files.exists(file) && Files.size(file) > 0;
   }

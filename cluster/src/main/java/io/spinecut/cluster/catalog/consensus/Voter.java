@@ -8,7 +8,6 @@ import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,28 +23,37 @@ public final class Voter implements AutoCloseable {
   /** Leases end only when an entry moves the clock, so a leader appends one this often. */
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final long SEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SEAT_MILLIS = 1_000;
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final VoterConfig config;
+  private final Function<String, Channel> channels;
+  private final Consumer<String> onStop;
+  private final VoterFolder folder;
   private final SpareMetadata spare;
-  private final Replica replica;
   private final Seating seating;
   private final VoterService service;
-  private final Thread watcher;
+  private final Thread watcher = Thread.ofVirtual().name("voter-watcher").unstarted(this::watch);
+
+  /** Apart from the watcher, because its calls may wait for a paused peer. */
+  private final Thread seatKeeper = Thread.ofVirtual().name("voter-seat").unstarted(this::keepSeat);
+
+  private Replica replica;
+  private boolean closed;
 
   private Voter(VoterConfig config, Function<String, Channel> channels, Consumer<String> onStop)
       throws IOException {
     this.config = config;
-    VoterFolder folder = new VoterFolder(config);
+    this.channels = channels;
+    this.onStop = onStop;
+    folder = new VoterFolder(config);
     folder.loadLibrary();
     spare = folder.spareMetadata();
     spare.repair();
     replica = new Replica(config, folder, channels);
     spare.refresh();
-    seating = new Seating(replica, channels);
-    service = new VoterService(replica, seating, folder.scratch());
-    watcher = Thread.ofVirtual().name("voter-watcher").unstarted(() -> watch(onStop));
+    seating = new Seating(config, channels);
+    service = new VoterService(this::replica, seating, folder.scratch());
   }
 
   /**
@@ -71,7 +79,8 @@ public final class Voter implements AutoCloseable {
 
   /**
    * Starts a voter, and returns without waiting for its peers. On an empty folder it takes a new ID
-   * and asks the leader for the seat that has its name and address.
+   * and asks the leader for the seat that has its name and address. So does a voter whose folder
+   * turns out to have lost its seat.
    *
    * @param onStop told why, if the voter can no longer work. The process should then exit.
    */
@@ -84,6 +93,7 @@ public final class Voter implements AutoCloseable {
     try {
       Voter voter = new Voter(config, channels, onStop);
       voter.watcher.start();
+      voter.seatKeeper.start();
       return voter;
     } catch (IOException | IllegalStateException | CompletionException e) {
       throw unusable(config, e);
@@ -95,17 +105,19 @@ public final class Voter implements AutoCloseable {
     return service;
   }
 
-  public VoterStatus status() {
+  public synchronized VoterStatus status() {
     return replica.status();
   }
 
-  Replica replica() {
+  synchronized Replica replica() {
     return replica;
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
     watcher.interrupt();
+    seatKeeper.interrupt();
     try {
       replica.close();
     } catch (IOException e) {
@@ -113,31 +125,25 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private void watch(Consumer<String> onStop) {
+  private void watch() {
     long ticked = System.nanoTime();
-    long asked = ticked;
     long complained = ticked;
     try {
       while (true) {
         Thread.sleep(WATCH_MILLIS);
         spare.refresh();
-        Optional<String> failure = replica.failure();
-        if (failure.isPresent() && !Thread.currentThread().isInterrupted()) {
-          onStop.accept("Voter " + config.name() + " has stopped: " + failure.get() + ".");
+        if (!checkHealth()) {
           return;
         }
+        Replica current = replica();
         long now = System.nanoTime();
-        if (replica.leads() && (replica.takeTickWish() || now - ticked > TICK_NANOS)) {
+        if (current.leads() && (current.takeTickWish() || now - ticked > TICK_NANOS)) {
           ticked = now;
-          var _ = replica.submit(Replica.TICK);
-        }
-        if (!replica.isSeated() && now - asked > SEAT_NANOS) {
-          asked = now;
-          seating.askForOwnSeat(config);
+          var _ = current.submit(Replica.TICK);
         }
         if (now - complained > COMPLAINT_NANOS) {
           complained = now;
-          explainWait();
+          explainWait(current);
         }
       }
     } catch (InterruptedException e) {
@@ -145,13 +151,69 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private void explainWait() {
-    if (!replica.isSeated()) {
+  /** Returns whether the voter goes on. */
+  private synchronized boolean checkHealth() {
+    if (!closed) {
+      if (replica.hasResignedSeat()) {
+        reopen(false);
+      } else {
+        replica.failure().ifPresent(this::stop);
+      }
+    }
+    return !closed;
+  }
+
+  private void keepSeat() {
+    try {
+      while (true) {
+        Thread.sleep(SEAT_MILLIS);
+        Replica current = replica();
+        if (current.isNewcomer()) {
+          seating.askForOwnSeat();
+        } else if (current.doubtsSeat() && seating.isLost(current.self())) {
+          retire(current);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void retire(Replica unseated) {
+    if (!closed && replica.equals(unseated)) {
       LOG.warn(
-          "Voter {} began with an empty folder and waits for a seat. A new cluster must be"
-              + " bootstrapped; a voter at a new address needs 'catalog replace'.",
+          "Voter {} has lost its seat to another disk. It sets its log aside in {}, and starts"
+              + " afresh",
+          unseated.self().getId(),
+          folder.retired());
+      reopen(true);
+    }
+  }
+
+  private void reopen(boolean afresh) {
+    try {
+      replica.close();
+      if (afresh) {
+        folder.retire();
+      }
+      replica = new Replica(config, folder, channels);
+    } catch (IOException | RuntimeException e) {
+      stop("it cannot start again: " + e);
+    }
+  }
+
+  private void stop(String why) {
+    closed = true;
+    onStop.accept("Voter " + config.name() + " has stopped: " + why + ".");
+  }
+
+  private void explainWait(Replica current) {
+    if (!current.isSeated()) {
+      LOG.warn(
+          "Voter {} waits for a seat. A new cluster must be bootstrapped; a voter at a new"
+              + " address needs 'catalog replace'; one that was replaced can be stopped.",
           config.name());
-    } else if (!replica.gate().isAdmitted()) {
+    } else if (!current.gate().isAdmitted()) {
       LOG.warn(
           "Voter {} cannot tell whether its disk is up to date, and waits for more voters. Start"
               + " them, or see 'catalog override' if they are lost.",

@@ -25,7 +25,8 @@ import org.apache.ratis.util.FileUtils;
 
 /**
  * A voter's folder. {@code seat} says who it is, and is written last: a folder without one holds no
- * voter. {@code raft} has the log and snapshots. {@code scratch} is rebuilt at each start.
+ * voter. {@code raft} has the log and snapshots. {@code scratch} is rebuilt at each start. {@code
+ * retired} has the seat and log of the last voter here that lost its seat.
  *
  * <p>The seat file is the line {@code spinecut voter 1}, a {@link Seat}, and the seat's CRC-32C.
  */
@@ -34,6 +35,7 @@ final class VoterFolder {
 
   private final VoterConfig config;
   private final Path dir;
+  private boolean idIsNew;
 
   VoterFolder(VoterConfig config) {
     this.config = config;
@@ -102,10 +104,7 @@ final class VoterFolder {
   Seat seat() throws IOException {
     if (!Files.exists(seatFile())) {
       checkBlank();
-      save(
-          Seat.newBuilder()
-              .setId(PeerIds.of(config.name(), new SecureRandom().nextLong()))
-              .build());
+      drawId();
     }
     byte[] bytes = Files.readAllBytes(seatFile());
     int end = bytes.length - Integer.BYTES;
@@ -119,6 +118,37 @@ final class VoterFolder {
           "FOLDER_IN_USE", dir + " belongs to voter '" + PeerIds.name(seat.getId()) + "'.");
     }
     return seat;
+  }
+
+  /** Whether an ID has been drawn since this was last asked. Such an ID has never had a seat. */
+  boolean takeNewId() {
+    boolean drawn = idIsNew;
+    idIsNew = false;
+    return drawn;
+  }
+
+  Path retired() {
+    return dir.resolve("retired");
+  }
+
+  /**
+   * Sets the log aside and draws a new ID. The ID changes first: after a crash part of the way, the
+   * folder again holds a voter without a seat, and is retired again.
+   */
+  void retire() throws IOException {
+    FileUtils.deleteFully(retired());
+    Files.copy(seatFile(), Files.createDirectory(retired()).resolve("seat"));
+    drawId();
+    spareMetadata().discard();
+    FileUtils.deleteFully(restored());
+    Files.move(raft(), retired().resolve("raft"), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(retired());
+    DurableFiles.sync(dir);
+  }
+
+  private void drawId() throws IOException {
+    save(Seat.newBuilder().setId(PeerIds.of(config.name(), new SecureRandom().nextLong())).build());
+    idIsNew = true;
   }
 
   private void checkBlank() throws IOException {

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.LeaderReply;
+import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.cluster.catalog.proto.Replacement;
@@ -23,52 +24,57 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.apache.ratis.util.FileUtils;
 
 /** A voter's calls. The node's server lets only the cluster's own nodes reach them. */
 final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
-  private final Replica replica;
-  private final RaftEndpoint endpoint;
+  private final Supplier<Replica> replicas;
   private final Seating seating;
   private final Path scratch;
 
-  VoterService(Replica replica, Seating seating, Path scratch) {
-    this.replica = replica;
+  /** What a leader does for a caller. Empty means that the caller should ask again. */
+  private interface Action {
+    Optional<Result> on(Replica leader) throws IOException;
+  }
+
+  VoterService(Supplier<Replica> replicas, Seating seating, Path scratch) {
+    this.replicas = replicas;
     this.seating = seating;
     this.scratch = scratch;
-    endpoint = new RaftEndpoint(replica.division(), replica.gate());
   }
 
   @Override
   public void submit(Command command, StreamObserver<LeaderReply> replies) {
     asLeader(
         replies,
-        () -> {
+        leader -> {
           Limits.check(command);
-          return replica.applier().read(command).or(() -> replica.submit(command).join());
+          return leader.applier().read(command).or(() -> leader.submit(command).join());
         });
   }
 
   @Override
   public void replace(Replacement request, StreamObserver<LeaderReply> replies) {
-    asLeader(
-        replies,
-        () ->
-            seating.replace(request) ? Optional.of(Result.getDefaultInstance()) : Optional.empty());
+    asLeader(replies, leader -> doneIf(seating.replace(leader, request)));
+  }
+
+  @Override
+  public void confirmSeat(Peer peer, StreamObserver<LeaderReply> replies) {
+    asLeader(replies, leader -> doneIf(seating.confirm(leader, peer)));
   }
 
   @Override
   public void getStatus(Command.None request, StreamObserver<VoterStatus> replies) {
-    Replies.unary(replies, replica::status);
+    Replies.unary(replies, replicas.get()::status);
   }
 
   @Override
   public void overrideGate(Command.None request, StreamObserver<VoterStatus> replies) {
-    replica.gate().override();
-    Replies.unary(replies, replica::status);
+    replicas.get().gate().override();
+    getStatus(request, replies);
   }
 
   @Override
@@ -77,7 +83,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
         replies,
         () -> {
           try {
-            return endpoint.handle(call);
+            return replicas.get().endpoint().handle(call);
           } catch (IOException e) {
             throw SpinecutException.unavailable("VOTER_NOT_READY", e.toString());
           }
@@ -87,6 +93,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
   @Override
   public void backup(Command.None request, StreamObserver<BackupPage> replies) {
     var pages = (ServerCallStreamObserver<BackupPage>) replies;
+    Replica replica = replicas.get();
     Path copy = scratch.resolve("backup-" + UUID.randomUUID());
     try {
       if (replica.submit(Replica.TICK).join().isEmpty()) {
@@ -114,13 +121,18 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
     pages.onNext(page);
   }
 
-  private void asLeader(StreamObserver<LeaderReply> replies, Callable<Optional<Result>> action) {
+  private static Optional<Result> doneIf(boolean done) {
+    return done ? Optional.of(Result.getDefaultInstance()) : Optional.empty();
+  }
+
+  private void asLeader(StreamObserver<LeaderReply> replies, Action action) {
+    Replica replica = replicas.get();
     Replies.unary(
         replies,
         () -> {
           Optional<Result> result;
           try {
-            result = replica.leads() ? action.call() : Optional.empty();
+            result = replica.leads() ? action.on(replica) : Optional.empty();
           } catch (SpinecutException refusal) {
             result = Optional.of(Refusals.toResult(refusal));
           }

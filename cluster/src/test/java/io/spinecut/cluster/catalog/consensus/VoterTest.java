@@ -174,7 +174,6 @@ class VoterTest {
       voters.start(ALL);
 
       assertThat(catalog.versions("doc")).containsExactly(saved);
-      assertThat(voters.isAdmitted(4)).as("a survivor from before the restore").isFalse();
       assertThat(catalog.uploadStates(List.of(open.getId(), newer.getUploadId())))
           .containsExactly(Upload.State.ORPHANED, Upload.State.UNKNOWN);
       assertThat(catalog.query(USER, "answered").orElseThrow().getAnswer()).isEqualTo(bytes("1"));
@@ -183,10 +182,8 @@ class VoterTest {
       assertRefused("ID_PREDATES_RESTORE", () -> catalog.pin(query("later", "doc"), LEASE));
       assertThat(ingest(catalog, "doc").getNumber()).isGreaterThan(newer.getNumber());
 
-      voters.stop(4);
-      voters.wipe(4);
-      voters.start(4);
       voters.awaitAdmitted(4);
+      assertThat(voters.id(4)).as("a survivor from before the restore").startsWith("c4~");
       voters.awaitCaughtUp(4);
       assertThat(localState(voters, 4, saved)).isEqualTo(Upload.State.COMMITTED);
     }

@@ -165,6 +165,19 @@ final class Voters implements AutoCloseable {
     copy(root.resolve("saved" + voter), dir(voter).resolve("raft"));
   }
 
+  /** Copies all of a stopped voter's folder, its ID too, for {@link #putBack}. */
+  void takeImage(int voter, String image) throws IOException {
+    copy(dir(voter), root.resolve(image));
+  }
+
+  void putBack(int voter, String image) throws IOException {
+    copy(root.resolve(image), dir(voter));
+  }
+
+  String id(int voter) {
+    return status(voter).getPeer().getId();
+  }
+
   void wipe(int... voters) throws IOException {
     for (int voter : voters) {
       FileUtils.deleteFully(dir(voter));
