@@ -9,6 +9,9 @@ public final class Call {
   /** From best to worst; see {@link HedgePolicy}. */
   enum Lateness {
     ON_TIME,
+    /** It will end late, though its tasks run at a usual speed: its worker has other work. */
+    BEHIND,
+    /** Its tasks themselves are slow or stuck. */
     SLOW,
     SILENT,
     LOST,
@@ -23,6 +26,7 @@ public final class Call {
   long sentNanos;
   long heardNanos;
   long progressNanos;
+  long stalledNanos;
   Lateness lateness = Lateness.ON_TIME;
 
   /** Attempts whose result is still of use. The call is closed at zero. */

@@ -210,7 +210,8 @@ public final class Dispatcher implements AutoCloseable {
                 : new Outcome.Output(
                     result.getSlot(), result.getOutput().toByteArray(), result.getNanos()));
       }
-      run(scheduler -> scheduler.received(call, outcomes));
+      Batch decoded = new Batch(outcomes, batch.getBusy(), batch.getStalledNanos());
+      run(scheduler -> scheduler.received(call, decoded));
     }
 
     @Override

@@ -8,9 +8,9 @@ import java.time.Duration;
  * @param silent a call that has sent nothing for this long, not even an empty batch, is hedged
  * @param lost after this much silence it is hedged whatever the budget
  * @param giveUp after this much silence from every copy, the query fails with a retryable error
- * @param stalled a call that has ended no task for this long is hedged, even with no peer to
- *     compare
- * @param slowFactor a call is hedged if it looks set to take this many times the median call's time
+ * @param stalled a call that is {@linkplain Batch stalled} for this long is hedged, even with no
+ *     peer to compare
+ * @param slowFactor a call is late if it looks set to take this many times the median call's time
  * @param slowMargin and this much more
  * @param budget hedges as a share of tasks, in the long run
  * @param learnsSpeeds whether slower workers are given less

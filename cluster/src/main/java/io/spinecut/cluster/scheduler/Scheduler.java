@@ -33,12 +33,9 @@ public final class Scheduler {
   public static final long TICK_NANOS = 5_000_000;
 
   /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
-  private static final long NANOS_PER_BATCH = 40_000;
+  static final long NANOS_PER_BATCH = 40_000;
 
   private static final long LONGEST_BATCH_NANOS = 400_000_000;
-
-  /** With this many calls open, slowness is queueing, and hedges would only add to it. */
-  private static final long BACKLOG_BATCH_NANOS = 4_000 * NANOS_PER_BATCH;
 
   private static final double FIRST_SLACK = 0.03;
 
@@ -49,13 +46,11 @@ public final class Scheduler {
   private final Network network;
   private final HedgePolicy policy;
   private final HedgeBudget budget;
+  private final Hedging hedging;
   private final Map<String, WorkerState> workers = new HashMap<>();
   private final Set<SuperstepRun> running = new LinkedHashSet<>();
   private final Map<Share, Call> unsent = new LinkedHashMap<>();
   private long tickNanos;
-
-  /** The usual time between a call's batches. It grows when the whole cluster is starved. */
-  private long usualGapNanos;
 
   /** {@code clock} gives monotonic nanoseconds. */
   public Scheduler(LongSupplier clock, Network network, HedgePolicy policy) {
@@ -63,6 +58,7 @@ public final class Scheduler {
     this.network = network;
     this.policy = policy;
     this.budget = new HedgeBudget(policy.budget());
+    this.hedging = new Hedging(policy, budget);
     this.tickNanos = clock.getAsLong();
   }
 
@@ -102,18 +98,18 @@ public final class Scheduler {
   }
 
   /** A batch came, perhaps empty. Repeats, and batches of calls that are over, are harmless. */
-  public void received(Call call, List<Outcome> outcomes) {
+  public void received(Call call, Batch batch) {
     long now = clock.getAsLong();
     SuperstepRun run = call.run;
     call.share.worker.suspect = false;
     if (!run.open.contains(call)) {
       return;
     }
-    usualGapNanos +=
-        (Math.min(now - call.heardNanos, policy.lost().toNanos()) - usualGapNanos) / 64;
-    call.heardNanos = now;
-    call.reported += outcomes.size();
-    for (Outcome outcome : outcomes) {
+    hedging.heard(call, now);
+    call.share.busy = batch.busy();
+    call.stalledNanos = batch.stalledNanos();
+    call.reported += batch.outcomes().size();
+    for (Outcome outcome : batch.outcomes()) {
       call.progressNanos = now;
       Slot slot = run.slots[outcome.slot()];
       int copy = slot.awaitedCopy(call);
@@ -158,7 +154,7 @@ public final class Scheduler {
     List<SuperstepRun> runs = running.stream().filter(run -> run.isDueForJudging(now)).toList();
     for (SuperstepRun run : runs) {
       run.judgedNanos = now;
-      run.open.forEach(call -> call.lateness = judge(call, now));
+      run.open.forEach(call -> call.lateness = hedging.judge(call, now));
       run.excuseMassSilence();
       for (Call call : run.open) {
         call.share.wasSlow |= call.lateness == Lateness.SLOW;
@@ -167,7 +163,7 @@ public final class Scheduler {
     }
     for (SuperstepRun run : runs) {
       for (Call call : List.copyOf(run.open)) {
-        if (call.lateness != Lateness.ON_TIME) {
+        if (call.lateness != Lateness.ON_TIME && !run.result().isDone()) {
           hedge(call, now);
         }
       }
@@ -254,6 +250,7 @@ public final class Scheduler {
       share.measuredCost += slot.cost;
       share.measuredNanos += output.nanos();
       share.measuredTasks++;
+      share.longestTaskNanos = Math.max(share.longestTaskNanos, output.nanos());
     }
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Call awaited = slot.awaited(copy);
@@ -266,8 +263,8 @@ public final class Scheduler {
     run.job.setLastWorker(slot.chunk, share.worker);
     if (call.first && call.awaited == 0) {
       run.completedFirstCalls++;
-      if (run.medianCallNanos < 0 && 2 * run.completedFirstCalls >= run.firstCalls) {
-        run.medianCallNanos = now - call.sentNanos;
+      if (run.median == null && 2 * run.completedFirstCalls >= run.firstCalls) {
+        run.median = SuperstepRun.Median.of(call, now);
       }
     }
   }
@@ -300,8 +297,11 @@ public final class Scheduler {
 
   private void close(Call call, long now) {
     call.share.stats.setNanos(now - call.run.startNanos);
-    if (call.run.open.remove(call) && call.reported < call.slots.size()) {
-      network.cancel(call);
+    if (call.run.open.remove(call)) {
+      call.share.worker.openCalls--;
+      if (call.reported < call.slots.size()) {
+        network.cancel(call);
+      }
     }
   }
 
@@ -312,61 +312,26 @@ public final class Scheduler {
     call.sentNanos = Math.min(now, call.sentNanos + gap);
   }
 
-  private Lateness judge(Call call, long now) {
-    long silence = now - call.heardNanos;
-    long usual = Math.max(usualGapNanos, call.batchNanos());
-    if (silence > policy.giveUp().toNanos()) {
-      return Lateness.HOPELESS;
-    }
-    if (silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
-      return Lateness.LOST;
-    }
-    if (silence > Math.max(policy.silent().toNanos(), 4 * usual)) {
-      return Lateness.SILENT;
-    }
-    if (call.batchNanos() > BACKLOG_BATCH_NANOS) {
-      return Lateness.ON_TIME;
-    }
-    long median = call.run.medianCallNanos;
-    if (median < 0) {
-      return now - call.progressNanos > policy.stalled().toNanos()
-          ? Lateness.SLOW
-          : Lateness.ON_TIME;
-    }
-    // Results come in batches, so the rate is taken as of the latest one that had any.
-    double projected = (double) (now - call.sentNanos);
-    if (call.doneCost > 0) {
-      double share = (double) call.doneCost / (call.doneCost + call.awaitedCost);
-      projected = Math.max(projected, (call.progressNanos - call.sentNanos) / share);
-    }
-    return projected > policy.slowFactor() * median + policy.slowMargin().toNanos()
-        ? Lateness.SLOW
-        : Lateness.ON_TIME;
-  }
-
   /** Starts from the call's last task, so that a slow worker and its helpers meet in the middle. */
   private void hedge(Call call, long now) {
     SuperstepRun run = call.run;
-    for (Slot slot : call.slots.reversed()) {
-      if (run.result().isDone()) {
+    List<Slot> late =
+        call.slots.stream()
+            .filter(slot -> slot.outcome == null && slot.lateness() != Lateness.ON_TIME)
+            .toList();
+    long costUpTo = late.stream().mapToLong(slot -> slot.cost).sum();
+    for (Slot slot : late.reversed()) {
+      int next = slot.bestUntried();
+      if (next < 0 && slot.lateness() == Lateness.HOPELESS) {
+        run.fail(outOfReach(slot), now);
         return;
       }
-      Lateness lateness = slot.lateness();
-      if (slot.outcome != null || lateness == Lateness.ON_TIME) {
-        continue;
-      }
-      int next = slot.bestUntried();
-      if (next < 0) {
-        if (lateness == Lateness.HOPELESS) {
-          run.fail(outOfReach(slot), now);
-        }
-      } else if (lateness.compareTo(Lateness.LOST) >= 0
-          || !slot.copies[next].worker.suspect
-              && budget.spend(run.slots.length, lateness == Lateness.SILENT)) {
+      if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, now)) {
         SuperstepStats.Worker.Builder stats = attempt(run, slot, next, false, now);
         stats.setHedges(stats.getHedges() + 1);
         run.hedged++;
       }
+      costUpTo -= slot.cost;
     }
   }
 
@@ -384,6 +349,7 @@ public final class Scheduler {
     } else {
       for (Call call : unsent.values()) {
         run.open.add(call);
+        call.share.worker.openCalls++;
         network.send(call);
       }
     }

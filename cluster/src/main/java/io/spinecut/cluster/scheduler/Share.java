@@ -17,11 +17,19 @@ final class Share {
   long measuredCost;
   long measuredNanos;
   int measuredTasks;
+  long longestTaskNanos;
   boolean wasSlow;
+
+  /** As of its latest batch: see {@link Batch}. */
+  boolean busy;
 
   Share(WorkerState worker, long now) {
     this.worker = worker;
     this.pace = worker.slowness(now) / worker.threads;
     stats.setId(worker.id);
+  }
+
+  boolean isIdle() {
+    return worker.openCalls == 0 && !busy;
   }
 }

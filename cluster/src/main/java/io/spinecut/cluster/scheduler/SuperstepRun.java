@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One superstep of one query, from its first calls until every slot is filled. */
 public final class SuperstepRun {
@@ -20,6 +21,14 @@ public final class SuperstepRun {
 
   /** Shorter tasks say more about fixed costs than about a worker's speed. */
   private static final long MEASURABLE_TASK_NANOS = 200_000;
+
+  /** The times of the median first call. Those of its tasks leave out the wait for a thread. */
+  record Median(long callNanos, long longestTaskNanos, double taskNanosPerCost) {
+    static Median of(Call call, long now) {
+      Share share = call.share;
+      return new Median(now - call.sentNanos, share.longestTaskNanos, nanosPerCost(share));
+    }
+  }
 
   final Job job;
   final Superstep superstep;
@@ -39,8 +48,8 @@ public final class SuperstepRun {
   int firstCalls;
   int completedFirstCalls;
 
-  /** How long the median first call took; -1 until half of them have completed. */
-  long medianCallNanos = -1;
+  /** Null until half of the first calls have completed. */
+  @Nullable Median median;
 
   private final CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
   private long endNanos;
@@ -130,7 +139,7 @@ public final class SuperstepRun {
   }
 
   private static double nanosPerCost(Share share) {
-    return (double) share.measuredNanos / share.measuredCost;
+    return (double) share.measuredNanos / Math.max(1, share.measuredCost);
   }
 
   SuperstepStats stats(long now) {

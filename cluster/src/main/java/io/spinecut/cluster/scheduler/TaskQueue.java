@@ -49,6 +49,7 @@ final class TaskQueue<C> {
   private final int threads;
   private final List<Entry<C>> waiting = new ArrayList<>();
   private final List<Turn<C>> running = new ArrayList<>();
+  private long movedNanos;
 
   TaskQueue(int threads) {
     this.threads = threads;
@@ -92,18 +93,37 @@ final class TaskQueue<C> {
     if (best.started == best.tasks) {
       waiting.remove(best);
     }
+    if (running.isEmpty()) {
+      movedNanos = now;
+    }
     running.add(turn);
     return turn;
   }
 
   void ended(Turn<C> turn, long now) {
     running.remove(turn);
+    movedNanos = now;
     turn.entry.ended++;
     turn.entry.spentNanos += now - turn.startNanos;
   }
 
   boolean hasWaiting() {
     return !waiting.isEmpty();
+  }
+
+  /** See {@link Batch}. */
+  boolean isBusyBeside(Entry<C> entry) {
+    return waiting.size() > (waiting.contains(entry) ? 1 : 0);
+  }
+
+  /** See {@link Batch}. */
+  long stalledNanos(Entry<C> entry, long now) {
+    for (Turn<C> turn : running) {
+      if (turn.entry.equals(entry)) {
+        return now - turn.startNanos;
+      }
+    }
+    return running.isEmpty() ? 0 : now - movedNanos;
   }
 
   private double rank(Entry<C> entry, long now) {

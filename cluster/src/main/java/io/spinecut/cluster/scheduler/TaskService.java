@@ -184,7 +184,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     }
   }
 
-  private static final class Served {
+  private final class Served {
     final TaskRequest request;
     final byte[] shared;
     final ServerCallStreamObserver<TaskResults> observer;
@@ -224,8 +224,21 @@ public final class TaskService extends TasksGrpc.TasksImplBase
       return sentNanos + interval - System.nanoTime();
     }
 
+    private void describeLoad() {
+      lock.lock();
+      try {
+        if (entry != null) {
+          batch.setBusy(queue.isBusyBeside(entry));
+          batch.setStalledNanos(queue.stalledNanos(entry, System.nanoTime()));
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+
     private void send(boolean last) {
       try {
+        describeLoad();
         observer.onNext(batch.build());
         if (last) {
           over = true;

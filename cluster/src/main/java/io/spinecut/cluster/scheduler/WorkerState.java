@@ -8,14 +8,19 @@ final class WorkerState {
   /** A worker so slow that it gets no tasks gives no news, so an old estimate fades. */
   private static final double FADE_NANOS = 60e9;
 
+  private static final double GAP_FADE_NANOS = 5e9;
+
   final String id;
   int threads = 1;
+  int openCalls;
 
   /** It gets a task only when no other copy will do. Any word from it ends that. */
   boolean suspect;
 
   private double logSlowness;
   private long observedNanos;
+  private long longestGapNanos;
+  private long longestGapEndNanos;
 
   WorkerState(String id) {
     this.id = id;
@@ -26,6 +31,20 @@ final class WorkerState {
     return logSlowness == 0
         ? 1
         : Math.exp(logSlowness * Math.exp((observedNanos - now) / FADE_NANOS));
+  }
+
+  /** Its longest recent silence that ended well, as in a pause of its collector. It fades. */
+  double longestGapNanos(long now) {
+    return longestGapNanos == 0
+        ? 0
+        : longestGapNanos * Math.exp((longestGapEndNanos - now) / GAP_FADE_NANOS);
+  }
+
+  void heard(long gapNanos, long now) {
+    if (gapNanos > longestGapNanos(now)) {
+      longestGapNanos = gapNanos;
+      longestGapEndNanos = now;
+    }
   }
 
   void observe(double slowness, long now) {

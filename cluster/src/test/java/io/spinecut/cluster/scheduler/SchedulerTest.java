@@ -155,6 +155,36 @@ class SchedulerTest {
   }
 
   @Test
+  void aLineOfQueriesOnHealthyWorkersIsNotHedged() {
+    for (int i = 0; i < 100; i++) {
+      cluster.submit(i * 10L * MILLIS, document, 2);
+    }
+    cluster.runToEnd();
+    int hedges =
+        cluster.queries.stream()
+            .flatMap(query -> query.runs.stream())
+            .mapToInt(run -> run.hedged)
+            .sum();
+    assertThat(cluster.queries.getLast().waitMillis()).isGreaterThan(5_000);
+    assertThat(hedges).isLessThan((int) (cluster.firstAttempts / 500));
+  }
+
+  @Test
+  void aFrozenWorkerGetsNoHedgeWhileAnotherCopyMayStillAnswer() {
+    SimulatedCluster three = new SimulatedCluster(1, 3, 1, HedgePolicy.DEFAULT);
+    three.worker(0).pausedUntil = 60_000 * MILLIS;
+    three.worker(1).pausedUntil = 700 * MILLIS;
+    three.worker(2).pausedUntil = 700 * MILLIS;
+    SimulatedQuery query = three.submit(0, three.document(30, MILLIS), 1);
+    three.runToEnd();
+    assertThat(query.waitMillis()).isLessThan(800);
+    assertThat(three.scheduler.stats(query.runs.getFirst()).getWorkersList())
+        .filteredOn(worker -> worker.getId().equals("w0"))
+        .singleElement()
+        .matches(worker -> worker.getHedges() == 0);
+  }
+
+  @Test
   void aShortQueryOvertakesALongOne() {
     SimulatedQuery slow = cluster.submit(0, cluster.document(128, 300 * MILLIS), 1);
     SimulatedQuery quick = cluster.submit(700 * MILLIS, document, 1);
@@ -203,7 +233,7 @@ class SchedulerTest {
     for (Call call : calls.reversed()) {
       for (int slot : call.tasks()) {
         var error = SpinecutException.invalid("LIMIT", "task " + slot);
-        scheduler.received(call, List.of(new Outcome.Failed(slot, error)));
+        scheduler.received(call, new Batch(List.of(new Outcome.Failed(slot, error)), false, 0));
       }
     }
     assertThat(calls).hasSize(2);

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real {@link Scheduler} and {@link TaskQueue} on a simulated clock, network and workers,
@@ -262,7 +263,7 @@ final class SimulatedCluster implements Network {
     final Worker worker;
     final int[] tasks;
     final List<Outcome> batch = new ArrayList<>();
-    Runnable dequeue = () -> {};
+    TaskQueue.@Nullable Entry<Served> entry;
     boolean cancelled;
     boolean broken;
     boolean over;
@@ -293,6 +294,10 @@ final class SimulatedCluster implements Network {
     void sendBatch() {
       List<Outcome> outcomes = List.copyOf(batch);
       batch.clear();
+      var queued = java.util.Objects.requireNonNull(entry);
+      Batch sent =
+          new Batch(
+              outcomes, worker.queue.isBusyBeside(queued), worker.queue.stalledNanos(queued, now));
       for (int times = random.nextDouble() < duplicates ? 2 : 1; times > 0; times--) {
         toCoordinator(() -> {
           read += outcomes.size();
@@ -302,7 +307,7 @@ final class SimulatedCluster implements Network {
               surplusResults++;
             }
           }
-          scheduler.received(call, outcomes);
+          scheduler.received(call, sent);
         });
       }
     }
@@ -321,7 +326,9 @@ final class SimulatedCluster implements Network {
 
     void finish() {
       over = true;
-      dequeue.run();
+      if (entry != null) {
+        worker.queue.remove(entry);
+      }
       worker.calls.remove(this);
     }
 
@@ -373,8 +380,7 @@ final class SimulatedCluster implements Network {
       if (dead) {
         serving.breakOff();
       } else if (!serving.over) {
-        var entry = queue.add(serving, serving.tasks.length, serving.call.job().startNanos());
-        serving.dequeue = () -> queue.remove(entry);
+        serving.entry = queue.add(serving, serving.tasks.length, serving.call.job().startNanos());
         calls.add(serving);
         serving.keepSending();
         startTasks();

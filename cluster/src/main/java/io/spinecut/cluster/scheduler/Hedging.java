@@ -1,0 +1,107 @@
+package io.spinecut.cluster.scheduler;
+
+import io.spinecut.cluster.scheduler.Call.Lateness;
+
+/** Judges how late a call is, and whether another copy should take one of its tasks. */
+final class Hedging {
+  /** With this many calls open, slowness is queueing, and hedges would only add to it. */
+  private static final long BACKLOG_BATCH_NANOS = 4_000 * Scheduler.NANOS_PER_BATCH;
+
+  /** Tasks that take this many times the median worker's time are not just sharing their cores. */
+  private static final double SICK_FACTOR = 3;
+
+  private final HedgePolicy policy;
+  private final HedgeBudget budget;
+
+  /** The usual time between a call's batches. It grows when the whole cluster is starved. */
+  private long usualGapNanos;
+
+  Hedging(HedgePolicy policy, HedgeBudget budget) {
+    this.policy = policy;
+    this.budget = budget;
+  }
+
+  /** A batch of an open call has come. */
+  void heard(Call call, long now) {
+    long gap = Math.min(now - call.heardNanos, policy.lost().toNanos());
+    usualGapNanos += (gap - usualGapNanos) / 64;
+    call.share.worker.heard(gap, now);
+    call.heardNanos = now;
+  }
+
+  Lateness judge(Call call, long now) {
+    long silence = now - call.heardNanos;
+    long usual = Math.max(usualGapNanos, call.batchNanos());
+    if (silence > policy.giveUp().toNanos()) {
+      return Lateness.HOPELESS;
+    }
+    if (silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
+      return Lateness.LOST;
+    }
+    if (silence > Math.max(policy.silent().toNanos(), 4 * usual)
+        && silence > 1.5 * call.share.worker.longestGapNanos(now)) {
+      return Lateness.SILENT;
+    }
+    return call.batchNanos() > BACKLOG_BATCH_NANOS ? Lateness.ON_TIME : judgePace(call, now);
+  }
+
+  private Lateness judgePace(Call call, long now) {
+    SuperstepRun.Median median = call.run.median;
+    if (median == null) {
+      return call.stalledNanos > policy.stalled().toNanos() ? Lateness.SLOW : Lateness.ON_TIME;
+    }
+    // Results come in batches, so the rate is taken as of the latest one that had any.
+    double projected = (double) (now - call.sentNanos);
+    if (call.doneCost > 0) {
+      double share = (double) call.doneCost / (call.doneCost + call.awaitedCost);
+      projected = Math.max(projected, (call.progressNanos - call.sentNanos) / share);
+    }
+    long margin = policy.slowMargin().toNanos();
+    if (projected <= policy.slowFactor() * median.callNanos() + margin) {
+      return Lateness.ON_TIME;
+    }
+    Share share = call.share;
+    boolean sick =
+        call.stalledNanos > SICK_FACTOR * (median.longestTaskNanos() + margin)
+            || share.measuredNanos > SICK_FACTOR * median.taskNanosPerCost() * share.measuredCost;
+    return sick ? Lateness.SLOW : Lateness.BEHIND;
+  }
+
+  /**
+   * Whether to send a late task to {@code helper} too. If so, it is paid for.
+   *
+   * @param costUpTo of the call's tasks that nobody else has taken, up to and with this one
+   */
+  boolean allows(Call call, Slot slot, Share helper, long costUpTo, long now) {
+    Lateness lateness = slot.lateness();
+    if (helper.worker.suspect) {
+      // It may be back by now, but is worth a try only when the alternative is to give up.
+      return lateness.compareTo(Lateness.LOST) >= 0
+          && now - call.heardNanos > policy.giveUp().toNanos() / 4;
+    }
+    int tasks = call.run.slots.length;
+    return switch (lateness) {
+      case ON_TIME -> false;
+      case BEHIND ->
+          helper.isIdle()
+              && isSooner(call, slot, helper, costUpTo, now)
+              && budget.spend(tasks, false);
+      case SLOW -> isSooner(call, slot, helper, costUpTo, now) && budget.spend(tasks, false);
+      case SILENT -> budget.spend(tasks, true);
+      case LOST, HOPELESS -> true;
+    };
+  }
+
+  /** Whether the helper would end the task clearly before the call's own worker. */
+  private boolean isSooner(Call call, Slot slot, Share helper, long costUpTo, long now) {
+    SuperstepRun.Median median = call.run.median;
+    if (median == null) {
+      return true;
+    }
+    double own = (double) (now - call.progressNanos);
+    if (call.doneCost > 0) {
+      own = Math.max(own, (double) (now - call.sentNanos) * costUpTo / call.doneCost);
+    }
+    return slot.finishOn(helper) * median.taskNanosPerCost() + policy.slowMargin().toNanos() < own;
+  }
+}
