@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * key is a hash with the sign bit set. Hashing is seeded at random so that no document can choose
  * its collisions; the numbers, and so the output, don't depend on it.
  */
-class ByteTable {
+public class ByteTable {
   private static final long SEED = ThreadLocalRandom.current().nextLong() | 1;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TAG_SHIFT = 57;
@@ -25,10 +25,15 @@ class ByteTable {
   private int size;
   private long tagsSeen;
 
-  final int intern(int tag, byte[] bytes, int start, int end) {
+  public final int intern(int tag, byte[] bytes, int start, int end) {
     long key = key(tag, bytes, start, end);
     int id = slots[firstSlot(key)] - 1;
     return id >= 0 && keys[id] == key && key >= 0 ? id : probe(key, bytes, start, end);
+  }
+
+  /** The number of a string, or -1. Threads may share a table that they only search. */
+  public final int find(int tag, byte[] bytes, int start, int end) {
+    return slots[slotOf(key(tag, bytes, start, end), bytes, start, end)] - 1;
   }
 
   final boolean matches(int id, int tag, byte[] bytes, int start, int end) {
@@ -37,7 +42,7 @@ class ByteTable {
         : tag(id) == tag && sameBytes(id, bytes, start, end);
   }
 
-  final int size() {
+  public final int size() {
     return size;
   }
 
@@ -45,24 +50,24 @@ class ByteTable {
     return (tagsSeen >>> tag & 1) != 0;
   }
 
-  final int tag(int id) {
+  public final int tag(int id) {
     return (int) (keys[id] >>> TAG_SHIFT) & 63;
   }
 
   /** The strings, one after another. */
-  final byte[] bytes() {
+  public final byte[] bytes() {
     return content.array();
   }
 
-  final int totalBytes() {
+  public final int totalBytes() {
     return content.size();
   }
 
-  final int start(int id) {
+  public final int start(int id) {
     return starts[id];
   }
 
-  final int end(int id) {
+  public final int end(int id) {
     return starts[id + 1];
   }
 
@@ -113,13 +118,16 @@ class ByteTable {
   }
 
   private int probe(long key, byte[] bytes, int start, int end) {
+    int slot = slotOf(key, bytes, start, end);
+    return slots[slot] == 0 ? add(slot, key, bytes, start, end) : slots[slot] - 1;
+  }
+
+  /** The slot that holds a string, or the free one where it belongs. */
+  private int slotOf(long key, byte[] bytes, int start, int end) {
     for (int slot = firstSlot(key); ; slot = (slot + 1) & (slots.length - 1)) {
       int id = slots[slot] - 1;
-      if (id < 0) {
-        return add(slot, key, bytes, start, end);
-      }
-      if (keys[id] == key && (key >= 0 || sameBytes(id, bytes, start, end))) {
-        return id;
+      if (id < 0 || (keys[id] == key && (key >= 0 || sameBytes(id, bytes, start, end)))) {
+        return slot;
       }
     }
   }

@@ -228,7 +228,7 @@ public final class NumberMath {
   }
 
   /** About how much memory a number takes. */
-  static long footprint(BigDecimal number) {
+  public static long footprint(BigDecimal number) {
     return 64L + number.unscaledValue().bitLength() / Byte.SIZE;
   }
 

@@ -114,7 +114,7 @@ public final class Driver {
       }
       for (int id : pass.collected()) {
         Sink<Object> sink = graph.sink(id);
-        results[id] = sink.merge(requireNonNull(results[id]), sink.read(in));
+        results[id] = sink.absorb(requireNonNull(results[id]), in);
       }
     }
     for (int at = 0; at < summaries.length; at++) {

@@ -70,6 +70,17 @@ public final class Bits {
     return -1;
   }
 
+  /** Writes the rows that are set, and returns how many they are. */
+  public static int list(long[] mask, int rows, int[] into) {
+    int count = 0;
+    for (int word = 0, words = words(rows); word < words; word++) {
+      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+        into[count++] = word << 6 | Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
   public static boolean isEmpty(long[] mask, int rows) {
     return next(mask, 0, rows) < 0;
   }

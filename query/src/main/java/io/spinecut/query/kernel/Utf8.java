@@ -23,12 +23,15 @@ public final class Utf8 {
   }
 
   public static int codePoints(Slice text) {
-    byte[] bytes = text.bytes();
+    return codePoints(text.bytes(), text.start(), text.end());
+  }
+
+  public static int codePoints(byte[] bytes, int start, int end) {
     int continuations = 0;
-    for (int at = text.start(), end = text.end(); at < end; at++) {
+    for (int at = start; at < end; at++) {
       continuations += (bytes[at] + 64) >>> 31;
     }
-    return text.length() - continuations;
+    return end - start - continuations;
   }
 
   public static byte[] copy(Slice text) {

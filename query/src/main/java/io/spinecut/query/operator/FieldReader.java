@@ -15,14 +15,14 @@ import java.util.function.IntFunction;
 /** Reads a field on some rows of a frame. */
 final class FieldReader {
   private final Frame frame;
-  private final Field field;
+  
   private final List<long[]> masks = new ArrayList<>();
   private final List<IntFunction<Datum>> readers = new ArrayList<>();
-  private final long[] emptyRows;
+  
 
   FieldReader(Frame frame, Field field, long[] rows) {
     this.frame = frame;
-    this.field = field;
+    
     long[] rest = rows;
     for (Field.Case alternative : field.cases()) {
       long[] mask = frame.among(rest, alternative.when());
@@ -31,7 +31,7 @@ final class FieldReader {
       readers.add(
           frame.scratch().isEmpty(mask) ? _ -> Datum.Plain.EMPTY : reader(alternative, mask));
     }
-    emptyRows = rest;
+    
   }
 
   /** Every operator that reading the fields needs. */
@@ -72,39 +72,6 @@ final class FieldReader {
       }
     }
     return Datum.Plain.EMPTY;
-  }
-
-  /**
-   * If values are known to repeat, writes a code for each row and returns a bound on the codes;
-   * rows with the same code have the same value. Otherwise returns -1.
-   */
-  int codes(int[] into) {
-    Scratch scratch = frame.scratch();
-    for (int row = scratch.next(emptyRows, 0); row >= 0; row = scratch.next(emptyRows, row + 1)) {
-      into[row] = 0;
-    }
-    int bound = 1;
-    int[] codes = scratch.ints();
-    for (int at = 0; at < masks.size(); at++) {
-      long[] mask = masks.get(at);
-      if (scratch.isEmpty(mask)) {
-        continue;
-      }
-      int count =
-          switch (field.cases().get(at)) {
-            case Field.StringCase it -> frame.get(it.column()).codes(mask, codes);
-            case Field.NumberCase it -> frame.get(it.column()).codes(mask, codes);
-            default -> -1;
-          };
-      if (count < 0) {
-        return -1;
-      }
-      for (int row = scratch.next(mask, 0); row >= 0; row = scratch.next(mask, row + 1)) {
-        into[row] = bound + codes[row];
-      }
-      bound += count;
-    }
-    return bound;
   }
 
   private IntFunction<Datum> reader(Field.Case alternative, long[] rows) {

@@ -1,5 +1,8 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.group.KeyValues;
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
@@ -32,13 +35,7 @@ import org.jspecify.annotations.Nullable;
  * of their own, in the order of their keys, for the operators that this class hands out and
  * anything local that is built on them.
  */
-public final class Grouping extends Sink<Grouping.Groups> {
-  /** The most groups or distinct values. */
-  public static final int MAX_GROUPS = 250_000;
-
-  /** The most characters in all the keys together. */
-  public static final int MAX_KEY_CHARACTERS = 16_000_000;
-
+public final class Grouping extends Sink<GroupTable> {
   /** How the valid numbers of a group are totalled. */
   public enum Kind {
     MIN,
@@ -51,21 +48,6 @@ public final class Grouping extends Sink<Grouping.Groups> {
   }
 
   public record Aggregate(Kind kind, Operator<Numbers> numbers) {}
-
-  /** Each group's totals by its keys. */
-  public static final class Groups {
-    private final Map<List<Datum>, @Nullable BigDecimal[]> totals = new HashMap<>();
-    private @Nullable List<List<Datum>> sorted;
-    private long characters;
-
-    private List<Datum> keys(int row) {
-      if (sorted == null) {
-        sorted = new ArrayList<>(totals.keySet());
-        sorted.sort(Grouping::compare);
-      }
-      return sorted.get(row);
-    }
-  }
 
   private final Operator<long[]> mask;
   private final List<Field> keys;
@@ -101,13 +83,7 @@ public final class Grouping extends Sink<Grouping.Groups> {
         List.of(key, type),
         (frame, groups) -> {
           long[] rows = frame.scratch().copy(frame.scratch().all());
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row ->
-                      groups.keys(row).get(key).cell() instanceof Answer.Atom atom
-                          && atom.type() == type);
+          frame.scratch().retain(rows, row -> groups.values(key).type(value(groups, key, row)) == type);
           return rows;
         });
   }
@@ -118,9 +94,10 @@ public final class Grouping extends Sink<Grouping.Groups> {
         "key text",
         List.of(key),
         (frame, groups) ->
-            Texts.computed(
+            Texts.of(
                 frame.scratch(),
-                row -> groups.keys(row).get(key).text().getBytes(StandardCharsets.UTF_8)));
+                (row, into) -> groups.values(key).text(value(groups, key, row), into),
+                false));
   }
 
   /** Valid where the key is a number. */
@@ -130,7 +107,13 @@ public final class Grouping extends Sink<Grouping.Groups> {
         List.of(key),
         (frame, groups) ->
             NumberMath.compute(
-                frame.scratch(), frame.scratch().all(), row -> groups.keys(row).get(key).number()));
+                frame.scratch(),
+                frame.scratch().all(),
+                row -> groups.values(key).number(value(groups, key, row))));
+  }
+
+  private static int value(GroupTable groups, int key, int row) {
+    return groups.value(key, groups.sorted()[row]);
   }
 
   /** Valid where the group has a valid number, for sums too. */
@@ -138,11 +121,7 @@ public final class Grouping extends Sink<Grouping.Groups> {
     return perGroup(
         "group total",
         List.of(aggregate),
-        (frame, groups) ->
-            NumberMath.compute(
-                frame.scratch(),
-                frame.scratch().all(),
-                row -> group(groups, groups.keys(row))[aggregate]));
+        (frame, groups) -> groups.totals(aggregate).column(frame.scratch(), groups.sorted()));
   }
 
   /** On the rows of any scope, whether some group has these keys. */
@@ -154,130 +133,60 @@ public final class Grouping extends Sink<Grouping.Groups> {
         FieldReader.forms(values),
         inputs,
         (frame, rows) -> {
-          Groups groups = frame.get(this);
-          List<FieldReader> readers = FieldReader.all(frame, values, rows);
-          frame
-              .scratch()
-              .retain(rows, row -> groups.totals.containsKey(FieldReader.readAll(readers, row)));
+          RowKeys found = new RowKeys(frame, values, rows);
+          int[] groups = frame.get(this).find(found.count(), found);
+          for (int at = 0; at < found.count(); at++) {
+            if (groups[at] == KeyValues.ABSENT) {
+              Bits.clear(rows, found.rows()[at]);
+            }
+          }
         });
   }
 
   private <C> Operator<C> perGroup(
-      String name, List<?> parameters, BiFunction<Frame, Groups, C> body) {
+      String name, List<?> parameters, BiFunction<Frame, GroupTable, C> body) {
     return Operator.of(
         Scope.GROUPS, name, parameters, List.of(this), frame -> body.apply(frame, frame.get(this)));
   }
 
   @Override
-  public int rowCount(Groups groups) {
-    return groups.totals.size();
+  public int rowCount(GroupTable groups) {
+    return groups.size();
   }
 
   @Override
-  public Groups start() {
-    return new Groups();
+  public GroupTable start() {
+    return new GroupTable(keys.size(), aggregates.stream().mapToInt(it -> it.kind.sign()).toArray());
   }
 
   @Override
-  public Groups collect(Groups groups, Frame frame) {
-    Scratch scratch = frame.scratch();
+  public GroupTable collect(GroupTable groups, Frame frame) {
     long[] rows = frame.among(frame.real(), mask);
-    if (scratch.isEmpty(rows)) {
+    if (frame.scratch().isEmpty(rows)) {
       return groups;
     }
-    List<FieldReader> readers = FieldReader.all(frame, keys, rows);
-    int[] groupOf = scratch.ints();
-    int bound = readers.size() == 1 ? readers.getFirst().codes(groupOf) : -1;
-    int[] byCode = new int[Math.max(bound, 0)];
-    Arrays.fill(byCode, -1);
-    Map<List<Datum>, Integer> byKeys = new HashMap<>();
-    List<@Nullable BigDecimal[]> local = new ArrayList<>();
-    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      int group = bound < 0 ? -1 : byCode[groupOf[row]];
-      if (group < 0) {
-        List<Datum> key = FieldReader.readAll(readers, row);
-        Integer known = bound < 0 ? byKeys.putIfAbsent(key, local.size()) : null;
-        group = known == null ? local.size() : known;
-        if (known == null) {
-          local.add(group(groups, key));
-        }
-        if (bound >= 0) {
-          byCode[groupOf[row]] = group;
-        }
-      }
-      groupOf[row] = group;
-    }
+    RowKeys members = new RowKeys(frame, keys, rows);
+    int[] groupOf = groups.add(members.count(), members);
     for (int at = 0; at < aggregates.size(); at++) {
-      int sign = aggregates.get(at).kind.sign();
       Numbers numbers = frame.get(aggregates.get(at).numbers).where(rows);
-      @Nullable BigDecimal[] totals = NumberTotals.byGroup(numbers, sign, groupOf, local.size());
-      for (int group = 0; group < totals.length; group++) {
-        local.get(group)[at] = NumberTotals.combine(sign, local.get(group)[at], totals[group]);
-      }
+      groups.totals(at).add(numbers, members.rows(), groupOf, members.count());
     }
     return groups;
   }
 
-  private @Nullable BigDecimal[] group(Groups groups, List<Datum> key) {
-    @Nullable BigDecimal[] totals = groups.totals.get(key);
-    if (totals == null) {
-      for (Datum datum : key) {
-        groups.characters += datum.characters();
-        Heap.expect(datum.footprint());
-      }
-      Heap.expect(Datum.OVERHEAD_BYTES * aggregates.size());
-      if (groups.totals.size() == MAX_GROUPS || groups.characters > MAX_KEY_CHARACTERS) {
-        throw SpinecutException.invalid(
-            "TOO_MANY_GROUPS",
-            ("a query may have " + MAX_GROUPS + " groups or distinct values, with ")
-                + (MAX_KEY_CHARACTERS
-                    + " characters in all their keys; filter first, or use a coarser key"));
-      }
-      totals = new BigDecimal[aggregates.size()];
-      groups.totals.put(key, totals);
-    }
-    return totals;
-  }
-
   @Override
-  public Groups merge(Groups groups, Groups other) {
-    other.totals.forEach((key, added) -> {
-      @Nullable BigDecimal[] totals = group(groups, key);
-      for (int at = 0; at < totals.length; at++) {
-        totals[at] = NumberTotals.combine(aggregates.get(at).kind.sign(), totals[at], added[at]);
-      }
-    });
+  public GroupTable absorb(GroupTable groups, DataInput in) throws IOException {
+    groups.addAll(in);
     return groups;
   }
 
-  private static int compare(List<Datum> left, List<Datum> right) {
-    int sign = 0;
-    for (int at = 0; at < left.size() && sign == 0; at++) {
-      sign = left.get(at).compareTo(right.get(at));
-    }
-    return sign;
+  @Override
+  public void write(GroupTable groups, DataOutput out) throws IOException {
+    groups.write(out);
   }
 
   @Override
-  public void write(Groups groups, DataOutput out) throws IOException {
-    Wire.writeLong(out, groups.totals.size());
-    for (var group : groups.totals.entrySet()) {
-      Datum.writeAll(group.getKey(), out);
-      for (BigDecimal total : group.getValue()) {
-        Wire.writeOptionalNumber(out, total);
-      }
-    }
-  }
-
-  @Override
-  public Groups read(DataInput in) throws IOException {
-    Groups groups = start();
-    for (int left = Wire.readInt(in); left > 0; left--) {
-      @Nullable BigDecimal[] totals = group(groups, Datum.readAll(keys.size(), in));
-      for (int at = 0; at < totals.length; at++) {
-        totals[at] = Wire.readOptionalNumber(in);
-      }
-    }
-    return groups;
+  public GroupTable read(DataInput in) throws IOException {
+    return absorb(start(), in);
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
@@ -101,7 +102,7 @@ public final class Listing extends Sink<Shortlist> {
     return new Shortlist(
         this::compare,
         keep,
-        scope() == Scope.DOCUMENT ? MAX_CHARACTERS : 2L * Grouping.MAX_KEY_CHARACTERS);
+        scope() == Scope.DOCUMENT ? MAX_CHARACTERS : 2L * GroupTable.MAX_KEY_CHARACTERS);
   }
 
   private int compare(Entry left, Entry right) {

@@ -1,5 +1,7 @@
 package io.spinecut.query.plan;
 
+import java.io.IOException;
+import java.io.DataInput;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -19,8 +21,18 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
   /** Adds the frame's rows, bar the hole. It may change and return {@code partial}. */
   public abstract R collect(R partial, Frame frame);
 
-  /** Adds {@code other}, which it leaves alone. It may change and return {@code partial}. */
-  public abstract R merge(R partial, R other);
+  /**
+   * Adds {@code other}, which it leaves alone. It may change and return {@code partial}. A sink that
+   * isn't {@linkplain #isSmall small} may implement {@link #absorb} instead.
+   */
+  public R merge(R partial, R other) {
+    throw new UnsupportedOperationException(name() + " is merged only as it is read");
+  }
+
+  /** Adds a partial result that was written. It may change and return {@code partial}. */
+  public R absorb(R partial, DataInput in) throws IOException {
+    return merge(partial, read(in));
+  }
 
   /** Whether a partial result is a single value, so that several alternatives may be kept. */
   public boolean isSmall() {

@@ -1,0 +1,181 @@
+package io.spinecut.query.group;
+
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.memory.Heap;
+import io.spinecut.query.plan.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One exact sum, maximum or minimum for each group. Totals are longs at one scale, and whatever
+ * doesn't fit is set aside as a {@link BigDecimal} for its group alone.
+ */
+public final class GroupTotals {
+  /** The total of no numbers, which is below every other. */
+  private static final long NONE = Long.MIN_VALUE;
+
+  private static final int MAX_SCALE = 18;
+
+  /** 0 for sums, 1 for maxima and -1 for minima, which are held negated. */
+  private final int sign;
+
+  private long[] unscaled = {};
+  private int scale;
+  private @Nullable BigDecimal @Nullable [] wide;
+
+  GroupTotals(int sign) {
+    this.sign = sign;
+  }
+
+  void makeRoom(int groups) {
+    int known = unscaled.length;
+    if (groups > known) {
+      int capacity = Math.max(groups, known + known / 2);
+      Heap.expect((long) Long.BYTES * capacity);
+      unscaled = Arrays.copyOf(unscaled, capacity);
+      Arrays.fill(unscaled, known, capacity, NONE);
+      wide = wide == null ? null : Arrays.copyOf(wide, capacity);
+    }
+  }
+
+  /** Adds the valid numbers of the listed rows, the n-th of them to the n-th of the groups. */
+  public void add(Numbers numbers, int[] rows, int[] groups, int count) {
+    long[] valid = numbers.valid();
+    Narrow narrow = null;
+    if (numbers instanceof Narrow own && own.scale() <= MAX_SCALE) {
+      raiseScale(own.scale());
+      narrow = own.atScale(scale);
+    }
+    if (narrow == null) {
+      for (int at = 0; at < count; at++) {
+        if (Bits.get(valid, rows[at])) {
+          addWide(groups[at], numbers.get(rows[at]));
+        }
+      }
+      return;
+    }
+    long[] values = narrow.isConstant() ? null : narrow.values();
+    long constant = narrow.constantValue();
+    for (int at = 0; at < count; at++) {
+      int row = rows[at];
+      if (Bits.get(valid, row)) {
+        add(groups[at], values == null ? constant : values[row]);
+      }
+    }
+  }
+
+  private void add(int group, long value) {
+    long total = unscaled[group];
+    if (sign != 0) {
+      unscaled[group] = Math.max(total, sign * value);
+      return;
+    }
+    long sum = (total == NONE ? 0 : total) + value;
+    if (Math.abs(sum) >= Narrow.LIMIT) {
+      addWide(group, BigDecimal.valueOf(sum, scale));
+      sum = 0;
+    }
+    unscaled[group] = sum;
+  }
+
+  private void add(int group, long value, int ownScale) {
+    long factor = ownScale == scale ? 1 : Math.powExact(10L, scale - ownScale);
+    if (factor == 1 || Math.abs(value) < Narrow.LIMIT / factor) {
+      add(group, value * factor);
+    } else {
+      addWide(group, BigDecimal.valueOf(value, ownScale));
+    }
+  }
+
+  private void addWide(int group, BigDecimal value) {
+    if (wide == null) {
+      Heap.expect((long) Integer.BYTES * unscaled.length);
+      wide = new BigDecimal[unscaled.length];
+    }
+    if (wide[group] == null) {
+      Heap.expect(NumberMath.footprint(value));
+    }
+    wide[group] = NumberTotals.combine(sign, wide[group], value);
+  }
+
+  private void raiseScale(int wanted) {
+    if (wanted > scale) {
+      int old = scale;
+      scale = wanted;
+      for (int group = 0; group < unscaled.length; group++) {
+        if (unscaled[group] != NONE) {
+          long total = narrow(group);
+          unscaled[group] = NONE;
+          add(group, total, old);
+        }
+      }
+    }
+  }
+
+  private long narrow(int group) {
+    return unscaled[group] * (sign | 1);
+  }
+
+  /** The totals of the groups given, one a row, and valid where a group has a number. */
+  public Numbers column(Scratch scratch, int[] groups) {
+    if (wide != null) {
+      return NumberMath.compute(scratch, scratch.all(), row -> get(groups[row]));
+    }
+    long[] valid = scratch.emptyMask();
+    long[] values = scratch.longs();
+    long bound = 0;
+    for (int row = 0; row < groups.length; row++) {
+      if (unscaled[groups[row]] != NONE) {
+        Bits.set(valid, row);
+        values[row] = narrow(groups[row]);
+        bound = Math.max(bound, Math.abs(values[row]));
+      }
+    }
+    return Narrow.of(scratch, valid, values, scale, bound);
+  }
+
+  private @Nullable BigDecimal get(int group) {
+    return NumberTotals.combine(
+        sign,
+        unscaled[group] == NONE ? null : BigDecimal.valueOf(narrow(group), scale),
+        wide == null ? null : wide[group]);
+  }
+
+  void write(int groups, DataOutput out) throws IOException {
+    Wire.writeLong(out, scale);
+    out.writeBoolean(wide != null);
+    for (int group = 0; group < groups; group++) {
+      // Totals are doubled, to leave one short odd number for none.
+      Wire.writeLong(out, unscaled[group] == NONE ? 1 : 2 * narrow(group));
+      if (wide != null) {
+        Wire.writeOptionalNumber(out, wide[group]);
+      }
+    }
+  }
+
+  /** Adds totals that were written, the n-th of them to the n-th of the groups. */
+  void addAll(DataInput in, int[] groups) throws IOException {
+    int writtenScale = Wire.readInt(in);
+    boolean hasWide = in.readBoolean();
+    raiseScale(writtenScale);
+    for (int group : groups) {
+      long doubled = Wire.readLong(in);
+      if (doubled != 1) {
+        add(group, doubled >> 1, writtenScale);
+      }
+      BigDecimal aside = hasWide ? Wire.readOptionalNumber(in) : null;
+      if (aside != null) {
+        addWide(group, aside);
+      }
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package io.spinecut.query.group;
+
+import io.spinecut.query.Answer;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.memory.Heap;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.ByteTable;
+import io.spinecut.tree.Slice;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the distinct values of one key in the order first seen. Equal values have equal bytes, so
+ * 1.50 and 1.5 are one value.
+ */
+public final class KeyValues {
+  /** What a look-up gives for a value that isn't here. */
+  public static final int ABSENT = -1;
+
+  /** A number has at most this many bits, so that three fit a long. */
+  static final int ID_BITS = 21;
+
+  static final int ID_MASK = (1 << ID_BITS) - 1;
+
+  /** A table's slots, key and offset for one entry, with the room that it grows into. */
+  static final int ENTRY_BYTES = 48;
+
+  private static final int MAX_COMPACT_DIGITS = 18;
+  private static final int MAX_COMPACT_SCALE = 127;
+  private static final long MAX_COMPACT = 999_999_999_999_999_999L;
+
+  /** How a value is held. Values sort in this order, but for the two forms of number. */
+  private enum Form {
+    EMPTY(Answer.Type.EMPTY),
+    NAN(Answer.Type.NUMBER),
+    /** The scale, then the unscaled number with its sign in the lowest bit. */
+    COMPACT_NUMBER(Answer.Type.NUMBER),
+    PRINTED_NUMBER(Answer.Type.NUMBER),
+    BOOLEAN(Answer.Type.BOOLEAN),
+    STRING(Answer.Type.STRING);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    static final Form[] ALL = values();
+
+    final Answer.Type type;
+
+    Form(Answer.Type type) {
+      this.type = type;
+    }
+  }
+
+  private final ByteTable table = new ByteTable();
+  private long characters;
+
+  /** Turns values into their numbers. For one thread, but several may look up at once. */
+  public final class Numbering {
+    private final boolean adds;
+    private final byte[] compact = new byte[2 * Long.BYTES];
+
+    private Numbering(boolean adds) {
+      this.adds = adds;
+    }
+
+    public int ofEmpty() {
+      return of(Form.EMPTY, compact, 0, 0);
+    }
+
+    public int ofNan() {
+      return of(Form.NAN, Slice.of("NaN"));
+    }
+
+    public int ofBoolean(boolean value) {
+      return of(Form.BOOLEAN, Slice.of(Boolean.toString(value)));
+    }
+
+    public int ofString(Slice text) {
+      return of(Form.STRING, text);
+    }
+
+    /** The scale is zero or more. */
+    public int ofNumber(long unscaled, int scale) {
+      long digits = unscaled;
+      int places = scale;
+      for (; places > 0 && digits % 10 == 0; places--) {
+        digits /= 10;
+      }
+      if (places > MAX_COMPACT_SCALE || Math.abs(digits) > MAX_COMPACT) {
+        return ofNumber(BigDecimal.valueOf(digits, places));
+      }
+      compact[0] = (byte) places;
+      int length = 1;
+      for (long rest = digits << 1 ^ digits >> 63; rest != 0; rest >>>= Byte.SIZE) {
+        compact[length++] = (byte) rest;
+      }
+      return of(Form.COMPACT_NUMBER, compact, 0, length);
+    }
+
+    public int ofNumber(BigDecimal number) {
+      BigDecimal stripped = number.stripTrailingZeros();
+      BigDecimal plain = stripped.scale() < 0 ? stripped.setScale(0) : stripped;
+      return plain.precision() <= MAX_COMPACT_DIGITS && plain.scale() <= MAX_COMPACT_SCALE
+          ? ofNumber(plain.unscaledValue().longValueExact(), plain.scale())
+          : of(Form.PRINTED_NUMBER, Slice.of(plain.toPlainString()));
+    }
+
+    private int of(Form form, Slice bytes) {
+      return of(form, bytes.bytes(), bytes.start(), bytes.end());
+    }
+
+    private int of(Form form, byte[] bytes, int start, int end) {
+      return adds ? add(form, bytes, start, end) : table.find(form.ordinal(), bytes, start, end);
+    }
+  }
+
+  /** A numbering that adds the values it hasn't seen, or else one that calls them absent. */
+  public Numbering numbering(boolean adds) {
+    return new Numbering(adds);
+  }
+
+  private int add(Form form, byte[] bytes, int start, int end) {
+    int known = table.size();
+    int id = table.intern(form.ordinal(), bytes, start, end);
+    if (id == known) {
+      characters += characters(id);
+      GroupTable.checkSize(known + 1, characters);
+      Heap.expect(ENTRY_BYTES + 2L * (end - start), footprint());
+    }
+    return id;
+  }
+
+  private long footprint() {
+    return (long) ENTRY_BYTES * table.size() + 2L * table.totalBytes();
+  }
+
+  int size() {
+    return table.size();
+  }
+
+  /** What a value counts toward the limit on characters. */
+  int characters(int id) {
+    return Utf8.codePoints(table.bytes(), table.start(id), table.end(id));
+  }
+
+  /** NaN is a number. */
+  public Answer.Type type(int id) {
+    return form(id).type;
+  }
+
+  /** Points the slice at the value as it prints. */
+  public void text(int id, Slice into) {
+    if (form(id) == Form.COMPACT_NUMBER) {
+      Slice printed = Slice.of(Numbers.print(compactNumber(id)));
+      into.set(printed.bytes(), printed.start(), printed.end());
+    } else {
+      into.set(table.bytes(), table.start(id), table.end(id));
+    }
+  }
+
+  /** Null unless the value is a number other than NaN. */
+  public @Nullable BigDecimal number(int id) {
+    return switch (form(id)) {
+      case COMPACT_NUMBER -> compactNumber(id);
+      case PRINTED_NUMBER -> new BigDecimal(bytes(id).toString());
+      default -> null;
+    };
+  }
+
+  private BigDecimal compactNumber(int id) {
+    byte[] bytes = table.bytes();
+    long rest = 0;
+    for (int at = table.end(id) - 1; at > table.start(id); at--) {
+      rest = rest << Byte.SIZE | (bytes[at] & 0xff);
+    }
+    return BigDecimal.valueOf(rest >>> 1 ^ -(rest & 1), bytes[table.start(id)]);
+  }
+
+  private Form form(int id) {
+    return Form.ALL[table.tag(id)];
+  }
+
+  private Slice bytes(int id) {
+    return new Slice().set(table.bytes(), table.start(id), table.end(id));
+  }
+
+  /**
+   * The values' numbers in ascending order of value. They are sorted as longs by their first bits,
+   * and only those that tie are compared in full.
+   */
+  int[] sorted() {
+    Heap.expect((long) ENTRY_BYTES * size());
+    int shared = sharedPrefix();
+    long[] packed = new long[size()];
+    Arrays.setAll(packed, id -> firstBits(id, shared) << ID_BITS | id);
+    int[] ids = sortedIds(packed);
+    for (int from = 0, to = 1; from < ids.length; from = to++) {
+      while (to < ids.length && packed[to] >>> ID_BITS == packed[from] >>> ID_BITS) {
+        to++;
+      }
+      if (to - from > 1) {
+        sortTies(ids, from, to);
+      }
+    }
+    return ids;
+  }
+
+  /** Sorts longs that end in a number, and gives those numbers. */
+  static int[] sortedIds(long[] packed) {
+    Arrays.sort(packed);
+    return Arrays.stream(packed).mapToInt(each -> (int) each & ID_MASK).toArray();
+  }
+
+  private void sortTies(int[] ids, int from, int to) {
+    Comparator<Integer> order =
+        number(ids[from]) != null
+            ? Comparator.comparing(this::number)
+            : (left, right) -> Utf8.compare(bytes(left), bytes(right));
+    int[] sorted = Arrays.stream(ids, from, to).boxed().sorted(order).mapToInt(id -> id).toArray();
+    System.arraycopy(sorted, 0, ids, from, sorted.length);
+  }
+
+  /** How many bytes all the strings start with. */
+  private int sharedPrefix() {
+    byte[] bytes = table.bytes();
+    int start = -1;
+    int length = 0;
+    for (int id = 0; id < size(); id++) {
+      if (form(id) == Form.STRING && start < 0) {
+        start = table.start(id);
+        length = table.end(id) - start;
+      } else if (form(id) == Form.STRING) {
+        int differs =
+            Arrays.mismatch(bytes, start, start + length, bytes, table.start(id), table.end(id));
+        length = differs < 0 ? length : differs;
+      }
+    }
+    return length;
+  }
+
+  /** Three bits of form and 39 of value, which never fall as the value rises. */
+  private long firstBits(int id, int sharedPrefix) {
+    BigDecimal number = number(id);
+    long bits = 0;
+    if (number != null) {
+      long floating = Double.doubleToLongBits(number.doubleValue() + 0.0);
+      bits = floating ^ (floating >> 63 | Long.MIN_VALUE);
+    } else {
+      int start = table.start(id) + (form(id) == Form.STRING ? sharedPrefix : 0);
+      for (int at = start; at < start + Long.BYTES; at++) {
+        bits = bits << Byte.SIZE | (at < table.end(id) ? table.bytes()[at] & 0xff : 0);
+      }
+    }
+    long form = (number != null ? Form.COMPACT_NUMBER : form(id)).ordinal();
+    return form << 39 | bits >>> 25;
+  }
+
+  void write(DataOutput out) throws IOException {
+    Wire.writeLong(out, size());
+    Wire.writeBytes(out, Arrays.copyOf(table.bytes(), table.totalBytes()));
+    for (int id = 0; id < size(); id++) {
+      Wire.writeLong(out, (long) (table.end(id) - table.start(id)) * Form.ALL.length + table.tag(id));
+    }
+  }
+
+  /** Adds the values of a table that was written, and gives their numbers here by those there. */
+  int[] addAll(DataInput in) throws IOException {
+    int[] ids = new int[Wire.readInt(in)];
+    byte[] bytes = Wire.readBytes(in);
+    for (int id = 0, start = 0; id < ids.length; id++) {
+      int header = Wire.readInt(in);
+      int end = start + header / Form.ALL.length;
+      ids[id] = add(Form.ALL[header % Form.ALL.length], bytes, start, end);
+      start = end;
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,2 @@
+/** The table behind {@code group by} and {@code distinct-values}, in primitive arrays. */
+package io.spinecut.query.group;
