@@ -1,5 +1,7 @@
 package io.spinecut.query;
 
+import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.SpinecutException;
 import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
@@ -45,8 +47,12 @@ public final class Query {
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     Recipe recipe = Recipe.write(this, layout.profile(), page);
-    Answer answer = new Driver(recipe.plan(), layout).run(recipe.bytes(), executor);
-    return new Result(answer, recipe.plan().supersteps(), recipe.plan().hints());
+    try {
+      Answer answer = new Driver(recipe.plan(), layout).run(recipe.bytes(), executor);
+      return new Result(answer, recipe.plan().supersteps(), recipe.plan().hints());
+    } catch (SpinecutException e) {
+      throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
+    }
   }
 
   Plan plan(Profile profile, Page page) {

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  */
 record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 1;
+  private static final int ENGINE_VERSION = 2;
 
   static Recipe write(Query query, Profile profile, Page page) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();

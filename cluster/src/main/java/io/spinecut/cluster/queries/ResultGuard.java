@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
- * A superstep's results are held until the last has come. This watches them arrive from the
+ * A superstep's summaries are held until the last has come. This watches results arrive from the
  * workers, and when the heap is nearly full it stops the query that has received the most.
  */
 public final class ResultGuard implements ClientInterceptor {

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
@@ -11,8 +13,12 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query's supersteps on the workers. Other threads may watch it or stop it. */
-public final class ClusterExecutor implements SuperstepExecutor {
+public final class ClusterExecutor implements SuperstepExecutor.Streaming {
+  /** The most that a query's outputs may take while they wait to be merged. */
+  static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private final Dispatcher dispatcher;
+  private final long maxWaitingBytes;
   private final Job job;
 
   // Guarded by the dispatcher's lock.
@@ -20,28 +26,63 @@ public final class ClusterExecutor implements SuperstepExecutor {
   private @Nullable SuperstepRun current;
   private @Nullable SpinecutException stopReason;
 
-  ClusterExecutor(Dispatcher dispatcher, Job job) {
+  ClusterExecutor(Dispatcher dispatcher, Job job, long maxWaitingBytes) {
+ this.maxWaitingBytes = maxWaitingBytes;
     this.dispatcher = dispatcher;
     this.job = job;
   }
 
+  /**
+   * If the receiver falls too far behind, the tasks without a result are called off, and sent again
+   * in waves that it can keep up with. A task that has a result is in no later wave.
+   */
   @Override
-  public List<byte[]> run(Superstep superstep) {
+  public void stream(Superstep superstep, Receiver receiver) {
+    BitSet left = new BitSet();
+    left.set(0, superstep.tasks().size());
+    int waveSize = superstep.tasks().size();
+    do {
+      int[] wave = left.stream().limit(waveSize).toArray();
+      List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
+      int before = left.cardinality();
+      runWave(
+          new Superstep(superstep.number(), superstep.shared(), tasks),
+          (slot, output) -> {
+            left.clear(wave[slot]);
+            receiver.accept(wave[slot], output);
+          });
+      waveSize = before - left.cardinality();
+    } while (!left.isEmpty());
+  }
+
+  /** Hands over at least one result, and all of them unless the receiver falls behind. */
+  private void runWave(Superstep wave, Receiver receiver) {
     job.locations().refresh();
+    Arrivals arrivals = new Arrivals(maxWaitingBytes);
     SuperstepRun run =
         dispatcher.call(scheduler -> {
           if (stopReason != null) {
             throw stopReason;
           }
-          current = scheduler.start(job, superstep);
+          current = scheduler.start(job, wave);
+          current.streamTo(arrivals);
           return current;
         });
     try {
-      return run.result().join();
+      for (var output = arrivals.take(); output != null; output = arrivals.take()) {
+        receiver.accept(output.slot(), output.bytes());
+      }
+      var _ = run.result().join();
     } catch (CompletionException e) {
-      throw RpcErrors.fromStatus(e);
+      SpinecutException error = RpcErrors.fromStatus(e);
+      if (!error.code().equals(SuperstepRun.BEHIND)) {
+        throw error;
+      }
     } finally {
       dispatcher.run(scheduler -> {
+        if (!run.result().isDone()) {
+          scheduler.abandon(run, SpinecutException.unavailable("CANCELLED", "the query has failed"));
+        }
         ended.add(scheduler.stats(run));
         current = null;
       });

@@ -258,7 +258,7 @@ public final class Scheduler {
         release(awaited, slot, now);
       }
     }
-    slot.outcome = outcome;
+    slot.outcome = run.keep(outcome, now);
     run.filled++;
     run.job.setLastWorker(slot.chunk, share.worker);
     if (call.first && call.awaited == 0) {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
+import org.jspecify.annotations.Nullable;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One superstep of one query, from its first calls until every slot is filled. */
 public final class SuperstepRun {
+  /** The code with which a streaming run ends when its receiver has no more room. */
+  static final String BEHIND = "MERGE_BEHIND";
+
+  private static final byte[] HANDED_OVER = {};
   private static final int LISTED_WORKERS = 64;
 
   private static final int MANY_CALLS = 200;
@@ -53,6 +58,7 @@ public final class SuperstepRun {
 
   private final CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
   private long endNanos;
+  private @Nullable Arrivals arrivals;
 
   SuperstepRun(Job job, Superstep superstep, long now) {
     this.job = job;
@@ -65,6 +71,23 @@ public final class SuperstepRun {
   /** One result for each task, or a {@link SpinecutException}. */
   public CompletableFuture<List<byte[]>> result() {
     return result;
+  }
+
+  /** From now on outputs go there, and the result has only empty ones. */
+  void streamTo(Arrivals receiver) {
+    arrivals = receiver;
+    var _ = result.whenComplete((_, _) -> receiver.end());
+  }
+
+  /** Takes the one outcome of a slot, and returns what the slot has to hold of it. */
+  Outcome keep(Outcome outcome, long now) {
+    if (arrivals == null || !(outcome instanceof Outcome.Output output)) {
+      return outcome;
+    }
+    if (!arrivals.add(output)) {
+      fail(SpinecutException.unavailable(BEHIND, "outputs come faster than they are merged"), now);
+    }
+    return new Outcome.Output(output.slot(), HANDED_OVER, output.nanos());
   }
 
   /** Calls that report less often are looked at less often. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.Answer;
@@ -47,13 +48,9 @@ public final class Driver {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
       List<Superstep.Task> tasks = tasks(pass);
-      List<byte[]> outputs =
-          executor.run(new Superstep(2 * index + 1, shared(recipe, index), tasks));
-      try {
-        solve(pass, tasks, outputs);
-      } catch (IOException e) {
-        throw new UncheckedIOException("a task's output is malformed", e);
-      }
+      Solving solving = new Solving(pass, tasks);
+      executor.stream(new Superstep(2 * index + 1, shared(recipe, index), tasks), solving);
+      solving.finish();
     }
     return plan.answer(constants);
   }
@@ -92,17 +89,39 @@ public final class Driver {
     }
   }
 
-  private void solve(Pass pass, List<Superstep.Task> tasks, List<byte[]> outputs)
-      throws IOException {
-    Guesses guesses = pass.guesses();
-    Object[][] summaries = new Object[pass.summarized().length][skeleton.size()];
-    Object[][][] outcomes = new Object[skeleton.size()][guesses.worlds()][];
-    for (int id : pass.collected()) {
-      results[id] = graph.sink(id).start();
+  /** The driver's half of a pass. Partial results are merged as they come, and summaries kept. */
+  private final class Solving implements SuperstepExecutor.Receiver {
+    private final Pass pass;
+    private final List<Superstep.Task> tasks;
+    private final BitSet received = new BitSet();
+    private final Object[][] summaries;
+    private final Object[][][] outcomes;
+
+    Solving(Pass pass, List<Superstep.Task> tasks) {
+      this.pass = pass;
+      this.tasks = tasks;
+      summaries = new Object[pass.summarized().length][skeleton.size()];
+      outcomes = new Object[skeleton.size()][pass.guesses().worlds()][];
+      for (int id : pass.collected()) {
+        results[id] = graph.sink(id).start();
+      }
     }
-    for (int task = 0; task < tasks.size(); task++) {
-      DataInput in = Messages.reader(outputs.get(task));
-      int chunk = tasks.get(task).chunk();
+
+    @Override
+    public void accept(int task, byte[] output) {
+      if (received.get(task)) {
+        throw new IllegalStateException("task " + task + " has two results");
+      }
+      received.set(task);
+      try {
+        read(tasks.get(task).chunk(), Messages.reader(output));
+      } catch (IOException e) {
+        throw new UncheckedIOException("a task's output is malformed", e);
+      }
+    }
+
+    private void read(int chunk, DataInput in) throws IOException {
+      Guesses guesses = pass.guesses();
       for (int place = places.first(chunk); place < places.first(chunk + 1); place++) {
         int piece = places.piece(place);
         for (int at = 0; at < summaries.length; at++) {
@@ -113,15 +132,21 @@ public final class Driver {
         }
       }
       for (int id : pass.collected()) {
-        Sink<Object> sink = graph.sink(id);
-        results[id] = sink.absorb(requireNonNull(results[id]), in);
+        results[id] = graph.sink(id).absorb(requireNonNull(results[id]), in);
       }
     }
-    for (int at = 0; at < summaries.length; at++) {
-      Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
-      Boundary<Object> nothing = new Boundary<>(scan.hole(), scan.empty());
-      boundaries.put(pass.summarized()[at], Solver.solve(skeleton, scan, summaries[at], nothing));
+
+    void finish() {
+      if (received.cardinality() != tasks.size()) {
+        throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
+      }
+      for (int at = 0; at < summaries.length; at++) {
+        Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
+        Boundary<Object> nothing = new Boundary<>(scan.hole(), scan.empty());
+        boundaries.put(pass.summarized()[at], Solver.solve(skeleton, scan, summaries[at], nothing));
+      }
+      Guesses guesses = pass.guesses();
+      guesses.storeResults(guesses.resolve(skeleton, outcomes, 0), results);
     }
-    guesses.storeResults(guesses.resolve(skeleton, outcomes, 0), results);
   }
 }

@@ -1,0 +1,84 @@
+package io.spinecut.cluster.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.query.Superstep;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterExecutorTest {
+  private static final int TASKS = 120;
+  private static final int OUTPUT_BYTES = 100_000;
+  private static final int ROOM_FOR_OUTPUTS = 10;
+  private static final Superstep SUPERSTEP =
+      new Superstep(
+          1,
+          new byte[0],
+          IntStream.range(0, TASKS).mapToObj(at -> new Superstep.Task(at, new byte[0])).toList());
+
+  @Test
+  void aSlowReceiverGetsEachResultOnceAndFewWaitForIt() {
+    withExecutor(executor -> {
+      List<Integer> received = new ArrayList<>();
+      executor.stream(SUPERSTEP, (task, output) -> {
+        assertThat(output).hasSize(OUTPUT_BYTES).startsWith((byte) task);
+        received.add(task);
+        while (received.size() == 1 && filled(executor) <= ROOM_FOR_OUTPUTS) {
+          Thread.onSpinWait();
+        }
+        assertThat(filled(executor) - received.size()).isLessThanOrEqualTo(ROOM_FOR_OUTPUTS + 1);
+      });
+      assertThat(received).containsExactlyInAnyOrderElementsOf(IntStream.range(0, TASKS).boxed().toList());
+      assertThat(filled(executor)).isEqualTo(TASKS);
+    });
+  }
+
+  @Test
+  void aReceiversErrorEndsTheSuperstep() {
+    withExecutor(executor -> {
+      SpinecutException refusal = SpinecutException.invalid("TOO_MANY_GROUPS", "too many");
+      assertThatThrownBy(() -> executor.stream(SUPERSTEP, (_, _) -> {
+            throw refusal;
+          }))
+          .isSameAs(refusal);
+      assertThat(executor.run(SUPERSTEP)).hasSize(TASKS);
+    });
+  }
+
+  private static int filled(ClusterExecutor executor) {
+    return executor.timeline().stream().mapToInt(SuperstepStats::getDoneTasks).sum();
+  }
+
+  private static void withExecutor(Consumer<ClusterExecutor> test) {
+    TaskService.Engine engine =
+        (_, task, _, _) -> {
+          byte[] output = new byte[OUTPUT_BYTES];
+          output[0] = (byte) task.getChunk();
+          return output;
+        };
+    long[] costs = new long[TASKS];
+    Arrays.fill(costs, 1);
+    var document =
+        new SimulatedCluster.Document(
+            Collections.nCopies(TASKS, List.of(new Locations.Holder("w1", 1))), costs);
+    try (TaskService worker = new TaskService(engine, 1);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(worker));
+        Channels channels = new Channels(TestIdentity.NODE);
+        Dispatcher dispatcher =
+            new Dispatcher(_ -> channels.get(server.address()), HedgePolicy.DEFAULT)) {
+      Job job = new Job("q", document, System.nanoTime());
+      test.accept(new ClusterExecutor(dispatcher, job, ROOM_FOR_OUTPUTS * OUTPUT_BYTES));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.spinecut.query.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.engine.Messages;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupTableTest {
+  private static final int[] SIGNS = {-1, 0, 1};
+  private static final int ROWS = 300;
+
+  private record Key(BigDecimal number, String text) {}
+
+  /** Totals change scale, overflow a long and start out wider than one. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 58, 61, 90})
+  void partsThatAreWrittenAndMergedEqualOneSortedMap(int bits) throws IOException {
+    Random random = new Random(bits);
+    Map<Key, BigDecimal[]> expected =
+        new TreeMap<>(Comparator.comparing(Key::number).thenComparing(Key::text));
+    GroupTable merged = new GroupTable(2, SIGNS);
+    for (int part = 0; part < 6; part++) {
+      GroupTable table = new GroupTable(2, SIGNS);
+      for (int tile = 0; tile < 3; tile++) {
+        addTile(random, bits, table, expected);
+      }
+      merged.addAll(Messages.reader(Messages.encode(table::write)));
+    }
+    assertThat(merged.size()).isEqualTo(expected.size());
+    Scratch scratch = new Scratch();
+    scratch.reset(merged.size());
+    List<Key> keys = new ArrayList<>(expected.keySet());
+    for (int total = 0; total < SIGNS.length; total++) {
+      Numbers totals = merged.totals(total).column(scratch, merged.sorted());
+      for (int row = 0; row < keys.size(); row++) {
+        int group = merged.sorted()[row];
+        Slice text = new Slice();
+        merged.values(1).text(merged.value(1, group), text);
+        assertThat(text).hasToString(keys.get(row).text);
+        assertThat(merged.values(0).number(merged.value(0, group)))
+            .isEqualByComparingTo(keys.get(row).number);
+        assertThat(totals.get(row)).isEqualByComparingTo(List.copyOf(expected.values()).get(row)[total]);
+      }
+    }
+  }
+
+  private static void addTile(
+      Random random, int bits, GroupTable table, Map<Key, BigDecimal[]> expected) {
+    int scale = random.nextInt(4);
+    List<Key> keys = new ArrayList<>();
+    List<BigDecimal> values = new ArrayList<>();
+    for (int row = 0; row < ROWS; row++) {
+      keys.add(key(random));
+      BigDecimal value = new BigDecimal(new BigInteger(bits, random), scale);
+      values.add(random.nextInt(4) == 0 ? value.negate() : value);
+      BigDecimal[] totals = expected.computeIfAbsent(keys.getLast(), _ -> new BigDecimal[SIGNS.length]);
+      for (int at = 0; at < SIGNS.length; at++) {
+        totals[at] = NumberTotals.combine(SIGNS[at], totals[at], values.getLast());
+      }
+    }
+    int[] groups =
+        table.add(ROWS, (index, numbering) -> keys.stream()
+            .mapToInt(key -> index == 0 ? numbering.ofNumber(key.number) : numbering.ofString(Slice.of(key.text)))
+            .toArray());
+    Scratch scratch = new Scratch();
+    scratch.reset(ROWS);
+    Numbers column = NumberMath.compute(scratch, scratch.all(), values::get);
+    for (int at = 0; at < SIGNS.length; at++) {
+      table.totals(at).add(column, IntStream.range(0, ROWS).toArray(), groups, ROWS);
+    }
+  }
+
+  /** Equal numbers at different scales, and values that only their last digit tells apart. */
+  private static Key key(Random random) {
+    BigDecimal base = new BigDecimal(List.of("0", "-1.5", "999999999999999998", "-1e30", "1e-200").get(random.nextInt(5)));
+    BigDecimal number = base.add(BigDecimal.valueOf(random.nextInt(4)));
+    return new Key(
+        number.setScale(Math.max(0, number.scale()) + random.nextInt(3)),
+        List.of("https://", "https://a", "https://example/a", "https://example/b", "https://é").get(random.nextInt(5)));
+  }
+
+  @Test
+  void findingAddsNothing() {
+    GroupTable table = new GroupTable(2, new int[0]);
+    table.add(2, (key, numbering) -> new int[] {numbering.ofNumber(key, 0), numbering.ofNan()});
+    int[] found =
+        table.find(3, (key, numbering) -> new int[] {
+          numbering.ofNan(), numbering.ofEmpty(), key == 0 ? numbering.ofNan() : numbering.ofNumber(10, 1)
+        });
+    assertThat(found).containsExactly(1, KeyValues.ABSENT, KeyValues.ABSENT);
+    assertThat(table.size()).isEqualTo(2);
+  }
+
+  @Test
+  void theGroupAfterTheLimitIsRefused() {
+    GroupTable table = new GroupTable(1, new int[0]);
+    int most = GroupTable.MAX_GROUPS;
+    table.add(most, (_, numbering) -> IntStream.range(0, most).map(at -> numbering.ofNumber(at, 0)).toArray());
+    assertThatThrownBy(() -> table.add(1, (_, numbering) -> new int[] {numbering.ofEmpty()}))
+        .isInstanceOfSatisfying(
+            SpinecutException.class, error -> assertThat(error.code()).isEqualTo("TOO_MANY_GROUPS"));
+  }
+}
