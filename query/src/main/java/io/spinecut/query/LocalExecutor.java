@@ -1,12 +1,12 @@
 package io.spinecut.query;
 
 import io.spinecut.query.memory.Heap;
-import io.spinecut.tree.SpinecutException;
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.Map;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.SpinecutException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 
 /** Runs every task in this process, on all its cores. */
 public final class LocalExecutor implements SuperstepExecutor.Streaming {
@@ -22,21 +22,25 @@ public final class LocalExecutor implements SuperstepExecutor.Streaming {
   public void stream(Superstep superstep, Receiver receiver) {
     var failures = new ConcurrentSkipListMap<Integer, RuntimeException>();
     Object receiving = new Object();
-    IntStream.range(0, superstep.tasks().size()).parallel().forEach(index -> {
-      Superstep.Task task = superstep.tasks().get(index);
-      try {
-        if (failures.lowerKey(index) == null) {
-          byte[] output = runner.run(superstep.shared(), chunks.get(task.chunk()), task.input(), () -> false);
-          synchronized (receiving) {
-            if (failures.isEmpty()) {
-              receive(receiver, index, output, failures);
+    IntStream.range(0, superstep.tasks().size())
+        .parallel()
+        .forEach(index -> {
+          Superstep.Task task = superstep.tasks().get(index);
+          try {
+            if (failures.lowerKey(index) == null) {
+              byte[] output =
+                  runner.run(
+                      superstep.shared(), chunks.get(task.chunk()), task.input(), () -> false);
+              synchronized (receiving) {
+                if (failures.isEmpty()) {
+                  receive(receiver, index, output, failures);
+                }
+              }
             }
+          } catch (RuntimeException e) {
+            failures.put(index, e);
           }
-        }
-      } catch (RuntimeException e) {
-        failures.put(index, e);
-      }
-    });
+        });
     if (!failures.isEmpty()) {
       throw failures.firstEntry().getValue();
     }
@@ -49,7 +53,8 @@ public final class LocalExecutor implements SuperstepExecutor.Streaming {
   }
 
   /** A receiver that has thrown is recorded before the next thread can call it. */
-  private static void receive(Receiver receiver, int task, byte[] output, Map<Integer, RuntimeException> failures) {
+  private static void receive(
+      Receiver receiver, int task, byte[] output, Map<Integer, RuntimeException> failures) {
     try {
       receiver.accept(task, output);
     } catch (RuntimeException e) {

@@ -1,13 +1,13 @@
 package io.spinecut.query;
 
-import io.spinecut.query.memory.Heap;
-import io.spinecut.tree.SpinecutException;
 import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.Plan;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.SpinecutException;
 import java.util.List;
 
 /** An accepted query, which can run on any document. It is immutable. */

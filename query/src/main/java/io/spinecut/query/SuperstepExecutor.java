@@ -12,7 +12,6 @@ public interface SuperstepExecutor {
    */
   List<byte[]> run(Superstep superstep);
 
-
   /** Takes the outputs of a superstep's tasks. */
   @FunctionalInterface
   interface Receiver {
@@ -21,8 +20,8 @@ public interface SuperstepExecutor {
   }
 
   /**
-   * Like {@link #run}, but hands each slot's one result over, in any order and one at a time. An exception from the receiver ends
-   * the superstep.
+   * Like {@link #run}, but hands each slot's one result over, in any order and one at a time. An
+   * exception from the receiver ends the superstep.
    */
   default void stream(Superstep superstep, Receiver receiver) {
     List<byte[]> outputs = run(superstep);
@@ -35,7 +34,6 @@ public interface SuperstepExecutor {
   default SpinecutException explainFullHeap(SpinecutException full) {
     return full;
   }
-
 
   /** An executor that hands results over as they arrive. */
   interface Streaming extends SuperstepExecutor {

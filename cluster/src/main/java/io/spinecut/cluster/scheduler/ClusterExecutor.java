@@ -1,13 +1,13 @@
 package io.spinecut.cluster.scheduler;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   private @Nullable SpinecutException stopReason;
 
   ClusterExecutor(Dispatcher dispatcher, Job job, long maxWaitingBytes) {
- this.maxWaitingBytes = maxWaitingBytes;
+    this.maxWaitingBytes = maxWaitingBytes;
     this.dispatcher = dispatcher;
     this.job = job;
   }
@@ -81,7 +81,8 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     } finally {
       dispatcher.run(scheduler -> {
         if (!run.result().isDone()) {
-          scheduler.abandon(run, SpinecutException.unavailable("CANCELLED", "the query has failed"));
+          scheduler.abandon(
+              run, SpinecutException.unavailable("CANCELLED", "the query has failed"));
         }
         ended.add(scheduler.stats(run));
         current = null;

@@ -53,7 +53,8 @@ public final class Dispatcher implements AutoCloseable {
 
   /** The executor of one query. */
   public ClusterExecutor executor(String queryId, Locations locations) {
-    return new ClusterExecutor(this, new Job(queryId, locations, System.nanoTime()), ClusterExecutor.MAX_WAITING_BYTES);
+    return new ClusterExecutor(
+        this, new Job(queryId, locations, System.nanoTime()), ClusterExecutor.MAX_WAITING_BYTES);
   }
 
   /** See {@link Scheduler#setReachable}. */

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.scheduler;
 
-import org.jspecify.annotations.Nullable;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
-import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
@@ -31,15 +31,19 @@ class ClusterExecutorTest {
   void aSlowReceiverGetsEachResultOnceAndFewWaitForIt() {
     withExecutor(executor -> {
       List<Integer> received = new ArrayList<>();
-      executor.stream(SUPERSTEP, (task, output) -> {
-        assertThat(output).hasSize(OUTPUT_BYTES).startsWith((byte) task);
-        received.add(task);
-        while (received.size() == 1 && filled(executor) <= ROOM_FOR_OUTPUTS) {
-          Thread.onSpinWait();
-        }
-        assertThat(filled(executor) - received.size()).isLessThanOrEqualTo(ROOM_FOR_OUTPUTS + 1);
-      });
-      assertThat(received).containsExactlyInAnyOrderElementsOf(IntStream.range(0, TASKS).boxed().toList());
+      executor.stream(
+          SUPERSTEP,
+          (task, output) -> {
+            assertThat(output).hasSize(OUTPUT_BYTES).startsWith((byte) task);
+            received.add(task);
+            while (received.size() == 1 && filled(executor) <= ROOM_FOR_OUTPUTS) {
+              Thread.onSpinWait();
+            }
+            assertThat(filled(executor) - received.size())
+                .isLessThanOrEqualTo(ROOM_FOR_OUTPUTS + 1);
+          });
+      assertThat(received)
+          .containsExactlyInAnyOrderElementsOf(IntStream.range(0, TASKS).boxed().toList());
       assertThat(filled(executor)).isEqualTo(TASKS);
     });
   }
@@ -48,9 +52,12 @@ class ClusterExecutorTest {
   void aReceiversErrorEndsTheSuperstep() {
     withExecutor(executor -> {
       SpinecutException refusal = SpinecutException.invalid("TOO_MANY_GROUPS", "too many");
-      assertThatThrownBy(() -> executor.stream(SUPERSTEP, (_, _) -> {
-            throw refusal;
-          }))
+      assertThatThrownBy(() ->
+              executor.stream(
+                  SUPERSTEP,
+                  (_, _) -> {
+                    throw refusal;
+                  }))
           .isSameAs(refusal);
       assertThat(executor.run(SUPERSTEP)).hasSize(TASKS);
     });

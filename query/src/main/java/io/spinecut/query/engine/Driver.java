@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.Answer;
@@ -8,7 +7,6 @@ import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
@@ -17,6 +15,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

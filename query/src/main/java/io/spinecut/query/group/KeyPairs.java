@@ -1,10 +1,10 @@
 package io.spinecut.query.group;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.ByteTable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Numbers the distinct pairs of two numbers in the order first seen, to make one key of two. */
@@ -12,7 +12,8 @@ final class KeyPairs {
   /** Few enough for the table to compare as one word. */
   private static final int PAIR_BYTES = 6;
 
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final ByteTable table = new ByteTable();
   private long[] pairs = new long[16];

@@ -263,7 +263,8 @@ public final class KeyValues {
     Wire.writeLong(out, size());
     Wire.writeBytes(out, Arrays.copyOf(table.bytes(), table.totalBytes()));
     for (int id = 0; id < size(); id++) {
-      Wire.writeLong(out, (long) (table.end(id) - table.start(id)) * Form.ALL.length + table.tag(id));
+      Wire.writeLong(
+          out, (long) (table.end(id) - table.start(id)) * Form.ALL.length + table.tag(id));
     }
   }
 

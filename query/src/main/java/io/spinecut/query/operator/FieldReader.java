@@ -4,7 +4,6 @@ import io.spinecut.query.Answer.Type;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Bits;
-import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -15,14 +14,13 @@ import java.util.function.IntFunction;
 /** Reads a field on some rows of a frame. */
 final class FieldReader {
   private final Frame frame;
-  
+
   private final List<long[]> masks = new ArrayList<>();
   private final List<IntFunction<Datum>> readers = new ArrayList<>();
-  
 
   FieldReader(Frame frame, Field field, long[] rows) {
     this.frame = frame;
-    
+
     long[] rest = rows;
     for (Field.Case alternative : field.cases()) {
       long[] mask = frame.among(rest, alternative.when());
@@ -31,7 +29,6 @@ final class FieldReader {
       readers.add(
           frame.scratch().isEmpty(mask) ? _ -> Datum.Plain.EMPTY : reader(alternative, mask));
     }
-    
   }
 
   /** Every operator that reading the fields needs. */

@@ -1,34 +1,23 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.kernel.Bits;
-import io.spinecut.query.group.KeyValues;
-import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.NumberMath;
-import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.memory.Heap;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.KeyValues;
+import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
-import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the rows of a mask by keys and totals numbers for each group. The groups then act as rows
@@ -83,7 +72,9 @@ public final class Grouping extends Sink<GroupTable> {
         List.of(key, type),
         (frame, groups) -> {
           long[] rows = frame.scratch().copy(frame.scratch().all());
-          frame.scratch().retain(rows, row -> groups.values(key).type(value(groups, key, row)) == type);
+          frame
+              .scratch()
+              .retain(rows, row -> groups.values(key).type(value(groups, key, row)) == type);
           return rows;
         });
   }
@@ -156,7 +147,8 @@ public final class Grouping extends Sink<GroupTable> {
 
   @Override
   public GroupTable start() {
-    return new GroupTable(keys.size(), aggregates.stream().mapToInt(it -> it.kind.sign()).toArray());
+    return new GroupTable(
+        keys.size(), aggregates.stream().mapToInt(it -> it.kind.sign()).toArray());
   }
 
   @Override

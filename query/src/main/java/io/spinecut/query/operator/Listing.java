@@ -1,9 +1,9 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;

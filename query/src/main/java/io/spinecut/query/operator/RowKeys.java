@@ -1,6 +1,5 @@
 package io.spinecut.query.operator;
 
-import java.util.function.IntSupplier;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
@@ -13,6 +12,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
 /**

@@ -1,7 +1,7 @@
 package io.spinecut.query.plan;
 
-import java.io.IOException;
 import java.io.DataInput;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -22,8 +22,8 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
   public abstract R collect(R partial, Frame frame);
 
   /**
-   * Adds {@code other}, which it leaves alone. It may change and return {@code partial}. A sink that
-   * isn't {@linkplain #isSmall small} may implement {@link #absorb} instead.
+   * Adds {@code other}, which it leaves alone. It may change and return {@code partial}. A sink
+   * that isn't {@linkplain #isSmall small} may implement {@link #absorb} instead.
    */
   public R merge(R partial, R other) {
     throw new UnsupportedOperationException(name() + " is merged only as it is read");

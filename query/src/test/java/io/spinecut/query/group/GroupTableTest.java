@@ -58,7 +58,8 @@ class GroupTableTest {
         assertThat(text).hasToString(keys.get(row).text);
         assertThat(merged.values(0).number(merged.value(0, group)))
             .isEqualByComparingTo(keys.get(row).number);
-        assertThat(totals.get(row)).isEqualByComparingTo(List.copyOf(expected.values()).get(row)[total]);
+        assertThat(totals.get(row))
+            .isEqualByComparingTo(List.copyOf(expected.values()).get(row)[total]);
       }
     }
   }
@@ -72,15 +73,22 @@ class GroupTableTest {
       keys.add(key(random));
       BigDecimal value = new BigDecimal(new BigInteger(bits, random), scale);
       values.add(random.nextInt(4) == 0 ? value.negate() : value);
-      BigDecimal[] totals = expected.computeIfAbsent(keys.getLast(), _ -> new BigDecimal[SIGNS.length]);
+      BigDecimal[] totals =
+          expected.computeIfAbsent(keys.getLast(), _ -> new BigDecimal[SIGNS.length]);
       for (int at = 0; at < SIGNS.length; at++) {
         totals[at] = NumberTotals.combine(SIGNS[at], totals[at], values.getLast());
       }
     }
     int[] groups =
-        table.add(ROWS, (index, numbering) -> keys.stream()
-            .mapToInt(key -> index == 0 ? numbering.ofNumber(key.number) : numbering.ofString(Slice.of(key.text)))
-            .toArray());
+        table.add(
+            ROWS,
+            (index, numbering) ->
+                keys.stream()
+                    .mapToInt(key ->
+                        index == 0
+                            ? numbering.ofNumber(key.number)
+                            : numbering.ofString(Slice.of(key.text)))
+                    .toArray());
     Scratch scratch = new Scratch();
     scratch.reset(ROWS);
     Numbers column = NumberMath.compute(scratch, scratch.all(), values::get);
@@ -91,11 +99,14 @@ class GroupTableTest {
 
   /** Equal numbers at different scales, and values that only their last digit tells apart. */
   private static Key key(Random random) {
-    BigDecimal base = new BigDecimal(List.of("0", "-1.5", "999999999999999998", "-1e30", "1e-200").get(random.nextInt(5)));
+    BigDecimal base =
+        new BigDecimal(
+            List.of("0", "-1.5", "999999999999999998", "-1e30", "1e-200").get(random.nextInt(5)));
     BigDecimal number = base.add(BigDecimal.valueOf(random.nextInt(4)));
     return new Key(
         number.setScale(Math.max(0, number.scale()) + random.nextInt(3)),
-        List.of("https://", "https://a", "https://example/a", "https://example/b", "https://é").get(random.nextInt(5)));
+        List.of("https://", "https://a", "https://example/a", "https://example/b", "https://é")
+            .get(random.nextInt(5)));
   }
 
   @Test
@@ -103,9 +114,14 @@ class GroupTableTest {
     GroupTable table = new GroupTable(2, new int[0]);
     table.add(2, (key, numbering) -> new int[] {numbering.ofNumber(key, 0), numbering.ofNan()});
     int[] found =
-        table.find(3, (key, numbering) -> new int[] {
-          numbering.ofNan(), numbering.ofEmpty(), key == 0 ? numbering.ofNan() : numbering.ofNumber(10, 1)
-        });
+        table.find(
+            3,
+            (key, numbering) ->
+                new int[] {
+                  numbering.ofNan(),
+                  numbering.ofEmpty(),
+                  key == 0 ? numbering.ofNan() : numbering.ofNumber(10, 1)
+                });
     assertThat(found).containsExactly(1, KeyValues.ABSENT, KeyValues.ABSENT);
     assertThat(table.size()).isEqualTo(2);
   }
@@ -114,9 +130,12 @@ class GroupTableTest {
   void theGroupAfterTheLimitIsRefused() {
     GroupTable table = new GroupTable(1, new int[0]);
     int most = GroupTable.MAX_GROUPS;
-    table.add(most, (_, numbering) -> IntStream.range(0, most).map(at -> numbering.ofNumber(at, 0)).toArray());
+    table.add(
+        most,
+        (_, numbering) -> IntStream.range(0, most).map(at -> numbering.ofNumber(at, 0)).toArray());
     assertThatThrownBy(() -> table.add(1, (_, numbering) -> new int[] {numbering.ofEmpty()}))
         .isInstanceOfSatisfying(
-            SpinecutException.class, error -> assertThat(error.code()).isEqualTo("TOO_MANY_GROUPS"));
+            SpinecutException.class,
+            error -> assertThat(error.code()).isEqualTo("TOO_MANY_GROUPS"));
   }
 }
