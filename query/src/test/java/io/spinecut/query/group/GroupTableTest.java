@@ -1,5 +1,6 @@
 package io.spinecut.query.group;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,7 +77,7 @@ class GroupTableTest {
       BigDecimal[] totals =
           expected.computeIfAbsent(keys.getLast(), _ -> new BigDecimal[SIGNS.length]);
       for (int at = 0; at < SIGNS.length; at++) {
-        totals[at] = NumberTotals.combine(SIGNS[at], totals[at], values.getLast());
+        totals[at] = requireNonNull(NumberTotals.combine(SIGNS[at], totals[at], values.getLast()));
       }
     }
     int[] groups =
