@@ -14,6 +14,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.apache.commons.io.output.UnsynchronizedByteArrayOutputStream;
 
@@ -26,16 +29,28 @@ interface Scratch extends AutoCloseable {
   <T> Written<T> write(Function<OutputStream, T> writer);
 
   @Override
-  default void close() {}
+  void close();
 
   /** Arrays on the heap. */
   final class InMemory implements Scratch {
+    /** Buffers that have already grown. They add arrays, where the JDK's copy all they hold. */
+    private final Queue<UnsynchronizedByteArrayOutputStream> free = new ConcurrentLinkedQueue<>();
+
     @Override
     public <T> Written<T> write(Function<OutputStream, T> writer) {
-      // It grows by adding arrays, where the JDK's copies all that it holds.
-      var out = UnsynchronizedByteArrayOutputStream.builder().get();
+      var out =
+          Objects.requireNonNullElseGet(
+              free.poll(), UnsynchronizedByteArrayOutputStream.builder()::get);
       T report = writer.apply(out);
-      return new Written<>(MemorySegment.ofArray(out.toByteArray()), report);
+      var written = new Written<>(MemorySegment.ofArray(out.toByteArray()), report);
+      out.reset();
+      free.add(out);
+      return written;
+    }
+
+    @Override
+    public void close() {
+      free.clear();
     }
   }
 

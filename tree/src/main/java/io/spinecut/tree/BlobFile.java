@@ -6,6 +6,9 @@ import java.util.zip.CRC32C;
 
 /** Reads what a {@link BlobWriter} wrote. */
 record BlobFile(MemorySegment bytes, StoredFormat format) {
+  /** Stands for the file that is being written, whose blobs can be listed but not read. */
+  static final BlobFile UNFINISHED = new BlobFile(MemorySegment.NULL, StoredFormat.DRAFT);
+
   private static final int HEADER_BYTES = 8;
   private static final int TRAILER_BYTES = 4;
   private static final int CHECKSUM_STEP = 1 << 16;

@@ -1,215 +1,132 @@
 package io.spinecut.tree;
 
-import java.util.Arrays;
-
-/** Reads the levels of a {@link Block} in order. {@link BlockWriter} gives the layout. */
+/** Unpacks one {@link Block} at a time, whole. {@link BlockWriter} gives the layout. */
 final class BlockReader {
-  /** The plane kernels may read this far past the last plane. */
-  private static final int SPARE_BYTES = 128;
+  /** Level {@code i} of the blob has the rows from {@code levels.starts[i]}. */
+  final Rows rows = new Rows();
+
+  /** Of a block of opens, it has only the starts. */
+  final Closes levels = new Closes();
 
   private final ByteWriter bytes = new ByteWriter();
-  private final ByteWriter unpackedStructure = new ByteWriter();
-  private final ByteWriter unpackedText = new ByteWriter();
-  private final BlockColumns columns = new BlockColumns();
-  private TileForest tiles = new TileForest();
-  private byte[] structure = {};
-  private byte[] text = {};
-
-  /** For each label of the block: where it is defined, its name's length, and its id or -1. */
-  private int[] definitions = {};
-
-  private int[] nameLengths = {};
+  private final ByteWriter unpacked = new ByteWriter();
+  private final PackedColumns columns = new PackedColumns();
   private int[] ids = {};
-  private LabelTable table = new LabelTable();
 
-  private int level;
-  private int row;
-  private int cell;
-  private int textAt;
-  private long offset;
-  private long line;
+  /** At the closes' offsets and lines, which only a mismatch needs. */
+  private ByteReader places = new ByteReader(new byte[0], 0);
 
-  /** Moves to the first level of a block of opens or of closes. */
-  void open(Block block) {
+  private boolean hasPlaces;
+
+  /** Reads a block of opens or of closes, with its labels as ids of a table. */
+  void open(Block block, LabelTable table) {
     block.file().read(block.blob(), bytes);
-    bytes.reserve(SPARE_BYTES);
-    ByteReader in = Packing.unpack(bytes.array(), 0, length -> room(unpackedStructure, length));
-    structure = in.array();
-    columns.read(in);
-    for (int i = 1; i < columns.cells; i++) {
-      columns.cellRows[i] += columns.cellRows[i - 1];
-    }
-    readLabels(in);
-    readText(Packing.end(bytes.array(), 0));
-    tiles = block.tiles();
-    level = 0;
-    row = 0;
-    cell = 0;
-    offset = 0;
-    line = 0;
-    while (level < block.skipped()) {
-      skipLevel();
-    }
-  }
-
-  /** Appends the rows of the next level, the first of them at the given depth. */
-  void readLevel(Rows rows, int depth, LabelTable labels) {
-    use(labels);
-    int rowDepth = depth;
-    for (int first = row, end = row + (int) columns.levelRows[level++]; row < end; row++) {
-      int code = (int) columns.rowCodes[row];
-      int label = idOf(code);
-      rowDepth += row == first ? 0 : (int) columns.rowDepths[row];
-      if (label == LabelTable.HOLE) {
-        rows.addHole(rowDepth, tiles);
-      } else {
-        rows.add(label, rowDepth, nameLengths[code]);
-      }
-      for (; cell < columns.cells && columns.cellRows[cell] == row; cell++) {
-        int key = (int) columns.cellCodes[cell];
-        int start = textAt;
-        textAt += (int) columns.cellLengths[cell];
-        rows.addCell(idOf(key), key == code ? 0 : nameLengths[key], text, start, textAt);
-      }
-    }
-  }
-
-  /**
-   * Fills an empty buffer with the next levels of a block of opens, and writes each one's first row
-   * to {@code starts}, from slot 1 on. Nothing can be read afterwards.
-   */
-  void readOpens(int levels, Rows rows, int depth, LabelTable labels, int[] starts) {
-    if (!tiles.isEmpty()) {
-      starts[1] = 0;
-      readLevel(rows, depth, labels);
-      return;
-    }
-    use(labels);
-    int count = 0;
-    for (int i = 0; i < levels; i++) {
-      starts[i + 1] = count;
-      count += (int) columns.levelRows[level + i];
-    }
-    rows.growRows(count);
-    // Until the rows are read, each one's slot gathers the weight of its cells.
-    Arrays.fill(rows.weightsBefore, 0, count, 0);
-    readCells(rows, count);
-    int rowDepth = depth - (int) columns.rowDepths[row];
-    int weight = 0;
-    for (int i = 0; i < count; i++) {
-      int code = (int) columns.rowCodes[row + i];
-      int own = rows.weightsBefore[i] + Rows.ROW_WEIGHT + nameLengths[code];
-      rowDepth += (int) columns.rowDepths[row + i];
-      rows.labels[i] = idOf(code);
-      rows.depths[i] = rowDepth;
-      rows.weightsBefore[i] = weight;
-      weight += own;
-    }
-    rows.count = count;
-    rows.weight = weight;
-  }
-
-  private void readCells(Rows rows, int rowCount) {
-    int end = columns.cells;
-    while (end > cell && columns.cellRows[end - 1] >= row + rowCount) {
-      end--;
-    }
-    int count = end - cell;
-    rows.growCells(count, 0);
-    int bytesBefore = 0;
-    for (int i = 0; i < count; i++) {
-      int owner = (int) columns.cellRows[cell + i];
-      int key = (int) columns.cellCodes[cell + i];
-      int length = (int) columns.cellLengths[cell + i];
-      bytesBefore += length;
-      rows.cellLabels[i] = idOf(key);
-      rows.cellRows[i] = owner - row;
-      rows.cellStarts[i + 1] = bytesBefore;
-      rows.weightsBefore[owner - row] +=
-          Rows.cellWeight(key == columns.rowCodes[owner] ? 0 : nameLengths[key], length);
-    }
-    rows.growCells(count, bytesBefore);
-    System.arraycopy(text, textAt, rows.text, 0, bytesBefore);
-    rows.cellCount = count;
-  }
-
-  /** Reads the close that ends the level just read, and returns the label it expects. */
-  int readClose() {
-    readPosition();
-    return idOf((int) columns.closeCodes[level - 1]);
-  }
-
-  long offset() {
-    return offset;
-  }
-
-  long line() {
-    return line;
-  }
-
-  private void use(LabelTable labels) {
-    if (!labels.equals(table)) {
-      table = labels;
-      Arrays.fill(ids, -1);
-    }
-  }
-
-  private void readLabels(ByteReader in) {
+    ByteReader in = Packing.unpack(bytes.array(), 0, this::room);
+    clear();
+    boolean closing = in.readBoolean();
+    int levelCount = in.readCount();
     int count = in.readCount();
-    definitions = new int[count];
-    nameLengths = new int[count];
-    ids = new int[count];
-    Arrays.fill(ids, -1);
+    int cells = in.readCount();
+    levels.reserve(levelCount);
+    rows.reserve(count, cells);
+    rows.weight = in.readCount();
+    rows.count = count;
+    rows.cellCount = cells;
+    columns.readSteps(in, levelCount + 1, levels.starts);
+    columns.read(in, count, rows.labels);
+    columns.readSteps(in, count, rows.depths);
+    columns.readSteps(in, count, rows.weightsBefore);
+    columns.read(in, cells, rows.cellLabels);
+    columns.readSteps(in, cells, rows.cellRows);
+    columns.read(in, cells, rows.cellValues);
+    if (closing) {
+      levels.count = levelCount;
+      columns.read(in, levelCount, levels.labels);
+    }
+    readTable(in, table);
+    places = in;
+    hasPlaces = false;
+    rows.text.write(bytes.array(), Packing.end(bytes.array(), 0), bytes.size());
+    for (int row = 0; !block.tiles().isEmpty() && row < count; row++) {
+      if (rows.labels[row] == LabelTable.HOLE) {
+        rows.markHole(row, block.tiles());
+      }
+    }
+  }
+
+  void clear() {
+    rows.truncate(0);
+    levels.clear();
+  }
+
+  /** Appends the rows of some levels, the first of which lies at the given depth. */
+  void appendLevels(int first, int count, Rows target, int depth) {
+    int[] starts = levels.starts;
+    int from = starts[first];
+    int to = starts[first + count];
+    if (from < to) {
+      int empty = 0;
+      while (starts[first + empty + 1] == from) {
+        empty++;
+      }
+      // Only a close can have no rows, and each close leads one level up.
+      target.append(rows, from, to, depth - empty - rows.depths[from]);
+    }
+  }
+
+  /** Where the tokenizer said that a level's close is. */
+  long offset(int level) {
+    readPlaces();
+    return levels.firstOffset + levels.offsets[level];
+  }
+
+  long line(int level) {
+    readPlaces();
+    return levels.firstLine + levels.lines[level];
+  }
+
+  void relabel(LabelTable from, LabelTable to) {
+    rows.relabel(from, to);
+    to.adopt(from, levels.labels, levels.count);
+  }
+
+  private void readPlaces() {
+    if (!hasPlaces) {
+      levels.firstOffset = places.readVarint();
+      levels.firstLine = places.readVarint();
+      columns.readSteps(places, levels.count, levels.offsets);
+      columns.readSteps(places, levels.count, levels.lines);
+      hasPlaces = true;
+    }
+  }
+
+  private void readTable(ByteReader in, LabelTable table) {
+    int count = in.readCount();
+    if (ids.length < count) {
+      ids = new int[2 * count];
+    }
+    boolean same = true;
     for (int code = 0; code < count; code++) {
-      definitions[code] = in.position();
-      in.readCount();
-      nameLengths[code] = in.readCount();
-      in.skip(nameLengths[code]);
+      int tag = in.readCount();
+      int start = in.skip(in.readCount());
+      ids[code] = table.intern(tag, in.array(), start, in.position());
+      same &= ids[code] == code;
+    }
+    if (!same) {
+      decode(rows.labels, rows.count, ids);
+      decode(rows.cellLabels, rows.cellCount, ids);
+      decode(levels.labels, levels.count, ids);
     }
   }
 
-  private void readText(int flag) {
-    ByteReader values =
-        Packing.unpack(bytes.array(), flag + 1, length -> room(unpackedText, length));
-    text = values.array();
-    textAt = values.position();
-    if (bytes.array()[flag] != 0) {
-      text =
-          Digits.expand(
-              text, textAt, bytes.size(), room(unpackedText, 2 * (bytes.size() - textAt)));
-      textAt = 0;
+  private static void decode(int[] codes, int count, int[] ids) {
+    for (int i = 0; i < count; i++) {
+      codes[i] = ids[codes[i]];
     }
   }
 
-  private static byte[] room(ByteWriter buffer, int length) {
-    buffer.reserve(length + SPARE_BYTES);
-    return buffer.array();
-  }
-
-  private void readPosition() {
-    offset += columns.closeOffsets[level - 1];
-    line += columns.closeLines[level - 1];
-  }
-
-  private void skipLevel() {
-    row += (int) columns.levelRows[level++];
-    for (; cell < columns.cells && columns.cellRows[cell] < row; cell++) {
-      textAt += (int) columns.cellLengths[cell];
-    }
-    if (columns.closes > 0) {
-      readPosition();
-    }
-  }
-
-  private int idOf(int code) {
-    return ids[code] >= 0 ? ids[code] : resolve(code);
-  }
-
-  private int resolve(int code) {
-    ByteReader definition = new ByteReader(structure, definitions[code]);
-    int tag = definition.readCount();
-    int start = definition.skip(definition.readCount());
-    ids[code] = table.intern(tag, structure, start, definition.position());
-    return ids[code];
+  private byte[] room(int length) {
+    unpacked.reserve(length);
+    return unpacked.array();
   }
 }

@@ -1,179 +1,140 @@
 package io.spinecut.tree;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packs the levels of a run into {@link Block}s, held outside the heap.
+ * Packs the levels of a run into {@link Block}s.
  *
- * <p>A block has two parts, each through {@link Packing}: its {@link BlockColumns} and its labels
- * (a count, then each one's tag and name); and, after a flag for {@link Digits}, the cells' text.
- * Size matters: on a deep document nearly all of a draft is blocks, and a cluster copies and syncs
- * each draft three times.
+ * <p>A block is its structure, through {@link Packing}, and then its long values as they are. The
+ * structure is the counts, the arrays of {@link Rows} and {@link Closes} as {@link PackedColumns},
+ * and the labels. Size matters: on a deep document nearly all of a draft is blocks, and a cluster
+ * copies and syncs each draft three times.
  */
 final class BlockWriter {
-  private static final int CLOSE_WEIGHT = 8;
+  /** A table this small is written whole, so that its ids need no codes. */
+  private static final int FEW_LABELS = 32;
 
-  private static final int MAX_LEVELS = 1 << 15;
+  private static final int FEW_LABEL_BYTES = 512;
 
-  private final Arena arena;
-  private final List<Block> blocks;
-  private final int weightLimit;
-  private final BlockColumns columns = new BlockColumns();
+  /** Where a block's bytes have been put. */
+  record Place(BlobFile file, Blob blob) {}
+
+  private final PackedColumns columns = new PackedColumns();
   private final ByteWriter structure = new ByteWriter();
-  private final ByteWriter text = new ByteWriter();
   private final ByteWriter packed = new ByteWriter();
   private final LabelCodes codes = new LabelCodes();
+  private int[] coded = {};
+  private Rows rows = new Rows();
   private LabelTable table = new LabelTable();
-  private TileForest tiles = new TileForest();
-
-  private long weight;
-  private int lastCellRow;
-  private long lastOffset;
-  private long lastLine;
-
-  BlockWriter(Arena arena, List<Block> blocks, int weightLimit) {
-    this.arena = arena;
-    this.blocks = blocks;
-    this.weightLimit = weightLimit;
-  }
+  private int[] starts = {};
+  private @Nullable Closes closes;
 
   /**
-   * Writes whole blocks of opens: the levels that start at {@code starts[1]} to {@code
-   * starts[last]}.
+   * Chooses what {@link #write} reads: levels that start at these rows, and their closes if any.
    */
-  void writeOpens(Rows rows, int[] starts, int last, LabelTable labels) {
+  BlockWriter from(Rows source, LabelTable labels, int[] levelStarts, @Nullable Closes ends) {
+    rows = source;
     table = labels;
-    for (int level = 1; level <= last; ) {
+    starts = levelStarts;
+    closes = ends;
+    return this;
+  }
+
+  /** Appends a range of levels to a run, in blocks of about the weight given. */
+  void write(
+      int first, int end, int weightLimit, Function<ByteWriter, Place> store, List<Block> run) {
+    for (int level = first; level < end; ) {
       int from = starts[level];
       int hole = rows.firstHoleFrom(from);
-      int most = Math.min(last + 1 - level, MAX_LEVELS);
-      int heaviest = rows.weightsBefore[from] + weightLimit;
-      columns.reserveLevels(most);
-      int count = 0;
-      int to = from;
-      while (count < most && to <= hole && rows.weightsBefore[to] < heaviest) {
-        int end = level + count == last ? rows.count : starts[level + count + 1];
-        if (end > hole && count > 0) {
-          break;
-        }
-        columns.levelRows[count++] = (long) end - to;
-        to = end;
+      int next = endOfBlock(level, end, hole, rows.weightBefore(from) + weightLimit);
+      int to = starts[next];
+      TileForest tiles = hole < to ? rows.tilesAt(hole) : new TileForest();
+      pack(level, next - level, from, to);
+      Place place = store.apply(packed);
+      long weight =
+          rows.weight(from, to)
+              + tiles.weight()
+              + (closes == null ? 0 : closes.weight(next - level));
+      run.add(new Block(place.file(), place.blob(), 0, next - level, weight, tiles));
+      level = next;
+    }
+  }
+
+  /** The first level after this one that is too heavy to join it, or has the hole. */
+  private int endOfBlock(int level, int end, int hole, int heaviest) {
+    int low = level + 1;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (starts[middle + 1] <= hole && rows.weightBefore(starts[middle]) < heaviest) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
-      columns.levels = count;
-      if (hole < to) {
-        tiles = rows.tilesAt(hole);
-      }
-      writeRows(rows, from, to, rows.firstCell(from), rows.firstCell(to));
-      flush();
-      level += count;
     }
+    return low;
   }
 
-  /** Writes all the rows as the forest before a close. */
-  void writeForest(Rows rows, LabelTable labels) {
-    int hole = rows.holeIn(0, rows.count);
-    if (hole >= 0
-        || !tiles.isEmpty()
-        || weight >= weightLimit
-        || columns.levels == MAX_LEVELS
-        || !labels.equals(table)) {
-      flush();
-      table = labels;
+  private void pack(int level, int levels, int from, int to) {
+    int firstCell = rows.firstCell(from);
+    int cells = rows.firstCell(to) - firstCell;
+    int count = to - from;
+    structure.clear();
+    structure.writeBoolean(closes != null);
+    for (int number : new int[] {levels, count, cells, rows.weight(from, to)}) {
+      structure.writeVarint(number);
     }
-    if (hole >= 0) {
-      tiles = rows.tilesAt(hole);
+    codes.clear();
+    for (int id = 0; hasFewLabels() && id < table.size(); id++) {
+      codes.codeOf(id);
     }
-    columns.reserveLevels(columns.levels + 1);
-    columns.levelRows[columns.levels++] = rows.count;
-    if (rows.count > 0) {
-      writeRows(rows, 0, rows.count, 0, rows.cellCount);
+    columns.writeSteps(starts, level, levels + 1, 0, structure);
+    writeLabels(rows.labels, from, count);
+    columns.writeSteps(rows.depths, from, count, 0, structure);
+    columns.writeSteps(rows.weightsBefore, from, count, 0, structure);
+    writeLabels(rows.cellLabels, firstCell, cells);
+    int firstOwner = cells == 0 ? 0 : rows.cellRows[firstCell] - from;
+    columns.writeSteps(rows.cellRows, firstCell, cells, firstOwner, structure);
+    columns.write(rows.cellValues, firstCell, cells, structure);
+    if (closes != null) {
+      writeLabels(closes.labels, level, levels);
     }
+    writeTable();
+    if (closes != null) {
+      structure.writeVarint(closes.firstOffset);
+      structure.writeVarint(closes.firstLine);
+      columns.writeSteps(closes.offsets, level, levels, closes.offsets[level], structure);
+      columns.writeSteps(closes.lines, level, levels, closes.lines[level], structure);
+    }
+    packed.clear();
+    Packing.packQuickly(structure, packed);
+    packed.write(rows.text.array(), rows.textBefore(firstCell), rows.textBefore(firstCell + cells));
   }
 
-  private void writeRows(Rows rows, int from, int to, int firstCell, int endCell) {
-    int rowShift = columns.rows - from;
-    columns.rows += to - from;
-    columns.reserveRows(columns.rows);
-    int depth = rows.depths[from];
-    for (int row = from; row < to; row++) {
-      columns.rowCodes[row + rowShift] = codes.codeOf(rows.labels[row]);
-      columns.rowDepths[row + rowShift] = (long) rows.depths[row] - depth;
-      depth = rows.depths[row];
-    }
-    int cellShift = columns.cells - firstCell;
-    columns.cells += endCell - firstCell;
-    columns.reserveCells(columns.cells);
-    int owner = lastCellRow - rowShift;
-    for (int cell = firstCell; cell < endCell; cell++) {
-      columns.cellRows[cell + cellShift] = (long) rows.cellRows[cell] - owner;
-      columns.cellCodes[cell + cellShift] = codes.codeOf(rows.cellLabels[cell]);
-      columns.cellLengths[cell + cellShift] =
-          (long) rows.cellStarts[cell + 1] - rows.cellStarts[cell];
-      owner = rows.cellRows[cell];
-    }
-    lastCellRow = owner + rowShift;
-    text.write(rows.text, rows.cellStarts[firstCell], rows.cellStarts[endCell]);
-    weight += rows.weight(from, to);
+  private boolean hasFewLabels() {
+    return table.size() <= FEW_LABELS && table.totalBytes() <= FEW_LABEL_BYTES;
   }
 
-  /** Ends the last level with its close. */
-  void writeClose(int label, long offset, long line) {
-    columns.reserveCloses(columns.closes + 1);
-    columns.closeCodes[columns.closes] = codes.codeOf(label);
-    columns.closeOffsets[columns.closes] = offset - lastOffset;
-    columns.closeLines[columns.closes++] = line - lastLine;
-    lastOffset = offset;
-    lastLine = line;
-    weight += CLOSE_WEIGHT + table.length(label);
-  }
-
-  void flush() {
-    if (columns.levels == 0) {
+  private void writeLabels(int[] ids, int from, int count) {
+    if (hasFewLabels()) {
+      columns.write(ids, from, count, structure);
       return;
     }
-    pack();
-    MemorySegment bytes =
-        arena
-            .allocate(packed.size())
-            .copyFrom(MemorySegment.ofArray(packed.array()).asSlice(0, packed.size()));
-    Blob blob = new Blob(0, packed.size(), Bytes.checksum(packed.array(), 0, packed.size()));
-    blocks.add(
-        new Block(
-            new BlobFile(bytes, StoredFormat.DRAFT),
-            blob,
-            0,
-            columns.levels,
-            weight + tiles.weight(),
-            tiles));
-    columns.clear();
-    text.clear();
-    codes.clear();
-    tiles = new TileForest();
-    weight = 0;
-    lastCellRow = 0;
-    lastOffset = 0;
-    lastLine = 0;
+    if (coded.length < count) {
+      coded = new int[count + count / 2];
+    }
+    codes.encode(ids, from, count, coded, 0);
+    columns.write(coded, 0, count, structure);
   }
 
-  private void pack() {
-    structure.clear();
-    columns.write(structure);
+  private void writeTable() {
     structure.writeVarint(codes.size());
     for (int code = 0; code < codes.size(); code++) {
       int id = codes.idOf(code);
       structure.writeVarint(table.tag(id));
       structure.writeSized(table.bytes(), table.start(id), table.end(id));
-    }
-    packed.clear();
-    Packing.packQuickly(structure, packed);
-    boolean digits = Digits.squeeze(text);
-    packed.writeBoolean(digits);
-    if (digits) {
-      Packing.store(text, packed);
-    } else {
-      Packing.pack(text, columns.cells, packed);
     }
   }
 }

@@ -16,29 +16,42 @@ public class ByteTable {
   private static final int FIRST_SLOTS = 512;
 
   private final ByteWriter content = new ByteWriter();
+  private final byte[] spelled = new byte[Bytes.SLACK];
 
   /** Each slot holds a number plus one, or 0. */
   private int[] slots = new int[FIRST_SLOTS];
 
   private long[] keys = new long[16];
   private int[] starts = new int[17];
+  private int slotShift = Long.numberOfLeadingZeros(FIRST_SLOTS - 1);
   private int size;
   private long tagsSeen;
 
   public final int intern(int tag, byte[] bytes, int start, int end) {
-    long key = key(tag, bytes, start, end);
+    return end - start < 8
+        ? internShort(tag, Bytes.key(bytes, start, end - start))
+        : internLong(tag, bytes, start, end);
+  }
+
+  /** As {@link #intern}, for a string given as its {@link Bytes#key}. */
+  final int internShort(int tag, long string) {
+    long key = shortKey(tag, string);
     int id = slots[firstSlot(key)] - 1;
-    return id >= 0 && keys[id] == key && key >= 0 ? id : probe(key, bytes, start, end);
+    return id >= 0 && keys[id] == key ? id : probeShort(key, string);
   }
 
   /** The number of a string, or -1. Threads may share a table that they only search. */
   public final int find(int tag, byte[] bytes, int start, int end) {
-    return slots[slotOf(key(tag, bytes, start, end), bytes, start, end)] - 1;
+    long key =
+        end - start < 8
+            ? shortKey(tag, Bytes.key(bytes, start, end - start))
+            : longKey(tag, bytes, start, end);
+    return slots[slotOf(key, bytes, start, end)] - 1;
   }
 
   final boolean matches(int id, int tag, byte[] bytes, int start, int end) {
     return end - start < 8
-        ? keys[id] == key(tag, bytes, start, end)
+        ? keys[id] == shortKey(tag, Bytes.key(bytes, start, end - start))
         : tag(id) == tag && sameBytes(id, bytes, start, end);
   }
 
@@ -77,7 +90,7 @@ public class ByteTable {
 
   final void clear() {
     if (slots.length > 16 * size + FIRST_SLOTS) {
-      slots = new int[FIRST_SLOTS];
+      makeSlots(FIRST_SLOTS);
     } else {
       Arrays.fill(slots, 0);
     }
@@ -85,28 +98,18 @@ public class ByteTable {
     content.clear();
   }
 
-  private static long key(int tag, byte[] bytes, int start, int end) {
-    int length = end - start;
-    if (length < 8 && start + 8 <= bytes.length) {
-      long stop = 1L << (8 * length);
-      return (long) tag << TAG_SHIFT | stop | (Bytes.getLong(bytes, start) & (stop - 1));
-    }
-    return (long) tag << TAG_SHIFT | slowKey(bytes, start, end);
+  static long shortKey(int tag, long string) {
+    return (long) tag << TAG_SHIFT | string;
   }
 
-  private static long slowKey(byte[] bytes, int start, int end) {
-    if (end - start < 8) {
-      long key = 1;
-      for (int at = end - 1; at >= start; at--) {
-        key = key << 8 | (bytes[at] & 0xFF);
-      }
-      return key;
+  /** The key of eight bytes or more. */
+  private static long longKey(int tag, byte[] bytes, int start, int end) {
+    long hash = mix(SEED + (end - start) ^ Bytes.getLong(bytes, start));
+    for (int at = start + 8; at < end - 8; at += 8) {
+      hash = mix(hash ^ Bytes.getLong(bytes, at));
     }
-    long hash = SEED + (end - start);
-    for (int at = start; at < end; at += 8) {
-      hash = mix(hash ^ Bytes.getLong(bytes, Math.min(at, end - 8)));
-    }
-    return Long.MIN_VALUE | hash >>> (Long.SIZE - TAG_SHIFT);
+    hash = mix(hash ^ Bytes.getLong(bytes, end - 8));
+    return Long.MIN_VALUE | (long) tag << TAG_SHIFT | hash >>> (Long.SIZE - TAG_SHIFT);
   }
 
   private static long mix(long value) {
@@ -114,7 +117,20 @@ public class ByteTable {
   }
 
   private int firstSlot(long key) {
-    return (int) (mix(key ^ SEED) >>> 32) & (slots.length - 1);
+    return (int) (mix(key ^ SEED) >>> slotShift);
+  }
+
+  private int internLong(int tag, byte[] bytes, int start, int end) {
+    long key = longKey(tag, bytes, start, end);
+    int id = slots[firstSlot(key)] - 1;
+    return id >= 0 && keys[id] == key && sameBytes(id, bytes, start, end)
+        ? id
+        : probe(key, bytes, start, end);
+  }
+
+  private int probeShort(long key, long string) {
+    Bytes.setLong(spelled, 0, string);
+    return probe(key, spelled, 0, Bytes.keyLength(string));
   }
 
   private int probe(long key, byte[] bytes, int start, int end) {
@@ -132,8 +148,20 @@ public class ByteTable {
     }
   }
 
+  /** Compares eight bytes or more. */
   private boolean sameBytes(int id, byte[] bytes, int start, int end) {
-    return Arrays.equals(bytes(), start(id), end(id), bytes, start, end);
+    int from = start(id);
+    int to = end(id);
+    if (to - from != end - start || end - start > 16) {
+      return Arrays.equals(bytes(), from, to, bytes, start, end);
+    }
+    return Bytes.getLong(bytes(), from) == Bytes.getLong(bytes, start)
+        && Bytes.getLong(bytes(), to - 8) == Bytes.getLong(bytes, end - 8);
+  }
+
+  private void makeSlots(int count) {
+    slots = new int[count];
+    slotShift = Long.numberOfLeadingZeros(count - 1L);
   }
 
   private int add(int slot, long key, byte[] bytes, int start, int end) {
@@ -154,7 +182,7 @@ public class ByteTable {
   }
 
   private void grow() {
-    slots = new int[2 * slots.length];
+    makeSlots(2 * slots.length);
     for (int id = 0; id < size; id++) {
       int slot = firstSlot(keys[id]);
       while (slots[slot] != 0) {

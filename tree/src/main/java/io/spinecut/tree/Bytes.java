@@ -39,6 +39,25 @@ final class Bytes {
     LONGS.set(bytes, at, value);
   }
 
+  /** Up to seven bytes as one word, with a 1 above them that gives their length. */
+  static long key(byte[] bytes, int start, int length) {
+    long stop = 1L << (8 * length);
+    return stop
+        | (start + 8 <= bytes.length ? getLong(bytes, start) : tail(bytes, start)) & (stop - 1);
+  }
+
+  static int keyLength(long key) {
+    return (63 - Long.numberOfLeadingZeros(key)) >>> 3;
+  }
+
+  private static long tail(byte[] bytes, int start) {
+    long word = 0;
+    for (int at = bytes.length - 1; at >= start; at--) {
+      word = word << 8 | (bytes[at] & 0xFF);
+    }
+    return word;
+  }
+
   /** Returns the position after the varint. */
   static int setVarint(byte[] bytes, int at, long value) {
     if ((value & ~0x7FL) != 0) {

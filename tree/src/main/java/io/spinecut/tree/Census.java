@@ -77,8 +77,8 @@ final class Census implements Profile {
                 tally.count,
                 tally.values,
                 tally.numbers,
-                normalize(tally.minimum),
-                normalize(tally.maximum)));
+                normalize(tally.minimum()),
+                normalize(tally.maximum())));
       }
     });
     names.sort(

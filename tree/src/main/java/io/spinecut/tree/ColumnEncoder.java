@@ -1,8 +1,6 @@
 package io.spinecut.tree;
 
-import java.math.BigDecimal;
-import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
 
 /** Encodes the values of one column of a tile. {@link ColumnHeader} gives the layout. */
 final class ColumnEncoder {
@@ -12,59 +10,68 @@ final class ColumnEncoder {
   private static final int MAX_DICTIONARY_STRING_BYTES = 256;
   private static final int DICTIONARY_SAMPLE = 1024;
 
+  /** With fewer rows than this to a value, the mask of the rows is built from {@link Marks}. */
+  private static final int SPARSE = 16;
+
   private final Numeral numeral = new Numeral();
   private final ByteTable dictionary = new ByteTable();
   private final ByteWriter strings = new ByteWriter();
-  private final Slice value = new Slice();
-  private Rows rows = new Rows();
-  private int[] cells = {};
-  private int firstCell;
+  private final PlaneWriter planes = new PlaneWriter();
+  private final Marks marks = new Marks();
+  private final SortedCells cells;
+  private int first;
   private int count;
 
   // By slot.
   private long[] unscaled = {};
-  private long[] spellings = {};
-  private long[] codes = {};
+  private int[] spellings = {};
+  private int[] codes = {};
   private byte[] scales = {};
   private long[] numeric = {};
+
   private long[] present = {};
 
   private int numbers;
-  private int plainNumbers;
   private int scale;
   private long minimum;
   private long maximum;
+
+  /** If the two are equal, {@link #spellings} isn't filled in. */
+  private int lowestSpelling;
+
+  private int highestSpelling;
   private boolean narrow;
   private boolean hasOtherText;
   private boolean hasText;
   private boolean hasDictionary;
 
+  ColumnEncoder(SortedCells cells) {
+    this.cells = cells;
+  }
+
   /** Reads the values of some cells, and chooses how to store them. */
-  void load(Rows source, int[] cellList, int first, int cellCount) {
-    rows = source;
-    cells = cellList;
-    firstCell = first;
+  void load(int firstCell, int cellCount) {
+    first = firstCell;
     count = cellCount;
     // A padded column has up to a third more slots than values.
-    if (unscaled.length < count + count / 3 + 66) {
-      int capacity = count + count / 2 + 66;
+    if (unscaled.length < count + count / 3 + 2 * PlaneWriter.SPARE) {
+      int capacity = count + count / 2 + 2 * PlaneWriter.SPARE;
       unscaled = new long[capacity];
-      spellings = new long[capacity];
-      codes = new long[capacity];
+      spellings = new int[capacity];
+      codes = new int[capacity];
       scales = new byte[capacity];
       numeric = new long[Masks.words(capacity)];
     }
-    int scalesSeen = scan();
-    scale = Math.max(0, Planes.bitsFor(scalesSeen) - 1);
-    if (narrow && Integer.bitCount(scalesSeen) > 1) {
-      rescale();
+    narrow = true;
+    hasOtherText = false;
+    hasDictionary = false;
+    scale = 0;
+    if (areIntegers()) {
+      loadIntegers();
+    } else {
+      loadAny();
     }
     findRange();
-    hasText = !narrow || plainNumbers < count;
-    hasDictionary = hasText && buildDictionary();
-    if (hasDictionary || !narrow) {
-      Arrays.fill(spellings, 0, count, 0);
-    }
   }
 
   /**
@@ -72,12 +79,6 @@ final class ColumnEncoder {
    * value n is on row n.
    */
   void writeNumbers(int firstRow, int rowCount, ByteWriter out) {
-    long lowest = spellings[0];
-    long highest = lowest;
-    for (int slot = 1; slot < count; slot++) {
-      lowest = Math.min(lowest, spellings[slot]);
-      highest = Math.max(highest, spellings[slot]);
-    }
     boolean padded = !hasText && count < rowCount && 4L * count >= 3L * rowCount;
     int texts = hasDictionary ? dictionary.size() : hasText ? count : 0;
     ColumnHeader header =
@@ -88,8 +89,8 @@ final class ColumnEncoder {
             maximum,
             texts,
             scale,
-            (int) lowest,
-            Planes.bitsFor(highest - lowest),
+            lowestSpelling,
+            Planes.bitsFor((long) highestSpelling - lowestSpelling),
             narrow,
             hasDictionary,
             padded);
@@ -99,16 +100,13 @@ final class ColumnEncoder {
       RowSets.write(present, count, rowCount, out);
     }
     if (padded) {
-      pad(unscaled, minimum, rowCount);
-      if (highest > lowest) {
-        pad(spellings, lowest, rowCount);
-      }
+      pad(rowCount);
     } else {
       RowSets.write(numeric, numbers, count, out);
     }
     int slots = padded ? rowCount : count;
-    Planes.write(unscaled, slots, minimum, header.numberBits(), out);
-    Planes.write(spellings, slots, lowest, header.spellingBits(), out);
+    planes.write(unscaled, slots, minimum, header.numberBits(), out);
+    planes.write(spellings, slots, lowestSpelling, PlaneWriter.lowest(header.spellingBits()), out);
   }
 
   /** Writes the text section: any codes, then packed, the strings' lengths and the strings. */
@@ -118,118 +116,168 @@ final class ColumnEncoder {
     }
     strings.clear();
     if (hasDictionary) {
-      Planes.write(codes, count, 0, Planes.bitsFor(dictionary.size() - 1), out);
+      planes.write(codes, count, 0, PlaneWriter.lowest(Planes.bitsFor(dictionary.size() - 1)), out);
       for (int code = 0; code < dictionary.size(); code++) {
         strings.writeVarint(dictionary.length(code));
       }
       strings.write(dictionary.bytes(), 0, dictionary.totalBytes());
     } else {
       for (int slot = 0; slot < count; slot++) {
-        strings.writeVarint(spellings[slot] == 0 ? end(slot) - start(slot) : 0);
+        strings.writeVarint(isSpelled(slot) ? 0 : cells.spell(first + slot).length());
       }
       for (int slot = 0; slot < count; slot++) {
-        if (spellings[slot] == 0) {
-          strings.write(rows.text, start(slot), end(slot));
+        if (!isSpelled(slot)) {
+          Slice value = cells.spell(first + slot);
+          strings.write(value.bytes(), value.start(), value.end());
         }
       }
     }
     Packing.pack(strings, hasDictionary ? dictionary.size() : count, out);
   }
 
-  /** What the values add to a census, if they all have one label. */
-  Tally tally() {
+  /** Adds all of the values to a tally. */
+  void addTo(Tally tally) {
     if (!narrow) {
-      return tallies(_ -> 0, 1)[0];
+      addTo(_ -> tally);
+      return;
     }
-    Tally tally = new Tally();
-    tally.values = count;
-    tally.numbers = numbers;
-    tally.hasOtherText = hasOtherText;
-    includeRange(tally, minimum, maximum);
-    return tally;
+    tally.values += count;
+    tally.numbers += numbers;
+    tally.hasOtherText |= hasOtherText;
+    if (numbers > 0) {
+      tally.include(minimum, scale);
+      tally.include(maximum, scale);
+    }
   }
 
-  /** What the values of each group of slots add to a census. */
-  Tally[] tallies(IntUnaryOperator groupOfSlot, int groups) {
-    Tally[] tallies = new Tally[groups];
-    Arrays.setAll(tallies, _ -> new Tally());
-    long[] lows = new long[groups];
-    long[] highs = new long[groups];
-    Arrays.fill(lows, Long.MAX_VALUE);
-    Arrays.fill(highs, Long.MIN_VALUE);
+  /** Adds each slot's value to its own tally. */
+  void addTo(IntFunction<Tally> tallyOfSlot) {
     for (int slot = 0; slot < count; slot++) {
-      int group = groupOfSlot.applyAsInt(slot);
-      Tally tally = tallies[group];
+      Tally tally = tallyOfSlot.apply(slot);
       tally.values++;
       if (!Masks.get(numeric, slot)) {
-        tally.hasOtherText =
-            tally.hasOtherText
-                || numeral.scan(rows.text, start(slot), end(slot)) != Numeral.Form.BLANK;
+        tally.hasOtherText = tally.hasOtherText || scan(slot) != Numeral.Form.BLANK;
       } else if (narrow) {
         tally.numbers++;
-        lows[group] = Math.min(lows[group], unscaled[slot]);
-        highs[group] = Math.max(highs[group], unscaled[slot]);
+        tally.include(unscaled[slot], scale);
       } else {
         tally.numbers++;
-        tally.include(Numeral.parse(value.set(rows.text, start(slot), end(slot))));
+        tally.include(Numeral.parse(cells.spell(first + slot)));
       }
     }
-    for (int group = 0; group < groups && narrow; group++) {
-      includeRange(tallies[group], lows[group], highs[group]);
+  }
+
+  private boolean isSpelled(int slot) {
+    return highestSpelling > 0 && spellings[slot] != 0;
+  }
+
+  private Numeral.Form scan(int slot) {
+    Slice value = cells.spell(first + slot);
+    return numeral.scan(value.bytes(), value.start(), value.end());
+  }
+
+  private boolean areIntegers() {
+    long[] values = cells.values;
+    if (!Cells.isInteger(values[first])) {
+      return false;
     }
-    return tallies;
-  }
-
-  private void includeRange(Tally tally, long low, long high) {
-    if (tally.numbers > 0) {
-      tally.include(BigDecimal.valueOf(low, scale));
-      tally.include(BigDecimal.valueOf(high, scale));
+    long any = 0;
+    for (int cell = first; cell < first + count; cell++) {
+      any |= values[cell];
     }
+    return Cells.isInteger(any);
   }
 
-  private int start(int slot) {
-    return rows.cellStarts[cells[firstCell + slot]];
-  }
-
-  private int end(int slot) {
-    return rows.cellStarts[cells[firstCell + slot] + 1];
-  }
-
-  /** Parses every value, and returns a bit for each scale seen. */
-  private int scan() {
+  private void loadIntegers() {
+    long[] into = unscaled;
+    System.arraycopy(cells.values, first, into, 0, count);
+    for (int slot = 0; slot < count; slot++) {
+      into[slot] = Cells.integer(into[slot]);
+    }
     Masks.fill(numeric, count);
-    narrow = true;
-    hasOtherText = false;
+    numbers = count;
+    lowestSpelling = 1;
+    highestSpelling = 1;
+    hasText = false;
+  }
+
+  private void loadAny() {
+    // A column that starts with text needs text, and its dictionary may spare a look at each slot.
+    boolean startsWithText = scan(0) != Numeral.Form.NARROW;
+    hasText = true;
+    lowestSpelling = 0;
+    highestSpelling = 0;
+    hasDictionary = startsWithText && buildDictionary();
+    if (hasDictionary && dictionaryHasNoNumber()) {
+      Masks.clear(numeric, count);
+      numbers = 0;
+      return;
+    }
+    int plainNumbers = parse();
+    hasText = !narrow || plainNumbers < count;
+    hasDictionary |= hasText && !startsWithText && buildDictionary();
+    if (narrow && !hasDictionary) {
+      findSpellings();
+    }
+  }
+
+  private boolean dictionaryHasNoNumber() {
+    for (int code = 0; code < dictionary.size(); code++) {
+      Numeral.Form form =
+          numeral.scan(dictionary.bytes(), dictionary.start(code), dictionary.end(code));
+      if (form == Numeral.Form.NARROW || form == Numeral.Form.WIDE) {
+        return false;
+      }
+      hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
+    }
+    return true;
+  }
+
+  /** Parses every value, and returns how many are plain numbers. */
+  private int parse() {
+    Masks.fill(numeric, count);
     int scalesSeen = 0;
     int plain = 0;
     for (int slot = 0; slot < count; slot++) {
-      Numeral.Form form = numeral.scan(rows.text, start(slot), end(slot));
+      long value = cells.values[first + slot];
+      long number = 0;
+      int decimals = 0;
+      int isPlain = 0;
+      Numeral.Form form = Cells.isInteger(value) ? Numeral.Form.NARROW : scan(slot);
       if (form == Numeral.Form.NARROW) {
-        int isPlain = numeral.isPlain() ? 1 : 0;
-        unscaled[slot] = numeral.unscaled();
-        scales[slot] = (byte) numeral.scale();
-        spellings[slot] = -isPlain & (numeral.scale() + 1L);
-        scalesSeen |= 1 << numeral.scale();
-        plain += isPlain;
+        boolean integer = Cells.isInteger(value);
+        number = integer ? Cells.integer(value) : numeral.unscaled();
+        decimals = integer ? 0 : numeral.scale();
+        isPlain = integer || numeral.isPlain() ? 1 : 0;
+        scalesSeen |= 1 << decimals;
+      } else if (form == Numeral.Form.WIDE) {
+        narrow = false;
       } else {
-        scanned(slot, form);
+        Masks.unset(numeric, slot);
+        hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
       }
+      unscaled[slot] = number;
+      scales[slot] = (byte) decimals;
+      spellings[slot] = -isPlain & (decimals + 1);
+      plain += isPlain;
     }
-    plainNumbers = plain;
     numbers = Masks.count(numeric, count);
-    return scalesSeen;
+    scale = Math.max(0, Planes.bitsFor(scalesSeen) - 1);
+    if (Integer.bitCount(scalesSeen) > 1) {
+      rescale();
+    }
+    return plain;
   }
 
-  private void scanned(int slot, Numeral.Form form) {
-    unscaled[slot] = 0;
-    scales[slot] = 0;
-    spellings[slot] = 0;
-    if (form == Numeral.Form.WIDE) {
-      narrow = false;
-    } else {
-      Masks.unset(numeric, slot);
-      hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
+  private void findSpellings() {
+    int lowest = Integer.MAX_VALUE;
+    int highest = 0;
+    for (int slot = 0; slot < count; slot++) {
+      lowest = Math.min(lowest, spellings[slot]);
+      highest = Math.max(highest, spellings[slot]);
     }
+    lowestSpelling = lowest;
+    highestSpelling = highest;
   }
 
   private void rescale() {
@@ -255,12 +303,12 @@ final class ColumnEncoder {
       return;
     }
     if (numbers < count) {
-      int first = 0;
-      while (!Masks.get(numeric, first)) {
-        first++;
+      int filler = 0;
+      while (!Masks.get(numeric, filler)) {
+        filler++;
       }
       for (int slot = 0; slot < count; slot++) {
-        unscaled[slot] = unscaled[Masks.get(numeric, slot) ? slot : first];
+        unscaled[slot] = unscaled[Masks.get(numeric, slot) ? slot : filler];
       }
     }
     long low = Long.MAX_VALUE;
@@ -278,10 +326,16 @@ final class ColumnEncoder {
     dictionary.clear();
     int most = Math.max(1, count / 2);
     for (int slot = 0; slot < count; slot++) {
-      if (end(slot) - start(slot) > MAX_DICTIONARY_STRING_BYTES) {
+      long value = cells.values[first + slot];
+      int length = Cells.textBytes(value);
+      if (length > MAX_DICTIONARY_STRING_BYTES) {
         return false;
       }
-      codes[slot] = dictionary.intern(0, rows.text, start(slot), end(slot));
+      int start = cells.textStarts[first + slot];
+      codes[slot] =
+          length == 0
+              ? dictionary.internShort(0, Cells.key(value))
+              : dictionary.intern(0, cells.text, start, start + length);
       if (dictionary.size() > most
           || (slot == DICTIONARY_SAMPLE && dictionary.size() > slot - slot / 16)) {
         return false;
@@ -294,16 +348,39 @@ final class ColumnEncoder {
     if (present.length < Masks.words(rowCount)) {
       present = new long[2 * Masks.words(rowCount)];
     }
-    Masks.clear(present, rowCount);
-    for (int slot = 0; slot < count; slot++) {
-      Masks.set(present, rows.cellRows[cells[firstCell + slot]] - firstRow);
+    int[] owners = cells.rows;
+    if (SPARSE * count < rowCount) {
+      Masks.clear(present, rowCount);
+      for (int cell = first; cell < first + count; cell++) {
+        Masks.set(present, owners[cell] - firstRow);
+      }
+      return;
     }
+    byte[] marked = marks.begin(rowCount);
+    for (int cell = first; cell < first + count; cell++) {
+      marked[owners[cell] - firstRow] = 1;
+    }
+    marks.finish(rowCount, present);
   }
 
-  /** Moves each slot's value to its row. */
-  private void pad(long[] values, long filler, int rowCount) {
-    for (int row = rowCount - 1, slot = count - 1; row > slot; row--) {
-      values[row] = Masks.get(present, row) ? values[slot--] : filler;
+  /**
+   * Moves each slot's number and spelling to its row, one stretch between absent rows at a time.
+   */
+  private void pad(int rowCount) {
+    int end = rowCount;
+    int absent = rowCount - count;
+    for (int word = Masks.words(rowCount) - 1; absent > 0; word--) {
+      long rows = ~present[word] & (end >>> 6 == word ? (1L << end) - 1 : -1L);
+      for (; rows != 0; rows ^= Long.highestOneBit(rows), absent--) {
+        int row = word << 6 | (63 - Long.numberOfLeadingZeros(rows));
+        System.arraycopy(unscaled, row + 1 - absent, unscaled, row + 1, end - row - 1);
+        unscaled[row] = minimum;
+        if (highestSpelling > lowestSpelling) {
+          System.arraycopy(spellings, row + 1 - absent, spellings, row + 1, end - row - 1);
+          spellings[row] = lowestSpelling;
+        }
+        end = row;
+      }
     }
   }
 }

@@ -13,36 +13,42 @@ final class DepthProfile {
   private long deepest;
 
   /**
-   * Packs a tile's elements at each depth from its top as pairs: so many depths, so many at each.
+   * Packs a tile's elements at each depth from its top: how many depths have any, how many elements
+   * there are, and the column of counts.
    */
-  static byte[] runs(int[] counts, int depths) {
-    ByteWriter out = new ByteWriter();
-    int start = 0;
-    for (int depth = 1; depth <= depths; depth++) {
-      if (depth == depths || counts[depth] != counts[start]) {
-        out.writeVarint(depth - start);
-        out.writeVarint(counts[start]);
-        start = depth;
-      }
+  static byte[] pack(int[] counts, int depths, PackedColumns columns) {
+    int used = depths;
+    while (used > 0 && counts[used - 1] == 0) {
+      used--;
     }
+    int total = 0;
+    for (int depth = 0; depth < used; depth++) {
+      total += counts[depth];
+    }
+    ByteWriter out = new ByteWriter();
+    out.writeVarint(used);
+    out.writeVarint(total);
+    columns.write(counts, 0, used, out);
     return out.toArray();
   }
 
-  /** Adds a tile whose top rows lie at the given depth. */
-  void add(byte[] runs, long tileDepth) {
-    ByteReader in = new ByteReader(runs, 0);
-    long depth = tileDepth;
-    while (in.position() < runs.length) {
-      long end = depth + in.readVarint();
-      long count = in.readVarint();
-      if (count > 0) {
-        deepest = Math.max(deepest, end - 1);
-      }
-      while (depth < end) {
-        long next = Math.min(end, start(band(depth) + 1));
-        elements[band(depth)] += count * (next - depth);
-        depth = next;
-      }
+  /** Adds a tile whose top rows lie at the given depth. Deep down, it seldom spans two bands. */
+  void add(byte[] packed, long tileDepth, PackedColumns columns) {
+    ByteReader in = new ByteReader(packed, 0);
+    int depths = packed.length == 0 ? 0 : in.readCount();
+    if (depths == 0) {
+      return;
+    }
+    int total = in.readCount();
+    deepest = Math.max(deepest, tileDepth + depths - 1);
+    if (band(tileDepth) == band(tileDepth + depths - 1)) {
+      elements[band(tileDepth)] += total;
+      return;
+    }
+    int[] counts = new int[depths + PlaneWriter.SPARE];
+    columns.read(in, depths, counts);
+    for (int depth = 0; depth < depths; depth++) {
+      elements[band(tileDepth + depth)] += counts[depth];
     }
   }
 

@@ -14,6 +14,29 @@ final class LabelCodes {
     return code >= 0 ? code : add(id);
   }
 
+  /** Writes the codes of some ids. */
+  void encode(int[] source, int from, int count, int[] into, int at) {
+    for (int i = 0; i < count; i++) {
+      i += encodeKnown(codesPlusOne, source, from + i, count - i, into, at + i);
+      if (i < count) {
+        into[at + i] = add(source[from + i]);
+      }
+    }
+  }
+
+  /** Stops at the first new id. With no call in it, this loop keeps everything in registers. */
+  private static int encodeKnown(
+      int[] known, int[] source, int from, int count, int[] into, int at) {
+    for (int i = 0; i < count; i++) {
+      int id = source[from + i];
+      if (id >= known.length || known[id] == 0) {
+        return i;
+      }
+      into[at + i] = known[id] - 1;
+    }
+    return count;
+  }
+
   int idOf(int code) {
     return ids[code];
   }

@@ -27,9 +27,11 @@ final class LabelTable extends ByteTable {
     return Tags.label(tag(id), bytes(), start(id), end(id));
   }
 
-  /** This table's id for a label of another. */
-  int adopt(LabelTable other, int id) {
-    return intern(other.tag(id), other.bytes(), other.start(id), other.end(id));
+  /** Replaces the first so many ids, which are another table's, by this one's. */
+  void adopt(LabelTable other, int[] ids, int count) {
+    for (int i = 0; i < count; i++) {
+      ids[i] = intern(other.tag(ids[i]), other.bytes(), other.start(ids[i]), other.end(ids[i]));
+    }
   }
 
   /** Whether a close that expects one label may close a node with another. */

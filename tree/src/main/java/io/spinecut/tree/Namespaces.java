@@ -43,18 +43,30 @@ final class Namespaces {
       Rows rows, int from, int to, LabelTable labels, Rows rest, ByteWriter section) {
     rest.truncate(0);
     int cell = rows.firstCell(from);
+    rest.reserve(to - from, rows.firstCell(to) - cell);
+    int textAt = rows.textBefore(cell);
+    byte[] inline = new byte[Bytes.SLACK];
     int elementsSinceLast = 0;
     for (int row = from; row < to; row++) {
       rest.add(rows.labels[row], rows.depths[row], 0);
       for (; cell < rows.cellCount && rows.cellRows[cell] == row; cell++) {
         int label = rows.cellLabels[cell];
+        long value = rows.cellValues[cell];
+        int start = textAt;
+        textAt += Cells.textBytes(value);
         if (labels.tag(label) == Tags.NAMESPACE) {
           section.writeVarint(elementsSinceLast + 1L);
           section.writeSized(labels.bytes(), labels.start(label), labels.end(label));
-          section.writeSized(rows.text, rows.cellStarts[cell], rows.cellStarts[cell + 1]);
+          if (start < textAt) {
+            section.writeSized(rows.text.array(), start, textAt);
+          } else {
+            Bytes.setLong(inline, 0, Cells.key(value));
+            section.writeSized(inline, 0, Bytes.keyLength(Cells.key(value)));
+          }
           elementsSinceLast = 0;
         } else {
-          rest.addCell(label, 0, rows.text, rows.cellStarts[cell], rows.cellStarts[cell + 1]);
+          rest.addCell(label, 0, value);
+          rest.text.write(rows.text.array(), start, textAt);
         }
       }
       elementsSinceLast += Tags.kind(labels.tag(rows.labels[row])) == NodeKind.ELEMENT ? 1 : 0;

@@ -65,6 +65,9 @@ public final class Numeral {
 
   /** Reads a string. A narrow number stays in this object until the next call. */
   public Form scan(byte[] bytes, int start, int end) {
+    if (start < end && (bytes[start] & 0xFF) > '9') {
+      return Form.NOT_A_NUMBER;
+    }
     return scanShortInteger(bytes, start, end) ? Form.NARROW : scanDecimal(bytes, start, end);
   }
 
@@ -83,14 +86,18 @@ public final class Numeral {
         || ((unsigned & 0xFF) == 0 && length > 1)) {
       return false;
     }
-    // Neighbouring digits, then pairs, then fours are joined by one multiplication each.
-    digits = (digits * (10 * 256 + 1)) >>> 8 & 0x00FF00FF00FF00FFL;
-    digits = (digits * (100 * 65536 + 1)) >>> 16 & 0x0000FFFF0000FFFFL;
-    digits = (digits * (10_000 * (1L << 32) + 1)) >>> 32;
-    unscaled = (digits ^ -sign) + sign;
+    unscaled = (eightDigits(digits) ^ -sign) + sign;
     scale = 0;
     plain = true;
     return true;
+  }
+
+  /** The number whose digits are a word's bytes, the highest digit in the lowest byte. */
+  static long eightDigits(long digits) {
+    // Neighbouring digits, then pairs, then fours are joined by one multiplication each.
+    long pairs = (digits * (10 * 256 + 1)) >>> 8 & 0x00FF00FF00FF00FFL;
+    long fours = (pairs * (100 * 65536 + 1)) >>> 16 & 0x0000FFFF0000FFFFL;
+    return (fours * (10_000 * (1L << 32) + 1)) >>> 32;
   }
 
   private Form scanDecimal(byte[] bytes, int start, int end) {

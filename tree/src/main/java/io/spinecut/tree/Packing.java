@@ -31,7 +31,7 @@ final class Packing {
   }
 
   /** Appends the bytes as they are. */
-  static void store(ByteWriter raw, ByteWriter out) {
+  private static void store(ByteWriter raw, ByteWriter out) {
     out.writeInt(raw.size());
     out.writeInt(raw.size());
     out.write(raw.array(), 0, raw.size());

@@ -1,7 +1,5 @@
 package io.spinecut.tree;
 
-import java.util.Arrays;
-
 /**
  * Non-negative integers stored bit-sliced: first a mask of every value's lowest bit, then of the
  * next, and so on. A comparison or a sum then takes a few word operations a plane for 64 values.
@@ -13,40 +11,6 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
   /** The planes needed for values from 0 to the one given. */
   static int bitsFor(long largest) {
     return Long.SIZE - Long.numberOfLeadingZeros(largest);
-  }
-
-  /** Writes values less the base. The array needs room up to a multiple of 64. */
-  static void write(long[] values, int count, long base, int bits, ByteWriter out) {
-    if (bits == 0) {
-      return;
-    }
-    int words = Masks.words(count);
-    Arrays.fill(values, count, 64 * words, base);
-    int offset = out.size();
-    out.reserve(8 * words * bits);
-    out.resize(offset + 8 * words * bits);
-    byte[] bytes = out.array();
-    // Narrow values are laid side by side, so that one transposition serves several words.
-    int together = 64 / bits;
-    long[] square = new long[64];
-    for (int first = 0; first < words; first += together) {
-      int group = Math.min(together, words - first);
-      Arrays.fill(square, 0);
-      for (int word = 0; word < group; word++) {
-        int start = 64 * (first + word);
-        int shift = word * bits;
-        for (int i = 0; i < 64; i++) {
-          square[i] |= (values[start + i] - base) << shift;
-        }
-      }
-      transpose(square);
-      for (int word = 0; word < group; word++) {
-        for (int bit = 0; bit < bits; bit++) {
-          Bytes.setLong(
-              bytes, offset + 8 * (bit * words + first + word), square[word * bits + bit]);
-        }
-      }
-    }
   }
 
   /** Transposes a square of 64 by 64 bits, by swapping ever smaller blocks across the diagonal. */

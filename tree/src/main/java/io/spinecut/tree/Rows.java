@@ -8,73 +8,89 @@ import java.util.List;
  * Rows in preorder that are waiting for a tile, as arrays that the encoders read directly. A
  * <i>cell</i> is an attribute, or the own value of a row, in which case it has the row's label.
  *
- * <p><i>Weight</i> counts rows, cells, names and text in one number, so one comparison bounds them
- * all.
+ * <p><i>Weight</i> counts rows, cells, long names and long values in one number, so one comparison
+ * bounds them all. Adding a row or a cell takes room that the caller has {@linkplain #reserve
+ * reserved}.
  */
 final class Rows {
   static final int ROW_WEIGHT = 64;
-  private static final int CELL_WEIGHT = 16;
+  static final int CELL_WEIGHT = 16;
   private static final int TEXT_BYTE_WEIGHT = 2;
 
   int count;
   int weight;
-  int[] labels = new int[16];
-  int[] depths = new int[16];
-  int[] weightsBefore = new int[16];
+  int[] labels = {};
+  int[] depths = {};
+  int[] weightsBefore = {};
 
   int cellCount;
-  int[] cellLabels = new int[16];
-  int[] cellRows = new int[16];
+  int[] cellLabels = {};
+  int[] cellRows = {};
 
-  /** Cell {@code c} has the text from {@code cellStarts[c]} to {@code cellStarts[c + 1]}. */
-  int[] cellStarts = new int[17];
+  /** As {@link Cells} describes. */
+  long[] cellValues = {};
 
-  byte[] text = new byte[256];
+  /** The long values, one after another. */
+  final ByteWriter text = new ByteWriter();
 
   /** The row of the last hole but one, or -1. */
   int secondLastHole = -1;
 
   private final List<Hole> holes = new ArrayList<>();
 
+  /** The last answer of {@link #textBefore}, from which the next is counted. */
+  private int cursorCell;
+
+  private int cursorText;
+
   /** A row that stands for finished tiles. */
   record Hole(int row, TileForest tiles) {}
 
+  /** Short names weigh nothing, so that the rows of a run mostly weigh the same. */
+  static int nameWeight(int bytes) {
+    return bytes & -16;
+  }
+
   void add(int label, int depth, int nameBytes) {
     int row = count;
-    if (row == labels.length) {
-      growRows(row + 1);
-    }
     labels[row] = label;
     depths[row] = depth;
     weightsBefore[row] = weight;
-    weight += ROW_WEIGHT + nameBytes;
+    weight += ROW_WEIGHT + nameWeight(nameBytes);
     count = row + 1;
   }
 
   /** Adds a cell to the last row. */
-  void addCell(int label, int nameBytes, byte[] value, int start, int end) {
+  void addCell(int label, int nameBytes, long value) {
     int cell = cellCount;
-    int at = cellStarts[cell];
-    int length = end - start;
-    if (cell == cellLabels.length || at + length + Bytes.SLACK > text.length) {
-      growCells(cell + 1, at + length);
-    }
-    Bytes.copy(value, start, text, at, length);
     cellLabels[cell] = label;
     cellRows[cell] = count - 1;
-    cellStarts[cell + 1] = at + length;
-    weight += cellWeight(nameBytes, length);
+    cellValues[cell] = value;
+    weight += CELL_WEIGHT + nameWeight(nameBytes);
     cellCount = cell + 1;
   }
 
-  static int cellWeight(int nameBytes, int length) {
-    return CELL_WEIGHT + nameBytes + TEXT_BYTE_WEIGHT * length;
+  /** The value for the next cell. */
+  long value(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length <= Cells.LONGEST_INLINE) {
+      return Cells.inline(Bytes.key(bytes, start, length), length);
+    }
+    text.write(bytes, start, end);
+    weight += TEXT_BYTE_WEIGHT * length;
+    return Cells.ofLength(length);
   }
 
   void addHole(int depth, TileForest tiles) {
-    holes.add(new Hole(count, tiles));
-    findSecondLastHole();
+    reserve(count + 1, 0);
+    markHole(count, tiles);
     add(LabelTable.HOLE, depth, 0);
+  }
+
+  /** Says what a row stands for, which must come after every other hole. */
+  void markHole(int row, TileForest tiles) {
+    holes.add(new Hole(row, tiles));
+    findSecondLastHole();
   }
 
   /** Makes the last row's value the own value of its parent, the row before it. */
@@ -87,6 +103,10 @@ final class Rows {
 
   int weight(int from, int to) {
     return weightBefore(to) - weightBefore(from);
+  }
+
+  int weightBefore(int row) {
+    return row == count ? weight : weightsBefore[row];
   }
 
   /** The first cell at or after a row. */
@@ -104,11 +124,31 @@ final class Rows {
     return low;
   }
 
+  /** Where the text of the cells from this one on starts. It costs the way from the last asked. */
+  int textBefore(int cell) {
+    if (cell == 0 || text.size() == 0) {
+      cursorText = 0;
+    } else if (cell == cellCount) {
+      cursorText = text.size();
+    } else if (cell >= cursorCell) {
+      cursorText += textBytes(cursorCell, cell);
+    } else {
+      cursorText -= textBytes(cell, cursorCell);
+    }
+    cursorCell = cell;
+    return cursorText;
+  }
+
+  private int textBytes(int fromCell, int toCell) {
+    int bytes = 0;
+    for (int cell = fromCell; cell < toCell; cell++) {
+      bytes += Cells.textBytes(cellValues[cell]);
+    }
+    return bytes;
+  }
+
   /** The row of the last hole in a range, or -1. */
   int holeIn(int from, int to) {
-    if (holes.isEmpty()) {
-      return -1;
-    }
     int index = holesBefore(to) - 1;
     return index >= 0 && holes.get(index).row() >= from ? holes.get(index).row() : -1;
   }
@@ -124,7 +164,9 @@ final class Rows {
   }
 
   void truncate(int row) {
-    cellCount = firstCell(row);
+    int cell = firstCell(row);
+    text.resize(textBefore(cell));
+    cellCount = cell;
     weight = weightBefore(row);
     count = row;
     while (!holes.isEmpty() && holes.getLast().row() >= row) {
@@ -133,45 +175,49 @@ final class Rows {
     findSecondLastHole();
   }
 
-  /** Appends the rows of another buffer from a given one on. */
-  void append(Rows source, int from) {
-    int rows = source.count - from;
+  /** Appends some rows of another buffer, so many levels deeper. */
+  void append(Rows source, int from, int to, int deeper) {
+    int rows = to - from;
     int firstCell = source.firstCell(from);
-    int cells = source.cellCount - firstCell;
-    int textStart = source.cellStarts[firstCell];
-    int textBytes = source.cellStarts[source.cellCount] - textStart;
-    int textEnd = cellStarts[cellCount];
-    growRows(count + rows);
-    growCells(cellCount + cells, textEnd + textBytes);
+    int cells = source.firstCell(to) - firstCell;
+    reserve(count + rows, cellCount + cells);
     System.arraycopy(source.labels, from, labels, count, rows);
-    System.arraycopy(source.depths, from, depths, count, rows);
+    shift(source.depths, from, depths, count, rows, deeper);
     shift(
         source.weightsBefore, from, weightsBefore, count, rows, weight - source.weightBefore(from));
     System.arraycopy(source.cellLabels, firstCell, cellLabels, cellCount, cells);
     shift(source.cellRows, firstCell, cellRows, cellCount, cells, count - from);
-    shift(source.cellStarts, firstCell + 1, cellStarts, cellCount + 1, cells, textEnd - textStart);
-    System.arraycopy(source.text, textStart, text, textEnd, textBytes);
-    for (Hole hole : source.holes.subList(source.holesBefore(from), source.holes.size())) {
-      holes.add(new Hole(hole.row() + count - from, hole.tiles()));
+    System.arraycopy(source.cellValues, firstCell, cellValues, cellCount, cells);
+    text.write(
+        source.text.array(), source.textBefore(firstCell), source.textBefore(firstCell + cells));
+    for (Hole hole : source.holes.subList(source.holesBefore(from), source.holesBefore(to))) {
+      markHole(hole.row() + count - from, hole.tiles());
     }
-    findSecondLastHole();
-    weight += source.weight(from, source.count);
+    weight += source.weight(from, to);
     count += rows;
     cellCount += cells;
   }
 
   /** Moves every label from one table to another. */
   void relabel(LabelTable from, LabelTable to) {
-    for (int row = 0; row < count; row++) {
-      labels[row] = to.adopt(from, labels[row]);
-    }
-    for (int cell = 0; cell < cellCount; cell++) {
-      cellLabels[cell] = to.adopt(from, cellLabels[cell]);
-    }
+    to.adopt(from, labels, count);
+    to.adopt(from, cellLabels, cellCount);
   }
 
-  private int weightBefore(int row) {
-    return row == count ? weight : weightsBefore[row];
+  /** Makes room for so many rows and cells in all, and for a vector's worth after them. */
+  void reserve(int rows, int cells) {
+    if (rows + PlaneWriter.SPARE > labels.length) {
+      int capacity = rows + rows / 2 + PlaneWriter.SPARE;
+      labels = Arrays.copyOf(labels, capacity);
+      depths = Arrays.copyOf(depths, capacity);
+      weightsBefore = Arrays.copyOf(weightsBefore, capacity);
+    }
+    if (cells + PlaneWriter.SPARE > cellLabels.length) {
+      int capacity = cells + cells / 2 + PlaneWriter.SPARE;
+      cellLabels = Arrays.copyOf(cellLabels, capacity);
+      cellRows = Arrays.copyOf(cellRows, capacity);
+      cellValues = Arrays.copyOf(cellValues, capacity);
+    }
   }
 
   private int holesBefore(int row) {
@@ -192,30 +238,11 @@ final class Rows {
     secondLastHole = holes.size() < 2 ? -1 : holes.get(holes.size() - 2).row();
   }
 
-  void growRows(int rows) {
-    if (rows > labels.length) {
-      int capacity = rows + rows / 2;
-      labels = Arrays.copyOf(labels, capacity);
-      depths = Arrays.copyOf(depths, capacity);
-      weightsBefore = Arrays.copyOf(weightsBefore, capacity);
-    }
-  }
-
-  void growCells(int cells, int textBytes) {
-    if (cells > cellLabels.length) {
-      int capacity = cells + cells / 2;
-      cellLabels = Arrays.copyOf(cellLabels, capacity);
-      cellRows = Arrays.copyOf(cellRows, capacity);
-      cellStarts = Arrays.copyOf(cellStarts, capacity + 1);
-    }
-    if (textBytes + Bytes.SLACK > text.length) {
-      text = Arrays.copyOf(text, textBytes + Math.min(textBytes / 2, 1 << 21) + Bytes.SLACK);
-    }
-  }
-
-  private static void shift(int[] source, int from, int[] target, int at, int length, int delta) {
-    for (int i = 0; i < length; i++) {
-      target[at + i] = source[from + i] + delta;
+  /** Copies, then adds in place: the compiler makes vectors of neither step if they are one. */
+  static void shift(int[] source, int from, int[] target, int at, int length, int delta) {
+    System.arraycopy(source, from, target, at, length);
+    for (int i = at; i < at + length; i++) {
+      target[i] += delta;
     }
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class Sealer {
   private final BlobWriter out;
   private final Tiler tiler;
-  private final BlockReader reader = new BlockReader();
+  private final Workspace workspace = Workspace.take();
+  private final PackedColumns columns = new PackedColumns();
   private final Census census = new Census();
   private final DepthProfile depths = new DepthProfile();
   private final List<List<TileForest.Part>> pieces = new ArrayList<>();
@@ -21,7 +22,7 @@ final class Sealer {
   Sealer(OutputStream stream, TileLimits limits, Census drafted, Arena arena) {
     out = new BlobWriter(stream, StoredFormat.CHUNK);
     census.merge(drafted);
-    tiler = new Tiler(limits, new TileEncoder(out, census), arena);
+    tiler = new Tiler(limits, workspace, out, census, arena);
   }
 
   void addMiddle(BlobFile draft, TileForest middle, long depth) {
@@ -33,22 +34,22 @@ final class Sealer {
     if (pair.hasHole()) {
       tiler.hole(TileForest.of(TileForest.Entry.HOLE, new TileForest()));
     }
+    int closer = pair.closes().source();
     for (Block block : closes) {
-      reader.open(block.withTilesIn(out));
-      for (int level = 0; level < block.levels(); level++) {
-        closeLevel(pair.closes().source());
-      }
+      tiler.close(
+          block.withTilesIn(out),
+          (open, expected, offset, line) ->
+              report(new Mismatch(open, expected, closer, offset, line, false)));
     }
-    addPiece(tiler.finish(new ArrayList<>()), pair.depth());
+    addPiece(tiler.finish(new ArrayList<>(), new ArrayList<>()), pair.depth());
   }
 
   /** Checks a requirement of the open that the block starts with. */
   void check(ChunkPlan.Check check, Block open) {
-    Rows rows = new Rows();
     LabelTable labels = new LabelTable();
-    reader.open(open);
-    reader.readLevel(rows, 0, labels);
-    Label label = labels.label(rows.labels[0]);
+    BlockReader reader = workspace.openReader;
+    reader.open(open, labels);
+    Label label = labels.label(reader.rows.labels[reader.levels.starts[open.skipped()]]);
     Requirement requirement = check.requirement();
     if (label.kind() != NodeKind.ELEMENT || label.type() != requirement.type()) {
       Label expected = new Label(NodeKind.ELEMENT, "", requirement.type());
@@ -63,26 +64,9 @@ final class Sealer {
       index.writeVarint(pieces.size());
       pieces.forEach(parts -> StoredPiece.write(parts, index));
     });
+    workspace.giveBack();
     return new ChunkReport(
         out.size(), out.checksum(), weight / Rows.ROW_WEIGHT, extents, census, depths, mismatch);
-  }
-
-  private void closeLevel(int closer) {
-    LabelTable labels = tiler.prunedLabels();
-    tiler.forest(reader);
-    int expected = reader.readClose();
-    int open = tiler.innermost();
-    if (!labels.fits(open, expected)) {
-      report(
-          new Mismatch(
-              labels.label(open),
-              labels.label(expected),
-              closer,
-              reader.offset(),
-              reader.line(),
-              false));
-    }
-    tiler.close();
   }
 
   private void report(Mismatch found) {
@@ -98,7 +82,7 @@ final class Sealer {
       TileForest.Part part = parts.get(i);
       long tileDepth = part.parent() < 0 ? depth : holeDepths[part.parent()];
       holeDepths[i] = tileDepth + part.entry().extent().levels();
-      depths.add(part.entry().depthRuns(), tileDepth);
+      depths.add(part.entry().depthCounts(), tileDepth, columns);
     }
     pieces.add(parts);
     extents.add(extentOf(parts));

@@ -9,26 +9,31 @@ import java.util.function.Consumer;
  * the rest, four magic letters, a 32-bit version and a body.
  */
 enum StoredFormat {
-  DRAFT("SPdr"),
-  RUN("SPru"),
+  DRAFT("SPdr", 2),
+  RUN("SPru", 2),
   CHUNK("SPch"),
   DRAFT_REPORT("SPdp"),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp"),
   MANIFEST("SPma");
 
-  static final int VERSION = 1;
   private static final int BODY = 12;
 
   private final int magic;
+  private final int version;
 
   StoredFormat(String letters) {
+    this(letters, 1);
+  }
+
+  StoredFormat(String letters, int version) {
+    this.version = version;
     magic = Bytes.getInt(letters.getBytes(StandardCharsets.US_ASCII), 0);
   }
 
   /** The magic letters and the version. */
   long header() {
-    return (long) VERSION << 32 | magic;
+    return (long) version << 32 | magic;
   }
 
   byte[] write(Consumer<ByteWriter> body) {
@@ -49,17 +54,17 @@ enum StoredFormat {
     if (Bytes.getInt(message, 4) != magic) {
       throw corrupt("it is something else");
     }
-    int version = Bytes.getInt(message, 8);
-    if (version != VERSION) {
+    int found = Bytes.getInt(message, 8);
+    if (found != version) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL,
           "UNSUPPORTED_FORMAT_VERSION",
           "A "
               + noun()
               + " has format version "
-              + version
+              + found
               + ", and this release reads version "
-              + VERSION
+              + version
               + ".");
     }
     return new ByteReader(message, BODY);

@@ -19,8 +19,43 @@ final class Tally {
   /** Whether some nodes of this name may have been counted among the unlisted. */
   boolean incomplete;
 
-  @Nullable BigDecimal minimum;
-  @Nullable BigDecimal maximum;
+  private @Nullable BigDecimal minimum;
+  private @Nullable BigDecimal maximum;
+
+  /** The range of the latest numbers that had one scale, which the two above still leave out. */
+  private long low = Long.MAX_VALUE;
+
+  private long high = Long.MIN_VALUE;
+  private int scale;
+
+  @Nullable BigDecimal minimum() {
+    settle();
+    return minimum;
+  }
+
+  @Nullable BigDecimal maximum() {
+    settle();
+    return maximum;
+  }
+
+  void include(long unscaled, int itsScale) {
+    if (itsScale != scale) {
+      settle();
+      scale = itsScale;
+    }
+    low = Math.min(low, unscaled);
+    high = Math.max(high, unscaled);
+  }
+
+  /** Changes nothing in a tally that was merged or read, so threads may share one of those. */
+  private void settle() {
+    if (low <= high) {
+      include(BigDecimal.valueOf(low, scale));
+      include(BigDecimal.valueOf(high, scale));
+      low = Long.MAX_VALUE;
+      high = Long.MIN_VALUE;
+    }
+  }
 
   void include(@Nullable BigDecimal number) {
     if (number != null) {
@@ -37,8 +72,8 @@ final class Tally {
     hasChildRows |= other.hasChildRows;
     hasOtherText |= other.hasOtherText;
     incomplete |= other.incomplete;
-    include(other.minimum);
-    include(other.maximum);
+    include(other.minimum());
+    include(other.maximum());
   }
 
   void write(ByteWriter out) {
@@ -49,6 +84,7 @@ final class Tally {
     out.writeBoolean(hasChildRows);
     out.writeBoolean(hasOtherText);
     out.writeBoolean(incomplete);
+    settle();
     out.writeString(minimum == null ? "" : minimum.toString());
     out.writeString(maximum == null ? "" : maximum.toString());
   }

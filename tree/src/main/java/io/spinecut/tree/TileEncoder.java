@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a range of {@link Rows} as one self-contained tile, and counts its nodes in a census. */
@@ -14,14 +15,20 @@ final class TileEncoder {
   private static final int CELL_IS_NODE = 2;
   private static final int IS_ELEMENT = 4;
 
-  private final BlobWriter file;
-  private final Census census;
+  private static final int[] IN_ORDER = {};
+
   private final ByteWriter out = new ByteWriter();
   private final ByteWriter order = new ByteWriter();
   private final ByteWriter namespaces = new ByteWriter();
   private final Rows withoutNamespaces = new Rows();
   private final LabelCodes codes = new LabelCodes();
-  private final ColumnEncoder columnEncoder = new ColumnEncoder();
+  private final SortedCells sorted = new SortedCells();
+  private final ColumnEncoder columnEncoder = new ColumnEncoder(sorted);
+  private final PlaneWriter planes = new PlaneWriter();
+  private final PackedColumns depthColumn = new PackedColumns();
+  private final Marks marks = new Marks();
+  private Function<ByteWriter, Blob> file = _ -> new Blob(0, 0, 0);
+  private Census census = new Census();
   private Rows rows = new Rows();
   private LabelTable labels = new LabelTable();
   private LabelTable tallied = labels;
@@ -30,11 +37,11 @@ final class TileEncoder {
   private int sectionStart;
 
   // By row, by cell or by depth.
-  private long[] rowCodes = {};
+  private int[] rowCodes = {};
   private long[] parentheses = {};
   private int[] elementsAtDepth = {};
   private int[] cellCodes = {};
-  private int[] sortedCells = {};
+  private int[] slots = {};
   private int depths;
 
   // By code.
@@ -46,9 +53,11 @@ final class TileEncoder {
   private int[] cellCounts = {};
   private int[] columnOf = {};
 
-  TileEncoder(BlobWriter file, Census census) {
-    this.file = file;
-    this.census = census;
+  /** Says where the next tiles go. */
+  void begin(BlobWriter target, Census counts) {
+    file = target::append;
+    census = counts;
+    Arrays.fill(talliesById, null);
   }
 
   /** Appends a tile to the file. The hole is a row of the buffer, or -1. */
@@ -72,14 +81,13 @@ final class TileEncoder {
     int resume = hole < 0 ? to : hole + 1;
     reserve(to - from, cells);
     codes.clear();
-    codeRows(from, split, from);
+    codes.encode(rows.labels, from, split - from, rowCodes, 0);
     rowCodes[split - from] = 0;
-    codeRows(resume, to, from);
+    codes.encode(rows.labels, resume, to - resume, rowCodes, resume - from);
     int rowLabels = codes.size();
-    codeCells(firstCell, cells);
+    codes.encode(rows.cellLabels, firstCell, cells, cellCodes, 0);
     classifyLabels();
     markParentheses(from, to);
-    rowCounts = new long[codes.size()];
 
     int cellsBefore = rows.firstCell(split) - firstCell;
     countRows(from, split, from, to);
@@ -105,7 +113,7 @@ final class TileEncoder {
             namespaces.size() > 0);
 
     writeStructure(header, from, firstCell, cells);
-    writeColumns(header, from, firstCell, starts);
+    writeColumns(header, from, starts);
     if (header.hasNamespaces()) {
       Packing.packTightly(namespaces, out);
       endSection();
@@ -113,45 +121,35 @@ final class TileEncoder {
     int headerChecksum = Bytes.checksum(out.array(), 0, header.bytes());
     Extent extent = new Extent(before, after, hole < 0 ? 0 : rows.depths[hole] - rows.depths[from]);
     return new TileForest.Entry(
-        file.append(out),
+        file.apply(out),
         headerChecksum,
         extent,
         weight,
-        DepthProfile.runs(elementsAtDepth, depths));
+        DepthProfile.pack(elementsAtDepth, depths, depthColumn));
   }
 
   private void reserve(int rowCount, int cellCount) {
-    if (rowCodes.length < rowCount + 64) {
-      rowCodes = new long[rowCount + rowCount / 4 + 64];
+    if (rowCodes.length < rowCount + PlaneWriter.SPARE) {
+      rowCodes = new int[rowCount + rowCount / 4 + PlaneWriter.SPARE];
       parentheses = new long[Masks.words(2 * rowCodes.length)];
       elementsAtDepth = new int[rowCodes.length];
     }
     if (cellCodes.length < cellCount) {
       cellCodes = new int[cellCount + cellCount / 4];
-      sortedCells = new int[cellCodes.length];
-    }
-  }
-
-  private void codeRows(int from, int to, int firstRow) {
-    int[] ids = rows.labels;
-    for (int row = from; row < to; row++) {
-      rowCodes[row - firstRow] = codes.codeOf(ids[row]);
-    }
-  }
-
-  private void codeCells(int firstCell, int cells) {
-    int[] ids = rows.cellLabels;
-    for (int i = 0; i < cells; i++) {
-      cellCodes[i] = codes.codeOf(ids[firstCell + i]);
+      slots = new int[cellCodes.length];
     }
   }
 
   private void classifyLabels() {
     int count = codes.size();
-    flags = new int[count];
-
-    cellCounts = new int[count];
-    columnOf = new int[count];
+    if (flags.length < count) {
+      flags = new int[2 * count];
+      rowCounts = new long[flags.length];
+      cellCounts = new int[flags.length];
+      columnOf = new int[flags.length];
+    }
+    Arrays.fill(rowCounts, 0, count, 0);
+    Arrays.fill(cellCounts, 0, count, 0);
     for (int code = 0; code < count; code++) {
       NodeKind kind = Tags.kind(labels.tag(codes.idOf(code)));
       flags[code] =
@@ -167,20 +165,16 @@ final class TileEncoder {
   private void markParentheses(int from, int to) {
     int[] rowDepths = rows.depths;
     int top = rowDepths[from];
-    int deepest = 0;
-    int lastWord = 0;
-    long bits = 0;
-    Masks.clear(parentheses, 2 * (to - from));
-    for (int i = 0; i < to - from; i++) {
-      int depth = rowDepths[from + i] - top;
-      int position = 2 * i - depth;
-      int word = position >>> 6;
-      bits = (bits & ((word - lastWord - 1) >> 31)) | 1L << position;
-      parentheses[word] = bits;
-      lastWord = word;
-      deepest = Math.max(deepest, depth);
+    byte[] opens = marks.begin(2 * (to - from));
+    for (int row = from, before = top; row < to; row++, before += 2) {
+      opens[before - rowDepths[row]] = 1;
     }
-    depths = deepest + 1;
+    marks.finish(2 * (to - from), parentheses);
+    int deepest = top;
+    for (int row = from; row < to; row++) {
+      deepest = Math.max(deepest, rowDepths[row]);
+    }
+    depths = deepest - top + 1;
     Arrays.fill(elementsAtDepth, 0, depths, 0);
   }
 
@@ -188,12 +182,14 @@ final class TileEncoder {
   private void countRows(int from, int to, int firstRow, int endRow) {
     int[] rowDepths = rows.depths;
     int top = rowDepths[firstRow];
-    for (int row = from; row < to; row++) {
-      int code = (int) rowCodes[row - firstRow];
+    int[] codeOfRow = rowCodes;
+    int next = rowDepths[Math.min(to, endRow - 1)];
+    for (int row = to - 1; row >= from; row--) {
+      int code = codeOfRow[row - firstRow];
       int depth = rowDepths[row];
-      long hasChild = ((long) depth - rowDepths[Math.min(row + 1, endRow - 1)]) >>> 63;
-      rowCounts[code] += 1 | hasChild << 32;
+      rowCounts[code] += 1 | (long) ((depth - next) >>> 31) << 32;
       elementsAtDepth[depth - top] += flags[code] >>> 2;
+      next = depth;
     }
   }
 
@@ -245,16 +241,11 @@ final class TileEncoder {
     for (int column = 0; column < columns; column++) {
       starts[column + 1] += starts[column];
     }
-    if (columns == 1) {
-      for (int i = 0; i < cells; i++) {
-        sortedCells[i] = firstCell + i;
-      }
-      return starts;
-    }
     int[] next = starts.clone();
-    for (int i = 0; i < cells; i++) {
-      sortedCells[next[columnOf[cellCodes[i]]]++] = firstCell + i;
+    for (int i = 0; i < cells && columns > 1; i++) {
+      slots[i] = next[columnOf[cellCodes[i]]]++;
     }
+    sorted.fill(rows, firstCell, cells, columns > 1 ? slots : IN_ORDER);
     return starts;
   }
 
@@ -267,7 +258,8 @@ final class TileEncoder {
     endSection();
     TileLabels.write(codes, labels, columnOf, out);
     endSection();
-    Planes.write(rowCodes, header.rows(), 0, Planes.bitsFor(header.rowLabels() - 1), out);
+    int codePlanes = PlaneWriter.lowest(Planes.bitsFor(header.rowLabels() - 1));
+    planes.write(rowCodes, header.rows(), 0, codePlanes, out);
     endSection();
     if (header.pooled() > 0 || !attributesAscend(header, firstCell, cells)) {
       writeAttributeOrder(header, firstRow, firstCell, cells);
@@ -303,18 +295,24 @@ final class TileEncoder {
     Packing.packTightly(order, out);
   }
 
-  private void writeColumns(TileHeader header, int firstRow, int firstCell, int[] starts) {
-    Tally[] tallies = new Tally[codes.size()];
-    for (int code = 0; code < tallies.length; code++) {
+  private void writeColumns(TileHeader header, int firstRow, int[] starts) {
+    int[] lastCodeOf = new int[header.columns()];
+    for (int code = 0; code < codes.size(); code++) {
       Tally tally = tallyOf(codes.idOf(code));
       tally.count += code < header.rowLabels() ? (int) rowCounts[code] : cellCounts[code];
       tally.hasChildRows |= rowCounts[code] >>> 32 != 0;
-      tallies[code] = tally;
+      if (columnOf[code] >= 0) {
+        lastCodeOf[columnOf[code]] = code;
+      }
     }
     for (int column = 0; column < header.columns(); column++) {
       int count = starts[column + 1] - starts[column];
-      columnEncoder.load(rows, sortedCells, starts[column], count);
-      tallyValues(starts[column], count, firstCell, tallies);
+      columnEncoder.load(starts[column], count);
+      if (cellCounts[lastCodeOf[column]] == count) {
+        tallyValues(lastCodeOf[column], count);
+      } else {
+        tallyPool(column, count, starts[header.columns()]);
+      }
       if (header.isPool(column)) {
         columnEncoder.writeNumbers(-1, count, out);
       } else {
@@ -343,29 +341,33 @@ final class TileEncoder {
     return tally;
   }
 
-  private void tallyValues(int start, int count, int firstCell, Tally[] tallies) {
-    int firstCode = cellCodes[sortedCells[start] - firstCell];
-    if (cellCounts[firstCode] == count) {
-      addValues(columnEncoder.tally(), firstCode, tallies);
-      return;
-    }
-    Tally[] byCode =
-        columnEncoder.tallies(
-            slot -> cellCodes[sortedCells[start + slot] - firstCell], tallies.length);
-    for (int code = 0; code < byCode.length; code++) {
-      if (byCode[code].values > 0) {
-        addValues(byCode[code], code, tallies);
-      }
+  /** An element's own value also stands for a text node. */
+  private void tallyValues(int code, int count) {
+    columnEncoder.addTo(tallyOf(codes.idOf(code)));
+    if ((flags[code] & IS_ELEMENT) != 0) {
+      Tally text = tallyOf(LabelTable.TEXT);
+      columnEncoder.addTo(text);
+      text.count += count;
     }
   }
 
-  /** An element's own value also stands for a text node. */
-  private void addValues(Tally values, int code, Tally[] tallies) {
-    tallies[code].merge(values);
-    if ((flags[code] & IS_ELEMENT) != 0) {
+  /** As {@link #tallyValues}, for a column that many labels share. */
+  private void tallyPool(int column, int count, int cells) {
+    int[] codeOfSlot = new int[count + 1];
+    int ofElements = 0;
+    for (int i = 0, slot = 0; i < cells; i++) {
+      codeOfSlot[slot] = cellCodes[i];
+      slot += ((columnOf[cellCodes[i]] ^ column) - 1) >>> 31;
+    }
+    for (int slot = 0; slot < count; slot++) {
+      ofElements += flags[codeOfSlot[slot]] >>> 2;
+    }
+    columnEncoder.addTo(slot -> tallyOf(codes.idOf(codeOfSlot[slot])));
+    if (ofElements > 0) {
       Tally text = tallyOf(LabelTable.TEXT);
-      text.merge(values);
-      text.count += values.values;
+      Tally ignored = new Tally();
+      columnEncoder.addTo(slot -> (flags[codeOfSlot[slot]] & IS_ELEMENT) != 0 ? text : ignored);
+      text.count += ofElements;
     }
   }
 

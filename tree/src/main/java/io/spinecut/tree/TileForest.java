@@ -14,9 +14,9 @@ final class TileForest {
   /**
    * What is known of a finished tile without reading it.
    *
-   * @param depthRuns its elements by depth, as {@link DepthProfile#runs} gives them
+   * @param depthCounts its elements by depth, as {@link DepthProfile#pack} gives them
    */
-  record Entry(Blob blob, int headerChecksum, Extent extent, int weight, byte[] depthRuns) {
+  record Entry(Blob blob, int headerChecksum, Extent extent, int weight, byte[] depthCounts) {
     /** The part that stands for the hole of a piece. */
     static final Entry HOLE = new Entry(new Blob(0, 0, 0), 0, new Extent(0, 0, 0), 0, new byte[0]);
 
@@ -105,7 +105,7 @@ final class TileForest {
                   entry.headerChecksum(),
                   entry.extent(),
                   entry.weight(),
-                  entry.depthRuns())));
+                  entry.depthCounts())));
     }
     return fromPreorder(copies);
   }
@@ -120,7 +120,7 @@ final class TileForest {
       out.writeInt(entry.headerChecksum());
       entry.extent().write(out);
       out.writeVarint(entry.weight());
-      out.writeSized(entry.depthRuns(), 0, entry.depthRuns().length);
+      out.writeSized(entry.depthCounts(), 0, entry.depthCounts().length);
     }
   }
 

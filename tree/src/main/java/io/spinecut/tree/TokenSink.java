@@ -29,11 +29,10 @@ public final class TokenSink implements AutoCloseable {
 
   private final Arena arena = Arena.ofConfined();
   private final Census census = new Census();
-  private final List<Block> closes = new ArrayList<>();
+  private final Workspace workspace = Workspace.take();
   private final TileLimits limits;
   private final BlobWriter out;
   private final Tiler tiler;
-  private final BlockWriter closeWriter;
   private @Nullable Requirement requirement;
 
   /** For each attribute label, the serial number of the last element that had it. */
@@ -46,8 +45,7 @@ public final class TokenSink implements AutoCloseable {
   public TokenSink(OutputStream draft, TileLimits limits) {
     this.limits = limits;
     out = new BlobWriter(draft, StoredFormat.DRAFT);
-    tiler = new Tiler(limits, new TileEncoder(out, census), arena);
-    closeWriter = new BlockWriter(arena, closes, tiler.weightLimit());
+    tiler = new Tiler(limits, workspace, out, census, arena);
   }
 
   public void openDocument() {
@@ -185,9 +183,7 @@ public final class TokenSink implements AutoCloseable {
     if (tiler.depth() != 0) {
       throw new IllegalStateException("this slice has a node open");
     }
-    int label = intern(Tags.of(kind, type), name, start, end);
-    tiler.drainTo(closeWriter);
-    closeWriter.writeClose(label, offset, line);
+    tiler.closeOuter(intern(Tags.of(kind, type), name, start, end), end - start, offset, line);
   }
 
   /** Has sealing check the innermost node that earlier slices opened and this one never closes. */
@@ -195,12 +191,12 @@ public final class TokenSink implements AutoCloseable {
     requirement = new Requirement(type, offset, line);
   }
 
-  /** Completes the draft, also after a syntax error. The stream is flushed and left open. */
+  /** Completes the draft, once, also after a syntax error. The stream is flushed and left open. */
   public DraftReport finish() {
-    closeWriter.flush();
+    List<Block> closes = new ArrayList<>();
     List<Block> opens = new ArrayList<>();
-    TileForest middle = tiler.finish(opens);
-    closes.replaceAll(block -> block.withRowsIn(out));
+    TileForest middle = tiler.finish(closes, opens);
+    workspace.giveBack();
     opens.replaceAll(block -> block.withRowsIn(out));
     out.finish(index -> Draft.writeIndex(limits, closes, opens, middle, census, index));
     return new DraftReport(RunCost.of(closes), !middle.isEmpty(), RunCost.of(opens), requirement);
@@ -226,7 +222,7 @@ public final class TokenSink implements AutoCloseable {
 
   private int intern(int tag, byte[] name, int start, int end) {
     checkName(end - start);
-    return tiler.prunedLabels().intern(tag, name, start, end);
+    return tiler.labels().intern(tag, name, start, end);
   }
 
   private static void checkName(int length) {

@@ -118,7 +118,7 @@ class DamageTest {
   @Test
   void aLaterVersionIsRefusedAndNotTakenForDamage() {
     byte[] manifest = ingested.manifest().toBytes();
-    Bytes.setInt(manifest, 8, StoredFormat.VERSION + 1);
+    Bytes.setInt(manifest, 8, 2);
     Bytes.setInt(manifest, 0, Bytes.checksum(manifest, 4, manifest.length));
     assertThatThrownBy(() -> Manifest.fromBytes(manifest))
         .isInstanceOfSatisfying(

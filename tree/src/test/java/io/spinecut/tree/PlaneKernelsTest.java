@@ -35,7 +35,7 @@ class PlaneKernelsTest {
             .toArray();
     ByteWriter out = new ByteWriter();
     out.writeVarint(1);
-    Planes.write(Arrays.copyOf(values, count + 64), count, 0, bits, out);
+    new PlaneWriter().write(Arrays.copyOf(values, count + 64), count, 0, bits, out);
     Planes planes = new Planes(out.toArray(), 1, count, bits);
 
     long base = -(largest / 2);

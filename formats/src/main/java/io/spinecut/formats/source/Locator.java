@@ -8,6 +8,8 @@ import java.nio.charset.Charset;
  * Turns places in a slice into source offsets and lines. Moving forward costs only the distance.
  */
 public final class Locator {
+  private static final int LOOK_BYTES = 4 << 10;
+
   private final byte[] bytes;
   private final int start;
   private final int end;
@@ -15,6 +17,10 @@ public final class Locator {
   private final Charset charset;
   private final boolean utf8;
   private int at;
+
+  /** No line feed lies from {@link #at} up to here. */
+  private int sameLineUntil;
+
   private long offset;
   private long line;
 
@@ -33,8 +39,12 @@ public final class Locator {
       at = start;
       offset = from.offset();
       line = from.line();
+      sameLineUntil = start;
     }
-    line += Bytes.count(bytes, at, Math.min(place, end), '\n');
+    if (place > sameLineUntil) {
+      line += Bytes.count(bytes, at, Math.min(place, end), '\n');
+      sameLineUntil = Bytes.indexOf(bytes, place, Math.min(place + LOOK_BYTES, end), '\n');
+    }
     offset += utf8 ? place - at : Encodings.sourceLength(charset, bytes, at, place);
     at = place;
   }

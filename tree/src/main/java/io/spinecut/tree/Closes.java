@@ -1,0 +1,62 @@
+package io.spinecut.tree;
+
+import java.util.Arrays;
+
+/**
+ * The closes that end some consecutive levels of a close run. Each level's forest lies in a {@link
+ * Rows}, from {@code starts[level]} to {@code starts[level + 1]}. Offsets and lines count from the
+ * first level's.
+ */
+final class Closes {
+  private static final int CLOSE_WEIGHT = 8;
+
+  int count;
+  int[] starts = new int[PlaneWriter.SPARE + 2];
+  int[] labels = new int[starts.length];
+  int[] offsets = new int[starts.length];
+  int[] lines = new int[starts.length];
+  long firstOffset;
+  long firstLine;
+  private int nameWeight;
+
+  void clear() {
+    count = 0;
+    nameWeight = 0;
+  }
+
+  /** The weight of so many of the closes. */
+  int weight(int levels) {
+    return levels == count ? CLOSE_WEIGHT * count + nameWeight : CLOSE_WEIGHT * levels;
+  }
+
+  /** Whether a close at this place can follow the others. */
+  boolean reaches(long offset, long line) {
+    return ((offset - firstOffset) | (line - firstLine)) >>> 31 == 0;
+  }
+
+  /** Ends a level whose forest ends at a row. */
+  void add(int endRow, int label, int nameBytes, long offset, long line) {
+    int level = count;
+    if (level == 0) {
+      firstOffset = offset;
+      firstLine = line;
+    }
+    reserve(level + 1);
+    starts[level + 1] = endRow;
+    labels[level] = label;
+    offsets[level] = (int) (offset - firstOffset);
+    lines[level] = (int) (line - firstLine);
+    nameWeight += Rows.nameWeight(nameBytes);
+    count = level + 1;
+  }
+
+  void reserve(int levels) {
+    if (levels + PlaneWriter.SPARE >= starts.length) {
+      int capacity = 2 * levels + PlaneWriter.SPARE;
+      starts = Arrays.copyOf(starts, capacity);
+      labels = Arrays.copyOf(labels, capacity);
+      offsets = Arrays.copyOf(offsets, capacity);
+      lines = Arrays.copyOf(lines, capacity);
+    }
+  }
+}
