@@ -12,6 +12,7 @@ import io.spinecut.cluster.node.CoordinatorStorage;
 import io.spinecut.cluster.node.WorkerStorage;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.ClusterSecrets;
@@ -56,7 +57,8 @@ final class StorageRig implements AutoCloseable {
     closers.add(channels::close);
     for (int i = 0; i < workerCount; i++) {
       String id = "w" + i;
-      WorkerStorage storage = WorkerStorage.start(dir.resolve(id), channels, SETTINGS);
+      WorkerStorage storage =
+          WorkerStorage.start(dir.resolve(id), channels, SETTINGS, new RightOfWay());
       RpcServer server = RpcServer.start("127.0.0.1", 0, identity, storage.services());
       closers.addAll(List.of(storage::close, server::close));
       workers.add(server);

@@ -10,17 +10,22 @@ import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ApiException;
+import io.spinecut.client.JsonObject;
 import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -50,6 +55,7 @@ final class BusyHour {
   private final Testbed testbed;
   private final BusyHourOptions options;
   private final Terminal terminal;
+  private final Queue<Map<String, ?>> trace = new ConcurrentLinkedQueue<>();
   private long startNanos;
 
   BusyHour(Testbed testbed, BusyHourOptions options, Terminal terminal) {
@@ -90,6 +96,9 @@ final class BusyHour {
             largest / 1e9 / testbed.cores(),
             options.noReingest ? "no re-ingest" : reingest.finish()));
     new BusyHourReport(options, idle, outcomes, faults).print(terminal);
+    if (options.trace != null) {
+      Files.write(options.trace, trace.stream().map(JsonObject::write).toList());
+    }
   }
 
   /** Sizes fall evenly, by ratio, to a quarter of the largest. */
@@ -138,8 +147,16 @@ final class BusyHour {
 
   private Outcome ask(SpinecutClient analyst, Arrival arrival) {
     try {
-      QueryResult.Stats stats = arrival.specimen().ask(analyst, arrival.query()).result().stats();
+      QueryResult result = arrival.specimen().ask(analyst, arrival.query()).result();
       double millis = (now() - arrival.time()) * 1e3;
+      trace.add(
+          Map.of(
+              "second", arrival.time(),
+              "document", Testbed.label(arrival.specimen()),
+              "class", arrival.query().queryClass().toString(),
+              "waitMillis", millis,
+              "stats", result.json().get("stats")));
+      QueryResult.Stats stats = result.stats();
       return new Outcome(arrival, millis, stats.retriedTasks(), stats.hedgedTasks(), "");
     } catch (ApiException e) {
       return new Outcome(arrival, Double.POSITIVE_INFINITY, 0, 0, e.code());

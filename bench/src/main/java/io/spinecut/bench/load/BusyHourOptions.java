@@ -3,6 +3,7 @@ package io.spinecut.bench.load;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.UsageException;
 import io.spinecut.reference.workload.QueryClass;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -57,6 +58,13 @@ final class BusyHourOptions {
 
   @Option(names = "--no-reingest", description = "Run no ingest beside the queries.")
   boolean noReingest;
+
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description =
+          "Write each answered query's wait and statistics there, one JSON object a line.")
+  @Nullable Path trace;
 
   void check() {
     if (seconds < 1 || !(rate > 0) || faultSeconds < 1) {

@@ -23,6 +23,7 @@ public record JvmSizing(
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseSerialGC",
           "-XX:+UseCompactObjectHeaders",
+          "-XX:MetaspaceSize=256m",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData");
 
@@ -47,6 +48,9 @@ public record JvmSizing(
       flags.add("-XX:ActiveProcessorCount=" + threadsPerWorker(workers));
     } else {
       flags.add("-Xms64m");
+      // Five of these compile the same plumbing, which must not take cores from queries.
+      flags.add("-XX:ThreadPriorityPolicy=1");
+      flags.add("-XX:CompilerThreadPriority=10");
       flags.add("-Xmx" + Math.clamp(memoryBytes / 16 >> 20, 512, 2048) + "m");
       flags.add("-XX:ActiveProcessorCount=" + Math.min(cores, 8));
     }

@@ -24,9 +24,11 @@ public final class BackgroundThreads implements IngestWorker.Compute {
   private static final int NICENESS = Integer.getInteger("spinecut.storage.ingestNiceness", 10);
 
   private final ThreadPoolExecutor pool;
+  private final Runnable pause;
 
   /** The threads end when they have been idle for a while, so there is nothing to close. */
-  public BackgroundThreads(int threads) {
+  public BackgroundThreads(int threads, Runnable pause) {
+    this.pause = pause;
     var factory = Thread.ofPlatform().name("ingest-", 0).daemon().factory();
     pool =
         new ThreadPoolExecutor(
@@ -37,7 +39,7 @@ public final class BackgroundThreads implements IngestWorker.Compute {
             new LinkedBlockingQueue<>(),
             work ->
                 factory.newThread(() -> {
-                  giveWay();
+                  lowerPriority();
                   work.run();
                 }));
     pool.allowCoreThreadTimeOut(true);
@@ -53,7 +55,12 @@ public final class BackgroundThreads implements IngestWorker.Compute {
     }
   }
 
-  private static void giveWay() {
+  @Override
+  public void giveWay() {
+    pause.run();
+  }
+
+  private static void lowerPriority() {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       return;
     }

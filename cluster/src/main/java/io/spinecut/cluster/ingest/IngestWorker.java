@@ -20,6 +20,8 @@ import io.spinecut.tree.ChunkPlan;
 import io.spinecut.tree.Draft;
 import io.spinecut.tree.Run;
 import io.spinecut.tree.TileLimits;
+import java.io.FilterOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -32,6 +34,9 @@ public final class IngestWorker {
   /** Where long computations run. They never wait for another node. */
   public interface Compute {
     byte[] run(Supplier<byte[]> work);
+
+    /** Called by the work each time that it writes. It may wait for queries. */
+    default void giveWay() {}
   }
 
   private final WorkerStore store;
@@ -138,7 +143,19 @@ public final class IngestWorker {
             target,
             kind,
             number,
-            out -> product.setReport(ByteString.copyFrom(compute.run(() -> writer.apply(out)))));
+            out ->
+                product.setReport(
+                    ByteString.copyFrom(compute.run(() -> writer.apply(givingWay(out))))));
     return product.setFile(file.toString()).build();
+  }
+
+  private OutputStream givingWay(OutputStream file) {
+    return new FilterOutputStream(file) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        compute.giveWay();
+        out.write(bytes, offset, length);
+      }
+    };
   }
 }

@@ -51,11 +51,26 @@ final class Warmup {
           "//c[@w = %d]");
 
   private static final Duration LONGEST = Duration.ofSeconds(20);
-  private static final int ROUNDS = 40;
   private static final int LEDGER_CALLS = 1_000;
-  private static final int ELEMENTS = 40_000;
-  private static final int CHUNK_BYTES = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
+
+  /** How large a document to query, and how often. */
+  enum Course {
+    /** Enough nodes for the kernels to be compiled. */
+    WORKER(40_000, 256 << 10, 40),
+    /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
+    COORDINATOR(120, 256, 20);
+
+    private final int elements;
+    private final int chunkBytes;
+    private final int rounds;
+
+    Course(int elements, int chunkBytes, int rounds) {
+      this.elements = elements;
+      this.chunkBytes = chunkBytes;
+      this.rounds = rounds;
+    }
+  }
 
   private Warmup() {}
 
@@ -64,19 +79,21 @@ final class Warmup {
    * on in the background until they are done or the result is closed. A failure costs only speed,
    * so it is logged and the node starts all the same.
    */
-  static AutoCloseable start(NodeIdentity identity) {
+  static AutoCloseable start(NodeIdentity identity, Course course) {
     CompletableFuture<Boolean> loaded = new CompletableFuture<>();
     AtomicBoolean closed = new AtomicBoolean();
     long start = System.nanoTime();
     IntPredicate goOn =
         rounds -> {
           loaded.complete(true);
-          return rounds < ROUNDS && !closed.get() && System.nanoTime() - start < LONGEST.toNanos();
+          return rounds < course.rounds
+              && !closed.get()
+              && System.nanoTime() - start < LONGEST.toNanos();
         };
     Runnable warm =
         () -> {
           try {
-            int rounds = exercise(identity, goOn);
+            int rounds = exercise(identity, course, goOn);
             LOG.atInfo()
                 .addKeyValue("rounds", rounds)
                 .addKeyValue("millis", (System.nanoTime() - start) / 1_000_000)
@@ -111,10 +128,11 @@ final class Warmup {
   }
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
-  static int exercise(NodeIdentity identity, IntPredicate goOn) {
-    IngestOptions options = IngestOptions.of(Format.XML).withChunkBytes(CHUNK_BYTES).withThreads(1);
+  static int exercise(NodeIdentity identity, Course course, IntPredicate goOn) {
+    IngestOptions options =
+        IngestOptions.of(Format.XML).withChunkBytes(course.chunkBytes).withThreads(1);
     TaskRunner runner = new TaskRunner();
-    try (LocalDocument document = LocalIngest.inMemory(sample(), options);
+    try (LocalDocument document = LocalIngest.inMemory(sample(course.elements), options);
         TaskService tasks =
             new TaskService(
                 (_, task, shared, cancelled) ->
@@ -154,11 +172,11 @@ final class Warmup {
   }
 
   /** Bushy at first and then deep, because the kernels treat spines apart. */
-  private static String sample() {
+  private static String sample(int elements) {
     SplittableRandom random = new SplittableRandom(1);
     StringBuilder xml = new StringBuilder("<r>");
     Deque<Character> open = new ArrayDeque<>();
-    for (int i = 0; i < ELEMENTS; i++) {
+    for (int i = 0; i < elements; i++) {
       char name = "aabbcd".charAt(random.nextInt(6));
       xml.append('<').append(name).append(" w='").append(random.nextInt(-1_000, 1_001));
       xml.append("' k='").append("xyz".charAt(random.nextInt(3))).append("'>");
@@ -167,7 +185,7 @@ final class Warmup {
         xml.append("<k>").append("xyz".charAt(random.nextInt(3))).append("</k>");
       }
       open.push(name);
-      while (!open.isEmpty() && random.nextInt(100) < (i < ELEMENTS / 2 ? 55 : 25)) {
+      while (!open.isEmpty() && random.nextInt(100) < (i < elements / 2 ? 55 : 25)) {
         xml.append("</").append(open.pop()).append('>');
       }
     }

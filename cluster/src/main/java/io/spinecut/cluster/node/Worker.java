@@ -5,11 +5,13 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.OpenChunk;
+import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.SpinecutException;
@@ -28,10 +30,17 @@ final class Worker {
       UnaryOperator<TaskService.Engine> faults,
       Parts parts) {
     Channels transfers = parts.add(Channels.forTransfers(identity));
-    WorkerStorage storage = parts.add(WorkerStorage.start(config.dir().resolve("data"), transfers));
+    RightOfWay rightOfWay = new RightOfWay();
+    WorkerStorage storage =
+        parts.add(
+            WorkerStorage.start(
+                config.dir().resolve("data"),
+                transfers,
+                StorageSettings.fromSystemProperties(),
+                rightOfWay));
     WorkerStore store = storage.store();
     if (config.warmup()) {
-      parts.add(Warmup.start(identity));
+      parts.add(Warmup.start(identity, Warmup.Course.WORKER));
     }
     Presence presence =
         new Presence(
@@ -45,7 +54,9 @@ final class Worker {
                     .build());
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(presence);
-    services.add(parts.add(new TaskService(faults.apply(engine(store)), config.workerThreads())));
+    services.add(
+        parts.add(
+            new TaskService(faults.apply(engine(store)), config.workerThreads(), rightOfWay)));
     RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
     parts.add(presence.announce(catalog, server.address()));
   }

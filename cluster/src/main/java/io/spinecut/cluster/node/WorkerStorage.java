@@ -1,11 +1,15 @@
 package io.spinecut.cluster.node;
 
 import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.ServerInterceptors;
 import io.spinecut.cluster.ingest.BackgroundThreads;
 import io.spinecut.cluster.ingest.IngestEndpoint;
 import io.spinecut.cluster.ingest.IngestWorker;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.LocalDisk;
@@ -20,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Function;
 
 /** A worker's files, the services that reach them, and the scrub. */
 public final class WorkerStorage implements AutoCloseable {
@@ -27,27 +32,31 @@ public final class WorkerStorage implements AutoCloseable {
   private final List<BindableService> services;
   private final Chore scrub;
 
-  private WorkerStorage(Path folder, Channels channels, StorageSettings settings) {
+  private WorkerStorage(
+      Path folder, Channels channels, StorageSettings settings, RightOfWay rightOfWay) {
     SecureRandom random = new SecureRandom();
     try {
       store = WorkerStore.open(new LocalDisk(folder), random, settings.reserveBytes());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open " + folder, e);
     }
+    Function<String, Channel> peers =
+        address -> ClientInterceptors.intercept(channels.get(address), rightOfWay);
     var files =
         new StorageWorker(
             store,
-            address -> new RemoteStorage(channels.get(address), settings.callTimeout()),
+            address -> new RemoteStorage(peers.apply(address), settings.callTimeout()),
             Concurrency.system());
     var ingest =
         new IngestWorker(
             store,
             files,
-            address -> new RemoteIngest(channels.get(address), settings.callTimeout()),
-            new BackgroundThreads(Runtime.getRuntime().availableProcessors()),
+            address -> new RemoteIngest(peers.apply(address), settings.callTimeout()),
+            new BackgroundThreads(Runtime.getRuntime().availableProcessors(), rightOfWay::giveWay),
             TileLimits.DEFAULT);
     long memoryBytes = Runtime.getRuntime().maxMemory() / 3;
-    services = List.of(new StorageEndpoint(files), new IngestEndpoint(ingest, memoryBytes));
+    var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
+    services = List.of(new StorageEndpoint(files), () -> slices);
     scrub =
         new Chore(
             "scrub",
@@ -57,12 +66,9 @@ public final class WorkerStorage implements AutoCloseable {
   }
 
   /** Opens the folder, which holds nothing else. The channels should carry no queries. */
-  public static WorkerStorage start(Path folder, Channels channels) {
-    return start(folder, channels, StorageSettings.fromSystemProperties());
-  }
-
-  public static WorkerStorage start(Path folder, Channels channels, StorageSettings settings) {
-    return new WorkerStorage(folder, channels, settings);
+  public static WorkerStorage start(
+      Path folder, Channels channels, StorageSettings settings, RightOfWay rightOfWay) {
+    return new WorkerStorage(folder, channels, settings, rightOfWay);
   }
 
   public WorkerStore store() {

@@ -63,7 +63,7 @@ final class Hedging {
     Share share = call.share;
     boolean sick =
         call.stalledNanos > SICK_FACTOR * (median.longestTaskNanos() + margin)
-            || share.measuredNanos > SICK_FACTOR * median.taskNanosPerCost() * share.measuredCost;
+            || share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost();
     return sick ? Lateness.SLOW : Lateness.BEHIND;
   }
 

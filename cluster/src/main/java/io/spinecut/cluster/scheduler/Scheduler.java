@@ -247,10 +247,7 @@ public final class Scheduler {
     if (outcome instanceof Outcome.Output output) {
       run.summaryBytes += output.bytes().length;
       run.summaryBytes += run.superstep.tasks().get(slot.index).input().length;
-      share.measuredCost += slot.cost;
-      share.measuredNanos += output.nanos();
-      share.measuredTasks++;
-      share.longestTaskNanos = Math.max(share.longestTaskNanos, output.nanos());
+      share.measure(slot.cost, output.nanos());
     }
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Call awaited = slot.awaited(copy);
@@ -359,15 +356,23 @@ public final class Scheduler {
   private SpinecutException outOfReach(Slot slot) {
     StringJoiner causes = new StringJoiner("; ").setEmptyValue("no worker holds one");
     boolean allBugs = slot.copies.length > 0;
+    boolean allFull = allBugs;
     for (int copy = 0; copy < slot.copies.length; copy++) {
       SpinecutException failure = slot.failures[copy];
       allBugs &= failure != null && failure.kind() == Kind.INTERNAL;
+      allFull &= failure != null && failure.kind() == Kind.OVERLOADED;
       causes.add(
           slot.copies[copy].worker.id
               + ": "
               + (failure == null
                   ? "silent for " + policy.giveUp().toMillis() + " ms"
                   : failure.getMessage()));
+    }
+    if (allFull) {
+      return new SpinecutException(
+          Kind.OVERLOADED,
+          "WORKER_OUT_OF_MEMORY",
+          "no worker with chunk " + slot.chunk + " has the memory for its task (" + causes + ")");
     }
     return allBugs
         ? new SpinecutException(

@@ -14,10 +14,10 @@ final class Share {
   /** The time that the tasks planned for it, or still open on it, should take. */
   double load;
 
-  long measuredCost;
-  long measuredNanos;
   int measuredTasks;
+  long measuredNanos;
   long longestTaskNanos;
+  private double sumOfLogs;
   boolean wasSlow;
 
   /** As of its latest batch: see {@link Batch}. */
@@ -27,6 +27,18 @@ final class Share {
     this.worker = worker;
     this.pace = worker.slowness(now) / worker.threads;
     stats.setId(worker.id);
+  }
+
+  void measure(long cost, long nanos) {
+    measuredTasks++;
+    measuredNanos += nanos;
+    longestTaskNanos = Math.max(longestTaskNanos, nanos);
+    sumOfLogs += Math.log((double) Math.max(1, nanos) / cost);
+  }
+
+  /** A geometric mean, which one task that met a pause hardly moves; 0 if none has ended. */
+  double nanosPerCost() {
+    return measuredTasks == 0 ? 0 : Math.exp(sumOfLogs / measuredTasks);
   }
 
   boolean isIdle() {

@@ -30,7 +30,7 @@ public final class SuperstepRun {
   record Median(long callNanos, long longestTaskNanos, double taskNanosPerCost) {
     static Median of(Call call, long now) {
       Share share = call.share;
-      return new Median(now - call.sentNanos, share.longestTaskNanos, nanosPerCost(share));
+      return new Median(now - call.sentNanos, share.longestTaskNanos, share.nanosPerCost());
     }
   }
 
@@ -142,7 +142,7 @@ public final class SuperstepRun {
     List<Share> measured =
         shares.values().stream()
             .filter(share -> share.measuredTasks > 0)
-            .sorted(Comparator.comparingDouble(SuperstepRun::nanosPerCost))
+            .sorted(Comparator.comparingDouble(Share::nanosPerCost))
             .toList();
     if (measured.size() < 2) {
       return;
@@ -152,16 +152,12 @@ public final class SuperstepRun {
       return;
     }
     for (Share share : shares.values()) {
-      if (share.measuredNanos > 0) {
-        share.worker.observe(nanosPerCost(share) / nanosPerCost(median), now);
+      if (share.measuredTasks > 0) {
+        share.worker.observe(share.nanosPerCost() / median.nanosPerCost(), now);
       } else if (share.wasSlow) {
-        share.worker.observe(4 * share.worker.slowness(now), now);
+        share.worker.observe(2 * share.worker.slowness(now), now);
       }
     }
-  }
-
-  private static double nanosPerCost(Share share) {
-    return (double) share.measuredNanos / Math.max(1, share.measuredCost);
   }
 
   SuperstepStats stats(long now) {

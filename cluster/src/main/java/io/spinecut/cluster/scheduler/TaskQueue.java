@@ -26,6 +26,10 @@ final class TaskQueue<C> {
   /** One call's tasks, which start in order. */
   static final class Entry<C> {
     final C call;
+
+    /** While this is set, none of its tasks starts. */
+    boolean held;
+
     private final int tasks;
     private final long sinceNanos;
     private int started;
@@ -77,7 +81,8 @@ final class TaskQueue<C> {
     double bestRank = Double.POSITIVE_INFINITY;
     for (Entry<C> entry : waiting) {
       double rank = rank(entry, now);
-      if ((best == null || rank < bestRank)
+      if (!entry.held
+          && (best == null || rank < bestRank)
           && !(onlyShort && entry.taskNanos(now) >= LONG_TASK_NANOS)) {
         best = entry;
         bestRank = rank;
@@ -105,6 +110,10 @@ final class TaskQueue<C> {
     movedNanos = now;
     turn.entry.ended++;
     turn.entry.spentNanos += now - turn.startNanos;
+  }
+
+  boolean isFull() {
+    return running.size() >= threads;
   }
 
   boolean hasWaiting() {

@@ -35,9 +35,14 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   public static final long BATCH_NANOS = 20_000_000;
 
   private static final int BATCH_BYTES = 1 << 20;
+
+  /** A call starts no more tasks while this much of its results waits for the coordinator. */
+  private static final int UNSENT_BYTES = 2 * BATCH_BYTES;
+
   private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
 
   private final Engine engine;
+  private final RightOfWay rightOfWay;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition hasWork = lock.newCondition();
   private final Condition hasCalls = lock.newCondition();
@@ -45,7 +50,13 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private final Set<Served> calls = new LinkedHashSet<>();
   private boolean closed;
 
+  /** For a worker with no background work. */
   public TaskService(Engine engine, int threads) {
+    this(engine, threads, new RightOfWay());
+  }
+
+  public TaskService(Engine engine, int threads, RightOfWay rightOfWay) {
+    this.rightOfWay = rightOfWay;
     this.engine = engine;
     this.queue = new TaskQueue<>(threads);
     for (int i = 0; i <= threads; i++) {
@@ -62,6 +73,8 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     }
     Served call = new Served(request, (ServerCallStreamObserver<TaskResults>) observer);
     call.observer.setOnCancelHandler(() -> forget(call));
+    call.observer.setOnReadyThreshold(UNSENT_BYTES);
+    call.observer.setOnReadyHandler(call::followFlowControl);
     lock.lock();
     try {
       call.entry =
@@ -105,6 +118,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
       }
       while (!closed) {
         TaskQueue.Turn<Served> turn = queue.next(System.nanoTime());
+        rightOfWay.setBusy(queue.isFull());
         if (turn != null) {
           if (queue.hasWaiting()) {
             hasWork.signal();
@@ -176,6 +190,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     lock.lock();
     try {
       closed = true;
+      rightOfWay.setBusy(false);
       calls.forEach(call -> call.over = true);
       hasWork.signalAll();
       hasCalls.signalAll();
@@ -218,10 +233,22 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     /** Returns the time until the next batch is due. */
     synchronized long sendIfDue() {
       long interval = Math.max(BATCH_NANOS, request.getBatchNanos());
-      if (!over && System.nanoTime() - sentNanos >= interval) {
+      if (!over && System.nanoTime() - sentNanos >= interval && observer.isReady()) {
         send(false);
       }
       return sentNanos + interval - System.nanoTime();
+    }
+
+    void followFlowControl() {
+      lock.lock();
+      try {
+        if (entry != null) {
+          entry.held = !observer.isReady();
+          hasWork.signal();
+        }
+      } finally {
+        lock.unlock();
+      }
     }
 
     private void describeLoad() {
@@ -243,6 +270,8 @@ public final class TaskService extends TasksGrpc.TasksImplBase
         if (last) {
           over = true;
           observer.onCompleted();
+        } else if (!observer.isReady()) {
+          followFlowControl();
         }
       } catch (RuntimeException | OutOfMemoryError e) {
         // The call falls silent, and the coordinator turns to other copies.

@@ -2,7 +2,11 @@ package io.spinecut.cluster.scheduler;
 
 /** What a coordinator has learned about a worker, across queries. */
 final class WorkerState {
-  private static final double LEARNING_RATE = 0.25;
+  private static final double LEARNING_RATE = 0.1;
+
+  /** Equal machines seem this much apart, and acting on that only unbalances them. */
+  private static final double NOISE = Math.log(1.15);
+
   private static final double MOST = Math.log(16);
 
   /** A worker so slow that it gets no tasks gives no news, so an old estimate fades. */
@@ -28,9 +32,12 @@ final class WorkerState {
 
   /** Its time for a unit of cost on one thread, where the median worker takes 1. */
   double slowness(long now) {
-    return logSlowness == 0
-        ? 1
-        : Math.exp(logSlowness * Math.exp((observedNanos - now) / FADE_NANOS));
+    double log = logSlowness(now);
+    return Math.abs(log) < NOISE ? 1 : Math.exp(log);
+  }
+
+  private double logSlowness(long now) {
+    return logSlowness == 0 ? 0 : logSlowness * Math.exp((observedNanos - now) / FADE_NANOS);
   }
 
   /** Its longest recent silence that ended well, as in a pause of its collector. It fades. */
@@ -48,7 +55,7 @@ final class WorkerState {
   }
 
   void observe(double slowness, long now) {
-    double before = Math.log(slowness(now));
+    double before = logSlowness(now);
     logSlowness = before + LEARNING_RATE * (Math.clamp(Math.log(slowness), -MOST, MOST) - before);
     observedNanos = now;
   }

@@ -9,6 +9,8 @@ class WarmupTest {
   /** A node only logs a failed warm-up, so a query that the engine refuses must be caught here. */
   @Test
   void everyQueryRuns() {
-    assertThat(Warmup.exercise(TestIdentity.NODE, rounds -> rounds < 2)).isEqualTo(2);
+    for (Warmup.Course course : Warmup.Course.values()) {
+      assertThat(Warmup.exercise(TestIdentity.NODE, course, rounds -> rounds < 2)).isEqualTo(2);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.spinecut.cluster.scheduler.SimulatedCluster.Document;
 import io.spinecut.cluster.scheduler.SimulatedCluster.SimulatedQuery;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -213,19 +214,38 @@ class SchedulerTest {
   }
 
   @Test
+  void aFullHeapOnEveryCopyIsNamedAsSuch() {
+    List<Call> calls = new ArrayList<>();
+    Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
+    Superstep superstep =
+        new Superstep(1, new byte[0], List.of(new Superstep.Task(0, new byte[0])));
+    SuperstepRun run = scheduler.start(new Job("q", document, 0), superstep);
+    for (int copy = 0; copy < 3; copy++) {
+      scheduler.received(
+          calls.get(copy), new Batch(List.of(new Outcome.Failed(0, Heap.full())), false, 0));
+    }
+    assertThat(run.result().exceptionNow())
+        .isInstanceOfSatisfying(
+            SpinecutException.class,
+            error -> assertThat(error.code()).isEqualTo("WORKER_OUT_OF_MEMORY"));
+  }
+
+  private static Network recordingTo(List<Call> calls) {
+    return new Network() {
+      @Override
+      public void send(Call call) {
+        calls.add(call);
+      }
+
+      @Override
+      public void cancel(Call call) {}
+    };
+  }
+
+  @Test
   void theFirstTasksErrorIsReportedWhicheverArrivesFirst() {
     List<Call> calls = new ArrayList<>();
-    Network network =
-        new Network() {
-          @Override
-          public void send(Call call) {
-            calls.add(call);
-          }
-
-          @Override
-          public void cancel(Call call) {}
-        };
-    Scheduler scheduler = new Scheduler(() -> 0, network, HedgePolicy.DEFAULT);
+    Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
     List<Superstep.Task> tasks =
         List.of(new Superstep.Task(0, new byte[0]), new Superstep.Task(1, new byte[0]));
     SuperstepRun run =

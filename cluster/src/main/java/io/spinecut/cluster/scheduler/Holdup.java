@@ -1,0 +1,64 @@
+package io.spinecut.cluster.scheduler;
+
+/**
+ * How long background work must wait for queries. It waits out a spell of them, but under a load
+ * that doesn't let up it runs for a fifth of the time. This has no clock or lock of its own.
+ *
+ * <p>The wait lingers after a spell, since the query is not over: other workers, perhaps on this
+ * host, are still at its tasks, and its next superstep may follow.
+ */
+final class Holdup {
+  private static final long LONGEST_NANOS = 2_000_000_000;
+  private static final long TURN_NANOS = 50_000_000;
+  private static final long LONGEST_LINGER_NANOS = 60_000_000;
+
+  /** Running for a nanosecond makes up for this many of waiting. */
+  private static final int EXCHANGE_RATE = 4;
+
+  private boolean busy;
+  private long spellStartNanos;
+
+  /** The time up to which {@link #owedNanos} is reckoned. During a turn it is the turn's end. */
+  private long reckonedNanos;
+
+  private long lingerNanos;
+  private long owedNanos;
+
+  Holdup(long now) {
+    reckonedNanos = now;
+  }
+
+  void setBusy(boolean isBusy, long now) {
+    advance(now);
+    busy = isBusy;
+    if (isBusy) {
+      spellStartNanos = now;
+    } else {
+      lingerNanos =
+          Math.max(lingerNanos, Math.min(2 * (now - spellStartNanos), LONGEST_LINGER_NANOS));
+    }
+  }
+
+  /** How long to wait before asking again, or 0 to go ahead. */
+  long nanosLeft(long now) {
+    advance(now);
+    return now - reckonedNanos < 0
+        ? 0
+        : Math.min(LONGEST_NANOS - owedNanos, busy ? LONGEST_NANOS : lingerNanos);
+  }
+
+  private void advance(long now) {
+    long elapsed = now - reckonedNanos;
+    if (elapsed <= 0) {
+      return;
+    }
+    long held = busy ? elapsed : Math.min(elapsed, lingerNanos);
+    lingerNanos = Math.max(0, lingerNanos - elapsed);
+    owedNanos = Math.clamp(owedNanos + held - EXCHANGE_RATE * (elapsed - held), 0, LONGEST_NANOS);
+    reckonedNanos = now;
+    if (owedNanos == LONGEST_NANOS) {
+      owedNanos -= EXCHANGE_RATE * TURN_NANOS;
+      reckonedNanos += TURN_NANOS;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.spinecut.cluster.scheduler;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Holds a worker's ingest and repairs back while queries fill its task threads. Flow control passes
+ * the wait on to the coordinator and the uploader, whom no thread priority here could reach.
+ *
+ * <p>As an interceptor it holds back each message that a service receives, and each call that a
+ * channel starts. Both must be on threads that may block.
+ */
+public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition clear = lock.newCondition();
+  private final Holdup holdup = new Holdup(System.nanoTime());
+  private boolean busy;
+
+  /** The caller makes one call at a time. */
+  void setBusy(boolean isBusy) {
+    if (isBusy == busy) {
+      return;
+    }
+    lock.lock();
+    try {
+      busy = isBusy;
+      holdup.setBusy(isBusy, System.nanoTime());
+      if (!isBusy) {
+        clear.signalAll();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Call it about once a millisecond of work, holding nothing that a task needs. */
+  public void giveWay() {
+    lock.lock();
+    try {
+      for (long wait; (wait = holdup.nanosLeft(System.nanoTime())) > 0; ) {
+        var _ = clear.awaitNanos(wait);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+      @Override
+      public void onMessage(Q message) {
+        giveWay();
+        super.onMessage(message);
+      }
+    };
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    giveWay();
+    return next.newCall(method, options);
+  }
+}
