@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public class ByteTable {
   private static final long SEED = ThreadLocalRandom.current().nextLong() | 1;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TAG_SHIFT = 57;
   private static final int FIRST_SLOTS = 512;
 
@@ -47,6 +47,11 @@ public class ByteTable {
             ? shortKey(tag, Bytes.key(bytes, start, end - start))
             : longKey(tag, bytes, start, end);
     return slots[slotOf(key, bytes, start, end)] - 1;
+  }
+
+  /** As {@link #find}, for a {@link #shortKey}. */
+  final int findShort(long key) {
+    return slots[slotOf(key, spelled, 0, 0)] - 1;
   }
 
   final boolean matches(int id, int tag, byte[] bytes, int start, int end) {

@@ -20,20 +20,33 @@ final class Cells {
 
   /** The word for a value of at most seven bytes, given as a key. */
   static long inline(long key, int length) {
-    int first = (int) key & 0xFF;
-    if (first > '9') {
-      return key << 1 | 1;
-    }
-    // No branch depends on the sign or the length, which are often random.
-    int sign = ((first ^ '-') - 1) >>> 31;
-    long unsigned = (key ^ ZEROS) >>> (8 * sign);
-    long digits = unsigned << (8 * (sign - length));
-    if ((((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L) != 0
-        || length == sign
-        || ((unsigned & 0xFF) == 0 && length > 1)) {
-      return key << 1 | 1;
-    }
+    return ((int) key & 0xFF) <= '9' && length > 0 && integerLength(key) == length
+        ? ofInteger(key, length)
+        : key << 1 | 1;
+  }
+
+  /**
+   * How many of a word's first bytes are a sign and digits that make an integer, or 0. No branch
+   * depends on the sign or the length, which are often random.
+   */
+  static int integerLength(long word) {
+    int sign = sign(word);
+    long digits = (word ^ ZEROS) >>> (8 * sign);
+    long others = ((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L;
+    int length = sign + (Long.numberOfTrailingZeros(others) >>> 3);
+    boolean leadingZero = (digits & 0xFF) == 0 && length > 1;
+    return leadingZero || length == sign || length > LONGEST_INLINE ? 0 : length;
+  }
+
+  /** The word for an integer of a length that {@link #integerLength} has found. */
+  static long ofInteger(long word, int length) {
+    int sign = sign(word);
+    long digits = (word ^ ZEROS) >>> (8 * sign) << (8 * (sign - length));
     return ((Numeral.eightDigits(digits) ^ -sign) + sign) << 1;
+  }
+
+  private static int sign(long word) {
+    return ((((int) word & 0xFF) ^ '-') - 1) >>> 31;
   }
 
   static long ofLength(int length) {

@@ -17,16 +17,20 @@ final class Closes {
   int[] lines = new int[starts.length];
   long firstOffset;
   long firstLine;
-  private int nameWeight;
+  private int weight;
+
+  static int weightOf(int nameBytes) {
+    return CLOSE_WEIGHT + Rows.nameWeight(nameBytes);
+  }
 
   void clear() {
     count = 0;
-    nameWeight = 0;
+    weight = 0;
   }
 
   /** The weight of so many of the closes. */
   int weight(int levels) {
-    return levels == count ? CLOSE_WEIGHT * count + nameWeight : CLOSE_WEIGHT * levels;
+    return levels == count ? weight : CLOSE_WEIGHT * levels;
   }
 
   /** Whether a close at this place can follow the others. */
@@ -46,7 +50,7 @@ final class Closes {
     labels[level] = label;
     offsets[level] = (int) (offset - firstOffset);
     lines[level] = (int) (line - firstLine);
-    nameWeight += Rows.nameWeight(nameBytes);
+    weight += weightOf(nameBytes);
     count = level + 1;
   }
 

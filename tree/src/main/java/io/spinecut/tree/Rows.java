@@ -31,7 +31,7 @@ final class Rows {
   long[] cellValues = {};
 
   /** The long values, one after another. */
-  final ByteWriter text = new ByteWriter();
+  ByteWriter text = new ByteWriter();
 
   /** The row of the last hole but one, or -1. */
   int secondLastHole = -1;
@@ -167,7 +167,7 @@ final class Rows {
     int cell = firstCell(row);
     text.resize(textBefore(cell));
     cellCount = cell;
-    weight = weightBefore(row);
+    weight = row == 0 ? 0 : weightBefore(row);
     count = row;
     while (!holes.isEmpty() && holes.getLast().row() >= row) {
       holes.removeLast();
@@ -196,6 +196,33 @@ final class Rows {
     weight += source.weight(from, to);
     count += rows;
     cellCount += cells;
+  }
+
+  /** Takes over the content of another buffer, which is left empty, with this one's arrays. */
+  void replaceWith(Rows other) {
+    truncate(0);
+    int[][] emptied = {labels, depths, weightsBefore, cellLabels, cellRows};
+    long[] emptiedValues = cellValues;
+    ByteWriter emptiedText = text;
+    adopt(other.labels, other.depths, other.weightsBefore, other.cellLabels, other.cellRows);
+    other.adopt(emptied);
+    cellValues = other.cellValues;
+    other.cellValues = emptiedValues;
+    text = other.text;
+    other.text = emptiedText;
+    count = other.count;
+    cellCount = other.cellCount;
+    weight = other.weight;
+    other.holes.forEach(hole -> markHole(hole.row(), hole.tiles()));
+    other.truncate(0);
+  }
+
+  private void adopt(int[]... arrays) {
+    labels = arrays[0];
+    depths = arrays[1];
+    weightsBefore = arrays[2];
+    cellLabels = arrays[3];
+    cellRows = arrays[4];
   }
 
   /** Moves every label from one table to another. */

@@ -43,8 +43,8 @@ final class Tiler {
   private final Closes closes;
   private final List<Block> closeRun = new ArrayList<>();
   private final List<Block> spilled = new ArrayList<>();
-  private Rows rows;
-  private Rows spare;
+  final Rows rows;
+  private final Rows spare;
   private LabelTable labels = new LabelTable();
   private int labelLimit = LABELS_BEFORE_PRUNING;
   private int labelByteLimit = LABEL_BYTES_BEFORE_PRUNING;
@@ -53,22 +53,22 @@ final class Tiler {
   private TileForest beforeSpilled = new TileForest();
 
   /** Slot 0 is the last row of the close run, or -1. The rest are the open nodes in the buffer. */
-  private int[] openRows;
+  int[] openRows;
 
-  private int top;
+  int top;
 
   /** The depth of the next row, which the close run takes below 0. */
-  private int depth;
+  int depth;
 
   private int closedOuter;
 
   /** Up to this weight, and in the forests from this level on, no token needs a review. */
   private int safeWeight;
 
-  private int safeLevel;
+  int safeLevel;
 
   /** The same for an open, which may also have to spill. */
-  private int safeOpenWeight;
+  int safeOpenWeight;
 
   Tiler(TileLimits limits, Workspace workspace, BlobWriter out, Census census, Arena arena) {
     this.limit = limits.rows() * Rows.ROW_WEIGHT;
@@ -147,14 +147,42 @@ final class Tiler {
     if (!closes.reaches(offset, line) && closes.count > 0) {
       writeCloses();
     }
-    closes.add(rows.count, label, nameBytes, offset, line);
-    openRows[0] = rows.count - 1;
-    depth--;
-    closedOuter++;
+    addClose(label, nameBytes, offset, line);
     if (rows.weight + closes.weight(closes.count) >= limit || closes.count == MOST_CLOSES) {
       writeCloses();
       review();
     }
+  }
+
+  /** As {@link #closeOuter}, unless that would write anything. */
+  boolean closeOuterQuietly(int label, int nameBytes, long offset, long line) {
+    boolean quiet =
+        closes.reaches(offset, line)
+            && closes.count + 1 < MOST_CLOSES
+            && rows.weight + closes.weight(closes.count) + Closes.weightOf(nameBytes) < limit;
+    if (quiet) {
+      addClose(label, nameBytes, offset, line);
+    }
+    return quiet;
+  }
+
+  /** Takes over from a {@link RowCursor}, whose last token may have passed the safe weight. */
+  void catchUp() {
+    if (rows.weight > safeWeight && rows.depths[rows.count - 1] == depth) {
+      settle(rows.count - 1);
+    }
+  }
+
+  /** Opens a row, with no review. */
+  void enter(int row) {
+    openRows[++top] = row;
+    depth++;
+  }
+
+  /** Closes the innermost node, with no review. */
+  void leave() {
+    top--;
+    depth--;
   }
 
   /** Starts inside a run of opens, whose tiles are already in the output. */
@@ -203,9 +231,16 @@ final class Tiler {
     return tiles;
   }
 
+  private void addClose(int label, int nameBytes, long offset, long line) {
+    closes.add(rows.count, label, nameBytes, offset, line);
+    openRows[0] = rows.count - 1;
+    closedOuter++;
+    depth--;
+  }
+
   private void push(int label, int nameBytes) {
-    openRows[++top] = rows.count;
-    rows.add(label, depth++, nameBytes);
+    rows.add(label, depth, nameBytes);
+    enter(rows.count - 1);
   }
 
   private void openAndReview(int label, int nameBytes) {
@@ -217,8 +252,8 @@ final class Tiler {
   }
 
   private void pop() {
-    int row = openRows[top--];
-    depth--;
+    int row = openRows[top];
+    leave();
     if (top < safeLevel || rows.weight > safeWeight) {
       settle(top == 0 ? row + reload() : row);
     }
@@ -358,7 +393,7 @@ final class Tiler {
     int after = openRows[0] + 1;
     packCloses();
     spare.append(rows, after, rows.count, 0);
-    swap();
+    rows.replaceWith(spare);
     safeWeight = -1;
     safeOpenWeight = -1;
   }
@@ -417,16 +452,8 @@ final class Tiler {
     }
     int added = spare.count;
     spare.append(rows, 0, rows.count, 0);
-    swap();
+    rows.replaceWith(spare);
     return added;
-  }
-
-  /** Makes the spare buffer the main one. The spare is empty between uses. */
-  private void swap() {
-    Rows emptied = rows;
-    emptied.truncate(0);
-    rows = spare;
-    spare = emptied;
   }
 
   /** Drops the labels of finished rows. */

@@ -33,6 +33,7 @@ public final class TokenSink implements AutoCloseable {
   private final TileLimits limits;
   private final BlobWriter out;
   private final Tiler tiler;
+  private final RowCursor cursor;
   private @Nullable Requirement requirement;
 
   /** For each attribute label, the serial number of the last element that had it. */
@@ -46,6 +47,7 @@ public final class TokenSink implements AutoCloseable {
     this.limits = limits;
     out = new BlobWriter(draft, StoredFormat.DRAFT);
     tiler = new Tiler(limits, workspace, out, census, arena);
+    cursor = new RowCursor(tiler, limits.fragmentBytes());
   }
 
   public void openDocument() {
@@ -54,9 +56,25 @@ public final class TokenSink implements AutoCloseable {
 
   public void openElement(byte[] name, int start, int end, JsonType type) {
     tiler.open(intern(Tags.of(NodeKind.ELEMENT, type), name, start, end), end - start);
-    elementSerial++;
-    attributeCount = 0;
-    attributeBytes = 0;
+    beginAttributes();
+  }
+
+  /** The cursor, at the end of what has been given, where no long node may be open. */
+  public RowCursor cursor() {
+    return cursor.begin();
+  }
+
+  /** Goes on with an element that a cursor opened, and returns how many attributes it has. */
+  public int resumeAttributes() {
+    beginAttributes();
+    Rows rows = tiler.rows;
+    for (int cell = rows.cellCount - 1;
+        cell >= 0 && rows.cellRows[cell] == rows.count - 1;
+        cell--) {
+      claim(rows.cellLabels[cell]);
+      attributeCount++;
+    }
+    return attributeCount;
   }
 
   /**
@@ -77,13 +95,9 @@ public final class TokenSink implements AutoCloseable {
       int tag, byte[] name, int nameStart, int nameEnd, byte[] value, int start, int end) {
     checkName(nameEnd - nameStart);
     int label = tiler.labels().intern(tag, name, nameStart, nameEnd);
-    if (label >= attributeOwners.length) {
-      attributeOwners = Arrays.copyOf(attributeOwners, 2 * label);
-    }
-    if (attributeOwners[label] == elementSerial) {
+    if (!claim(label)) {
       return false;
     }
-    attributeOwners[label] = elementSerial;
     attributeBytes += (long) (nameEnd - nameStart) + (end - start);
     if (++attributeCount > MAX_ATTRIBUTES || attributeBytes > MAX_ATTRIBUTE_BYTES) {
       throw tooManyAttributes();
@@ -208,6 +222,22 @@ public final class TokenSink implements AutoCloseable {
     if (arena.scope().isAlive()) {
       arena.close();
     }
+  }
+
+  private void beginAttributes() {
+    elementSerial++;
+    attributeCount = 0;
+    attributeBytes = 0;
+  }
+
+  /** Notes that the last element has an attribute, and returns whether that is news. */
+  private boolean claim(int label) {
+    if (label >= attributeOwners.length) {
+      attributeOwners = Arrays.copyOf(attributeOwners, 2 * label);
+    }
+    boolean isNew = attributeOwners[label] != elementSerial;
+    attributeOwners[label] = elementSerial;
+    return isNew;
   }
 
   private void content(int label, int nameBytes, byte[] bytes, int start, int end) {

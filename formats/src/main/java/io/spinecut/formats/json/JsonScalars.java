@@ -1,5 +1,6 @@
 package io.spinecut.formats.json;
 
+import io.spinecut.formats.source.Block;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
@@ -12,21 +13,46 @@ final class JsonScalars {
 
   private static final int REPLACEMENT_CHARACTER = 0xfffd;
 
+  private static final int TRUE = 't' | 'r' << 8 | 'u' << 16 | 'e' << 24;
+  private static final int NULL = 'n' | 'u' << 8 | 'l' << 16 | 'l' << 24;
+  private static final long FALSE = 'f' | 'a' << 8 | 'l' << 16 | 's' << 24 | (long) 'e' << 32;
+
   private JsonScalars() {}
 
   /** The first quote, backslash, control character or byte outside ASCII. */
   static int plainEnd(byte[] in, int from) {
     long flags = flagSpecial(Bytes.word(in, from));
-    return flags != 0 ? from + Bytes.firstFlagged(flags) : longPlainEnd(in, from + 8);
+    return flags != 0
+        ? from + Bytes.firstFlagged(flags)
+        : Block.nextSpecial(in, from + 8, '"', '\\', '"');
   }
 
-  private static int longPlainEnd(byte[] in, int from) {
-    for (int at = from; ; at += 8) {
-      long flags = flagSpecial(Bytes.word(in, at));
-      if (flags != 0) {
-        return at + Bytes.firstFlagged(flags);
-      }
+  /** The first quote, backslash, control character or malformed sequence. */
+  static int unescapedEnd(byte[] in, int from) {
+    int at = plainEnd(in, from);
+    return in[at] >= 0 ? at : wideEnd(in, at);
+  }
+
+  private static int wideEnd(byte[] in, int from) {
+    int at = from;
+    for (int next; (next = Utf8.skipSequences(in, at, 0)) > at; ) {
+      at = plainEnd(in, next);
     }
+    return at;
+  }
+
+  /** Where a well-formed number without an exponent ends; for anything else, where it starts. */
+  static int decimalEnd(byte[] in, int from) {
+    int first = from + (in[from] == '-' ? 1 : 0);
+    int point = skipDigits(in, first);
+    int at = in[point] == '.' ? skipDigits(in, point + 1) : point;
+    boolean plain =
+        point > first
+            && (in[first] != '0' || point == first + 1)
+            && at != point + 1
+            && (in[at] | 0x20) != 'e'
+            && at - from <= Limits.NAME_BYTES;
+    return plain ? at : from;
   }
 
   private static long flagSpecial(long word) {
@@ -137,14 +163,19 @@ final class JsonScalars {
 
   /** Where a run of one or more digits ends. */
   private static int digitsEnd(byte[] in, int from) {
+    int at = skipDigits(in, from);
+    if (at == from) {
+      throw expected(in, at, "a digit");
+    }
+    return at;
+  }
+
+  private static int skipDigits(byte[] in, int from) {
     int at = from + digitsInWord(in, from);
     if (at == from + 8) {
       while (in[at] >= '0' && in[at] <= '9') {
         at++;
       }
-    }
-    if (at == from) {
-      throw expected(in, at, "a digit");
     }
     return at;
   }
@@ -152,6 +183,12 @@ final class JsonScalars {
   private static int digitsInWord(byte[] in, int at) {
     long values = Bytes.word(in, at) ^ '0' * Bytes.ONES;
     return Bytes.firstFlagged((values + (0x80 - 10) * Bytes.ONES | values) & Bytes.HIGH_BITS);
+  }
+
+  /** The length of the literal that starts a word, or 0. */
+  static int literalLength(long word) {
+    int four = (int) word;
+    return four == TRUE || four == NULL ? 4 : (word & Bytes.firstBytes(5)) == FALSE ? 5 : 0;
   }
 
   static int literalEnd(byte[] in, int from, String literal) {

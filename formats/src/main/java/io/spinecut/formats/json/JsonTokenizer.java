@@ -18,6 +18,7 @@ import io.spinecut.formats.source.Utf8;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Mismatch;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.RowCursor;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TokenSink;
 import java.nio.charset.Charset;
@@ -39,6 +40,19 @@ public final class JsonTokenizer extends Tokenizer {
   /** The type of the value that each byte starts. */
   private static final JsonType[] TYPES = new JsonType[256];
 
+  /** The same as a cursor's tags. No JSON name has the tag of NONE, so a cursor never finds it. */
+  private static final int[] TAGS = new int[256];
+
+  private static final int OBJECT_TAG = RowCursor.tag(JsonType.OBJECT);
+  private static final long ITEM_NAME = RowCursor.shortName('_', 1);
+  private static final long NO_NAME = RowCursor.shortName(0, 0);
+
+  /** Containers go by their closing bracket. This is an outer one that has shown nothing yet. */
+  private static final int UNKNOWN = 0;
+
+  private static final int OBJECT = '}';
+  private static final int ARRAY = ']';
+
   static {
     Arrays.fill(TYPES, JsonType.NONE);
     Arrays.fill(TYPES, '0', '9' + 1, JsonType.NUMBER);
@@ -49,6 +63,7 @@ public final class JsonTokenizer extends Tokenizer {
     TYPES['t'] = JsonType.BOOLEAN;
     TYPES['f'] = JsonType.BOOLEAN;
     TYPES['n'] = JsonType.NULL;
+    Arrays.setAll(TAGS, first -> RowCursor.tag(TYPES[first]));
   }
 
   private final byte[] in;
@@ -56,10 +71,8 @@ public final class JsonTokenizer extends Tokenizer {
   private final boolean lines;
   private int state;
 
-  /** The type of the innermost container; NONE for an outer one that has shown nothing yet. */
-  private JsonType container = JsonType.NONE;
-
-  private JsonType assumed = JsonType.NONE;
+  private int container = UNKNOWN;
+  private int assumed = UNKNOWN;
   private int assumedAt;
 
   public JsonTokenizer(SourceSlice slice, Charset charset, boolean lines, TokenSink sink) {
@@ -101,9 +114,9 @@ public final class JsonTokenizer extends Tokenizer {
         at = depth() > 0 ? inContainer(at) : atTop(at);
       }
     } finally {
-      if (assumed != JsonType.NONE) {
+      if (assumed != UNKNOWN) {
         locator.moveTo(assumedAt);
-        sink.requireOuter(assumed, locator.offset(), locator.line());
+        sink.requireOuter(containerType(assumed), locator.offset(), locator.line());
       }
     }
     if (slice.isLast()) {
@@ -143,13 +156,17 @@ public final class JsonTokenizer extends Tokenizer {
   private int inContainer(int from) {
     int at = from;
     do {
+      at = ordinaryTokens(at);
+      if (at >= end) {
+        break;
+      }
       at = skipSpace(at);
       byte next = in[at];
       if (at >= end && (next != ',' || state == AFTER_VALUE)) {
         break;
       }
       if ((next | 0x20) == '}') {
-        close(next == '}' ? JsonType.OBJECT : JsonType.ARRAY, at++);
+        close(next, at++);
         if (opened == 0 && depth() <= 0) {
           break;
         }
@@ -166,11 +183,151 @@ public final class JsonTokenizer extends Tokenizer {
     return at;
   }
 
+  /**
+   * Reads on for as long as tokens are well-formed and of the commonest forms, and returns where
+   * the first other one starts. It is one loop so that its cursor stays in registers.
+   */
+  private int ordinaryTokens(int from) {
+    RowCursor rows = sink.cursor();
+    int kept = depth() > opened ? 0 : 1;
+    int closer = container;
+    boolean afterValue = state == AFTER_VALUE;
+    int at = from;
+    while (at < end && rows.hasRoom()) {
+      int token = at;
+      int next = in[token];
+      if (next <= ' ') {
+        token = skipIndent(at);
+        next = in[token];
+        if (token >= end) {
+          break;
+        }
+      }
+      if ((next | 0x20) == '}') {
+        if (opened > kept && next == closer && rows.canClose()) {
+          rows.close();
+          closer = --opened == 0 ? assumed : rows.innermostTag() == OBJECT_TAG ? OBJECT : ARRAY;
+        } else if (opened == 0 && (next == closer || closer == UNKNOWN) && depth() > 1) {
+          locator.moveTo(closer == UNKNOWN ? token : assumedAt);
+          int label = rows.label(TAGS[next - 2], NO_NAME);
+          if (!rows.closeOuter(label, 0, locator.offset(), locator.line())) {
+            break;
+          }
+          closedOuter++;
+          closer = UNKNOWN;
+          assumed = UNKNOWN;
+        } else {
+          break;
+        }
+        afterValue = true;
+        at = token + 1;
+        continue;
+      }
+      if (afterValue) {
+        if (next != ',') {
+          break;
+        }
+        token = skipIndent(token + 1);
+        next = in[token];
+      }
+      boolean isMember = closer == OBJECT || (closer == UNKNOWN && next == '"');
+      int start = token;
+      int nameBytes = 1;
+      long name = ITEM_NAME;
+      if (isMember) {
+        if (next != '"') {
+          break;
+        }
+        long letters = Bytes.word(in, token + 1);
+        nameBytes = Bytes.firstFlagged(Bytes.equalTo(letters, '"'));
+        name = RowCursor.shortName(letters, nameBytes);
+        if (nameBytes == 8) {
+          nameBytes = JsonScalars.unescapedEnd(in, token + 1) - (token + 1);
+          if (nameBytes < 8 || in[token + 1 + nameBytes] != '"') {
+            break;
+          }
+        }
+        int quote = token + 1 + nameBytes;
+        if (in[quote + 1] != ':') {
+          break;
+        }
+        start = skipIndent(quote + 2);
+      }
+      long word = Bytes.word(in, start);
+      int first = (int) word & 0xff;
+      int label =
+          nameBytes < 8
+              ? rows.label(TAGS[first], name)
+              : rows.label(TAGS[first], in, token + 1, token + 1 + nameBytes);
+      if (label == RowCursor.UNKNOWN) {
+        break;
+      }
+      int outer = closer;
+      int length = first > '9' || first == '"' ? 0 : RowCursor.integerLength(word);
+      if ((first | 0x20) == '{') {
+        rows.row(label, nameBytes);
+        rows.open();
+        opened++;
+        closer = first + 2;
+        at = start + 1;
+      } else if (length > 0 && endsInteger((int) (word >>> (8 * length)) & 0xff)) {
+        rows.row(label, nameBytes);
+        rows.integer(label, 0, word, length);
+        at = start + length;
+      } else {
+        int quotes = first == '"' ? 1 : 0;
+        int stop = quotes > 0 ? stringEnd(start, isMember) : otherScalarEnd(start, word);
+        if (stop == start || !rows.takes(stop - start)) {
+          break;
+        }
+        rows.row(label, nameBytes);
+        if (start + quotes < stop && first != 'n') {
+          rows.cell(label, 0, in, start + quotes, stop);
+        }
+        at = stop + quotes;
+      }
+      afterValue = (first | 0x20) != '{';
+      if (outer == UNKNOWN) {
+        assumed = isMember ? OBJECT : ARRAY;
+        assumedAt = token;
+        closer = afterValue ? assumed : closer;
+      }
+    }
+    rows.finish();
+    container = closer;
+    state = afterValue ? AFTER_VALUE : AFTER_OPEN;
+    return at;
+  }
+
+  private static boolean endsInteger(int next) {
+    return next != '.' && (next | 0x20) != 'e';
+  }
+
+  /** The closing quote of a string without escapes that is surely a value; else the opening one. */
+  private int stringEnd(int quote, boolean isMember) {
+    int stop = JsonScalars.unescapedEnd(in, quote + 1);
+    if (in[stop] != '"' || stop >= end) {
+      return quote;
+    }
+    return isMember || in[stop + 1] == ',' || in[skipIndent(stop + 1)] == ']' ? stop : quote;
+  }
+
+  private int otherScalarEnd(int start, long word) {
+    return (byte) word > '9'
+        ? start + JsonScalars.literalLength(word)
+        : JsonScalars.decimalEnd(in, start);
+  }
+
+  /** Passes over some white space: none that {@link #skipSpace} would refuse, and maybe not all. */
+  private int skipIndent(int from) {
+    return in[from] > ' ' ? from : Bytes.skipIndent(in, from, /* lineFeeds= */ !lines);
+  }
+
   private int item(int at) {
     if (typeOf(in[at]) == JsonType.NONE) {
       throw notAValue(at, "a quoted key or a value");
     }
-    require(JsonType.ARRAY, at);
+    require(ARRAY, at);
     return value(ITEM, 0, 1, at);
   }
 
@@ -178,7 +335,7 @@ public final class JsonTokenizer extends Tokenizer {
   private int entryWithString(int quote) {
     int close = JsonScalars.plainEnd(in, quote + 1);
     if (in[close] == '"' && in[close + 1] == ':' && close - quote <= Limits.NAME_BYTES) {
-      require(JsonType.OBJECT, quote);
+      require(OBJECT, quote);
       return value(in, quote + 1, close, skipSpace(close + 2));
     }
     return entryWithOtherString(quote);
@@ -190,7 +347,7 @@ public final class JsonTokenizer extends Tokenizer {
     if (close <= limit && in[close] == '"') {
       int next = skipSpace(close + 1);
       if (in[next] == ':') {
-        require(JsonType.OBJECT, quote);
+        require(OBJECT, quote);
         Slice decoded = pending.whole();
         byte[] key = decoded.bytes();
         int keyStart = decoded.start();
@@ -202,7 +359,7 @@ public final class JsonTokenizer extends Tokenizer {
         throw expected(in, next, "more");
       }
     }
-    require(JsonType.ARRAY, quote);
+    require(ARRAY, quote);
     sink.openElement(ITEM, 0, 1, JsonType.STRING);
     return restOfString(close);
   }
@@ -215,7 +372,7 @@ public final class JsonTokenizer extends Tokenizer {
     }
     if ((first | 0x20) == '{') {
       sink.openElement(name, nameStart, nameEnd, type);
-      container = type;
+      container = first + 2;
       opened++;
       state = AFTER_OPEN;
       return at + 1;
@@ -276,32 +433,35 @@ public final class JsonTokenizer extends Tokenizer {
   }
 
   /** Holds an entry or a closing bracket against the innermost container. */
-  private void require(JsonType type, int at) {
-    if (container != type) {
-      assume(type, at);
+  private void require(int closer, int at) {
+    if (container == closer) {
+      return;
     }
-  }
-
-  private void assume(JsonType type, int at) {
-    if (container != JsonType.NONE) {
-      throw new Malformed(at, MISMATCH, mismatchCause(container));
+    if (container != UNKNOWN) {
+      throw new Malformed(at, MISMATCH, mismatchCause(containerType(container)));
     }
-    container = type;
-    assumed = type;
+    container = closer;
+    assumed = closer;
     assumedAt = at;
   }
 
-  private void close(JsonType type, int at) {
-    require(type, at);
+  private static JsonType containerType(int closer) {
+    return closer == OBJECT ? JsonType.OBJECT : JsonType.ARRAY;
+  }
+
+  private void close(int closer, int at) {
+    require(closer, at);
     if (opened > 0) {
       sink.closeNode();
-      container = --opened > 0 ? sink.innermostType() : assumed;
+      container =
+          --opened == 0 ? assumed : sink.innermostType() == JsonType.OBJECT ? OBJECT : ARRAY;
     } else {
       locator.moveTo(assumedAt);
-      sink.closeOuter(NodeKind.ELEMENT, type, ITEM, 0, 0, locator.offset(), locator.line());
+      sink.closeOuter(
+          NodeKind.ELEMENT, containerType(closer), ITEM, 0, 0, locator.offset(), locator.line());
       closedOuter++;
-      container = JsonType.NONE;
-      assumed = JsonType.NONE;
+      container = UNKNOWN;
+      assumed = UNKNOWN;
     }
     state = AFTER_VALUE;
   }

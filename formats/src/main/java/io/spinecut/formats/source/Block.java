@@ -23,6 +23,24 @@ public final class Block {
     return mask;
   }
 
+  /**
+   * The first byte from here on that is one of three, a control character or outside ASCII. It may
+   * read a block past that.
+   */
+  public static int nextSpecial(byte[] bytes, int from, char first, char second, char third) {
+    for (int at = from; ; at += LANES) {
+      ByteVector next = ByteVector.fromArray(SPECIES, bytes, at);
+      long found =
+          next.lt((byte) ' ')
+              .or(next.eq((byte) first))
+              .or(next.eq((byte) second).or(next.eq((byte) third)))
+              .toLong();
+      if (found != 0) {
+        return at + Long.numberOfTrailingZeros(found);
+      }
+    }
+  }
+
   /** The mask of a block's bytes that lie before {@code to}. */
   public static long before(int at, int to) {
     return to - at >= BYTES ? -1L : (1L << (to - at)) - 1;

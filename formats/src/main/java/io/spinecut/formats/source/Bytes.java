@@ -15,6 +15,7 @@ public final class Bytes {
   public static final long ONES = 0x0101010101010101L;
   public static final long HIGH_BITS = 0x8080808080808080L;
 
+  private static final int LONGEST_INDENT = 256;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -41,6 +42,11 @@ public final class Bytes {
    */
   public static long unprintable(long word) {
     return (word - ' ' * ONES | word) & HIGH_BITS;
+  }
+
+  /** Flags the first byte that is in ASCII and below the value. Later flags may be false. */
+  public static long below(long word, int value) {
+    return (word - value * ONES) & ~word & HIGH_BITS;
   }
 
   /** The index of the first flagged byte, or 8. */
@@ -105,6 +111,24 @@ public final class Bytes {
   /** Whether the byte is white space, which XML and JSON define alike. */
   public static boolean isSpace(int value) {
     return value == ' ' || (value < ' ' && (value == '\n' || value == '\t' || value == '\r'));
+  }
+
+  /**
+   * Passes over a line's end, if asked to, and then over the spaces or tabs of any usual indent.
+   */
+  public static int skipIndent(byte[] bytes, int from, boolean lineFeeds) {
+    int at = from;
+    if (lineFeeds) {
+      at += bytes[at] == '\r' ? 1 : 0;
+      at += bytes[at] == '\n' ? 1 : 0;
+    }
+    long blanks = bytes[at] == '\t' ? '\t' * ONES : ' ' * ONES;
+    long others = word(bytes, at) ^ blanks;
+    while (others == 0 && at - from < LONGEST_INDENT) {
+      at += 8;
+      others = word(bytes, at) ^ blanks;
+    }
+    return at + firstFlagged(others);
   }
 
   /** The first place from here on that isn't white space. */

@@ -25,6 +25,16 @@ public final class Utf8 {
     return inRange && isContinuation(bytes[at + 3]) ? 4 : 0;
   }
 
+  /** Passes over well-formed sequences that start with a byte other than {@code stopAt}. */
+  public static int skipSequences(byte[] bytes, int from, int stopAt) {
+    int at = from;
+    for (int length;
+        bytes[at] < 0 && bytes[at] != stopAt && (length = sequenceLength(bytes, at)) > 0; ) {
+      at += length;
+    }
+    return at;
+  }
+
   /** Decodes a sequence that {@link #sequenceLength} has measured. */
   public static int codePoint(byte[] bytes, int at, int length) {
     int codePoint = bytes[at] & (0x7f >> length);

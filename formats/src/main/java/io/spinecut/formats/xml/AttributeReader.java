@@ -45,7 +45,20 @@ final class AttributeReader {
     totalBytes = 0;
     count = 0;
 
-    int at = elementEnd;
+    return readRest(in, elementEnd, declared);
+  }
+
+  /**
+   * As {@link #read}, after attributes of so many bytes that a cursor took, where no DTD counts.
+   */
+  int resume(byte[] in, int from, int bytes) {
+    totalBytes = bytes;
+    count = sink.resumeAttributes();
+    return readRest(in, from, List.of());
+  }
+
+  private int readRest(byte[] in, int from, List<Dtd.Attribute> declared) {
+    int at = from;
     while (in[at] != '>' && in[at] != '/') {
       if (!Bytes.isSpace(in[at++])) {
         throw expected(in, at - 1, "a space, '>' or '/>'");
@@ -66,7 +79,7 @@ final class AttributeReader {
     int nameEnd = XmlCharacters.nameEnd(in, name);
     int open = in[nameEnd] == '=' && in[nameEnd + 1] == '"' ? nameEnd + 1 : openQuote(in, nameEnd);
     int quote = in[open];
-    int close = plainEnd(in, open + 1, quote);
+    int close = XmlCharacters.plainValueEnd(in, open + 1, quote);
     boolean tokenized = hasDeclarations && isTokenized(declared, text(in, name, nameEnd));
     if (in[close] == quote && !tokenized) {
       charge(close - name, close);
@@ -99,21 +112,12 @@ final class AttributeReader {
     return at;
   }
 
-  private static int plainEnd(byte[] in, int from, int quote) {
-    for (int at = from; ; at += 8) {
-      long word = Bytes.word(in, at);
-      long flags = Bytes.equalTo(word, quote) | XmlCharacters.flagSpecial(word);
-      if (flags != 0) {
-        return at + Bytes.firstFlagged(flags);
-      }
-    }
-  }
-
   /** Appends the normalized value, up to its closing quote or the end of an entity. */
   private int normalize(byte[] in, int from, int end, int quote) {
     int copied = from;
     int at = from;
-    while ((at = plainEnd(in, at, quote)) < end && (in[at] != quote || quote == NO_QUOTE)) {
+    while ((at = XmlCharacters.plainValueEnd(in, at, quote)) < end
+        && (in[at] != quote || quote == NO_QUOTE)) {
       byte next = in[at];
       if (next < 0) {
         at = XmlCharacters.skipWide(in, at, end);

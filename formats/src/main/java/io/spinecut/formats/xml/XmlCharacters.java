@@ -1,5 +1,6 @@
 package io.spinecut.formats.xml;
 
+import io.spinecut.formats.source.Block;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
@@ -8,6 +9,12 @@ import io.spinecut.formats.source.Utf8;
 /** The characters and names of XML 1.0, fifth edition. */
 final class XmlCharacters {
   static final String SYNTAX = "MALFORMED_XML";
+
+  /** The first byte of U+FFFE and U+FFFF, among others. */
+  private static final byte MAYBE_ILLEGAL = (byte) 0xef;
+
+  /** A bit for each of the digits, '-', '.' and ':'. */
+  private static final long NAME_BELOW_LETTERS = 0x7ffL << '0' | 3L << '-';
 
   private static final boolean[] ASCII_NAME = new boolean[256];
 
@@ -40,7 +47,7 @@ final class XmlCharacters {
     int at = from;
     do {
       int length = Utf8.sequenceLength(bytes, at);
-      if (length == 0 || (bytes[at] == (byte) 0xef && Utf8.codePoint(bytes, at, 3) >= 0xfffe)) {
+      if (length == 0 || (bytes[at] == MAYBE_ILLEGAL && Utf8.codePoint(bytes, at, 3) >= 0xfffe)) {
         throw illegal(bytes, at);
       }
       at += length;
@@ -51,6 +58,45 @@ final class XmlCharacters {
   /** Flags the first byte that is '<', '&', a control character or outside ASCII. */
   static long flagSpecial(long word) {
     return Bytes.equalTo(word, '<') | Bytes.equalTo(word, '&') | Bytes.unprintable(word);
+  }
+
+  /** Where text that stands for itself ends: at markup, a reference, or anything to look into. */
+  static int plainTextEnd(byte[] bytes, int from) {
+    for (int at = from; ; ) {
+      int stop = Block.nextSpecial(bytes, at, '<', '&', ']');
+      byte next = bytes[stop];
+      if (next == '\n' || next == '\t' || (next == ']' && bytes[stop + 1] != ']')) {
+        at = stop + 1;
+      } else if (next >= 0 || (at = Utf8.skipSequences(bytes, stop, MAYBE_ILLEGAL)) == stop) {
+        return stop;
+      }
+    }
+  }
+
+  /**
+   * The first of an attribute value's bytes that is its quote or {@linkplain #flagSpecial special}.
+   */
+  static int plainValueEnd(byte[] bytes, int from, int quote) {
+    long word = Bytes.word(bytes, from);
+    long flags = Bytes.equalTo(word, quote) | flagSpecial(word);
+    return flags != 0
+        ? from + Bytes.firstFlagged(flags)
+        : Block.nextSpecial(bytes, from + 8, '<', '&', (char) quote);
+  }
+
+  /** Where the name here ends if it is one. It is only quick, and checks nothing. */
+  static int likelyNameEnd(byte[] bytes, int from) {
+    int at = from;
+    while (true) {
+      long flags = Bytes.below(Bytes.word(bytes, at), '?');
+      at += Bytes.firstFlagged(flags);
+      if (flags != 0) {
+        if ((NAME_BELOW_LETTERS >>> bytes[at] & 1) == 0) {
+          return at;
+        }
+        at++;
+      }
+    }
   }
 
   static boolean mayStartName(byte first) {

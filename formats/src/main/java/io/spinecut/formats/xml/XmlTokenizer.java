@@ -17,6 +17,7 @@ import io.spinecut.formats.source.Tokenizer;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Mismatch;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.RowCursor;
 import io.spinecut.tree.TokenSink;
 import java.nio.charset.Charset;
 
@@ -26,7 +27,7 @@ import java.nio.charset.Charset;
  */
 public final class XmlTokenizer extends Tokenizer {
   private static final String MISMATCH = "MISMATCHED_TAG";
-  private static final int SHORT_NAME_BYTES = 64;
+  private static final int ELEMENT = RowCursor.tag(JsonType.NONE);
 
   private final XmlHeader header;
   private final References references;
@@ -38,6 +39,10 @@ public final class XmlTokenizer extends Tokenizer {
   /** Elements open in this slice that the entity being read may not close. */
   private int openedOutsideEntity;
 
+  /** The start tag in which {@link #ordinaryNodes} stopped, or -1, and its attributes' bytes. */
+  private int unfinishedTag = -1;
+
+  private int unfinishedBytes;
   private int uncutStart;
   private int uncutEnd = -1;
 
@@ -91,15 +96,121 @@ public final class XmlTokenizer extends Tokenizer {
   private void content(byte[] in, int from, int end) {
     int at = from;
     while (at < end) {
-      if (in[at] != '<') {
+      if (!pending.isStarted() && depth() > 0 && !references.inEntity()) {
+        at = ordinaryNodes(in, at, end);
+      }
+      if (unfinishedTag >= 0) {
+        at = tag(in, unfinishedTag, at);
+      } else if (at >= end) {
+        return;
+      } else if (in[at] != '<') {
         at = opened > 0 || depth() > 0 ? text(in, at, end) : spaceOutsideRoot(in, at, end);
       } else if (in[at + 1] == '!' || in[at + 1] == '?') {
         at = otherMarkup(in, at, end);
       } else {
         pending.finish();
-        at = tag(in, at);
+        at = tag(in, at, at);
       }
     }
+  }
+
+  /**
+   * Reads on for as long as tokens are well-formed and of the commonest forms, and returns where it
+   * stopped. A name that the sink knows has been checked before. This is one loop so that its
+   * cursor stays in registers.
+   */
+  private int ordinaryNodes(byte[] in, int from, int end) {
+    RowCursor rows = sink.cursor();
+    int kept = depth() > opened ? 0 : 1;
+    int at = from;
+    while (at < end && rows.hasRoom()) {
+      if (in[at] != '<') {
+        int stop = XmlCharacters.plainTextEnd(in, at);
+        if (stop >= end || in[stop] != '<' || in[stop + 1] == '!' || !rows.takes(stop - at)) {
+          break;
+        }
+        rows.text(in, at, stop);
+        at = stop;
+        continue;
+      }
+      boolean closes = in[at + 1] == '/';
+      int name = at + (closes ? 2 : 1);
+      int stop = XmlCharacters.likelyNameEnd(in, name);
+      int label =
+          stop - name < 8
+              ? rows.label(ELEMENT, RowCursor.shortName(Bytes.word(in, name), stop - name))
+              : rows.label(ELEMENT, in, name, stop);
+      if (closes) {
+        if (in[stop] != '>') {
+          break;
+        } else if (opened > kept && rows.canClose() && label == rows.innermost()) {
+          rows.closeMixed();
+          opened--;
+        } else if (opened == 0 && depth() > 1) {
+          locator.moveTo(at);
+          if (!rows.closeOuter(label, stop - name, locator.offset(), locator.line())) {
+            break;
+          }
+          closedOuter++;
+        } else {
+          break;
+        }
+        at = stop + 1;
+        continue;
+      }
+      if (label == RowCursor.UNKNOWN || hasDeclarations) {
+        break;
+      }
+      rows.row(label, stop - name);
+      long seen = 0;
+      int bytes = 0;
+      while (in[stop] == ' ' && rows.hasRoom()) {
+        name = stop + 1;
+        int equals = XmlCharacters.likelyNameEnd(in, name);
+        int quote = in[equals + 1];
+        label =
+            equals - name < 8
+                ? rows.label(
+                    RowCursor.ATTRIBUTE, RowCursor.shortName(Bytes.word(in, name), equals - name))
+                : rows.label(RowCursor.ATTRIBUTE, in, name, equals);
+        if (label == RowCursor.UNKNOWN
+            || in[equals] != '='
+            || (quote != '"' && quote != '\'')
+            || ((seen >>> label & 1) != 0 && rows.hasCell(label))) {
+          stop += in[name] == '/' ? 1 : 0;
+          break;
+        }
+        long word = Bytes.word(in, equals + 2);
+        int length = (byte) word > '9' ? 0 : RowCursor.integerLength(word);
+        if (length > 0 && (byte) (word >>> (8 * length)) == quote) {
+          rows.integer(label, equals - name, word, length);
+        } else {
+          length = XmlCharacters.plainValueEnd(in, equals + 2, quote) - (equals + 2);
+          if (in[equals + 2 + length] != quote || !rows.takes(length)) {
+            break;
+          }
+          rows.cell(label, equals - name, in, equals + 2, equals + 2 + length);
+        }
+        seen |= 1L << label;
+        stop = equals + length + 3;
+        bytes += stop - 1 - name;
+      }
+      if (in[stop] == '/' && in[stop + 1] == '>') {
+        at = stop + 2;
+        continue;
+      }
+      rows.open();
+      if (in[stop] != '>') {
+        unfinishedTag = at;
+        unfinishedBytes = bytes;
+        at = stop;
+        break;
+      }
+      opened++;
+      at = stop + 1;
+    }
+    rows.finish();
+    return at;
   }
 
   private void entityContent(byte[] text, int length) {
@@ -112,10 +223,14 @@ public final class XmlTokenizer extends Tokenizer {
     openedOutsideEntity = enclosing;
   }
 
-  private int tag(byte[] in, int open) {
+  /** Reads a tag, or the rest of a start tag. */
+  private int tag(byte[] in, int open, int from) {
     int end;
     try {
-      end = in[open + 1] == '/' ? endTag(in, open) : startTag(in, open);
+      end =
+          from > open
+              ? restOfTag(in, from)
+              : in[open + 1] == '/' ? endTag(in, open) : startTag(in, open);
     } catch (Malformed failure) {
       throw failure.place() - open > Limits.MARKUP_BYTES ? tagTooLong(open) : failure;
     }
@@ -138,8 +253,15 @@ public final class XmlTokenizer extends Tokenizer {
       rootSeen = true;
     }
     sink.openElement(in, open + 1, nameEnd, JsonType.NONE);
-    int at =
-        in[nameEnd] == '>' && !hasDeclarations ? nameEnd : attributes.read(in, open + 1, nameEnd);
+    return endOfStartTag(in, attributes.read(in, open + 1, nameEnd));
+  }
+
+  private int restOfTag(byte[] in, int from) {
+    unfinishedTag = -1;
+    return endOfStartTag(in, attributes.resume(in, from, unfinishedBytes));
+  }
+
+  private int endOfStartTag(byte[] in, int at) {
     if (in[at] == '>') {
       opened++;
       return at + 1;
@@ -152,20 +274,6 @@ public final class XmlTokenizer extends Tokenizer {
   }
 
   private int endTag(byte[] in, int open) {
-    int name = open + 2;
-    if (opened > openedOutsideEntity) {
-      // Bytes that equal the start tag's name need no checking as a name.
-      int close = Bytes.indexOf(in, name, name + SHORT_NAME_BYTES, '>');
-      if (in[close] == '>' && sink.innermostIsNamed(in, name, close)) {
-        sink.closeNode();
-        opened--;
-        return close + 1;
-      }
-    }
-    return otherEndTag(in, open);
-  }
-
-  private int otherEndTag(byte[] in, int open) {
     int name = open + 2;
     int nameEnd = XmlCharacters.nameEnd(in, name);
     int close = Bytes.skipSpace(in, nameEnd);
@@ -194,13 +302,7 @@ public final class XmlTokenizer extends Tokenizer {
     int added = from;
     int at = from;
     while (at < end) {
-      long word = Bytes.word(in, at);
-      long flags = XmlCharacters.flagSpecial(word) | Bytes.equalTo(word, ']');
-      if (flags == 0) {
-        at += 8;
-        continue;
-      }
-      at += Bytes.firstFlagged(flags);
+      at = XmlCharacters.plainTextEnd(in, at);
       byte next = in[at];
       if (next == '<' || at >= end) {
         break;
