@@ -34,9 +34,9 @@ import org.slf4j.LoggerFactory;
 final class Appender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
   private static final long RETRY_MILLIS = 100;
-  private static final long KEEP_ALIVE_MILLIS = RatisSettings.ELECTION_MIN_MILLIS / 3;
+  private static final long KEEP_ALIVE_MILLIS = Timeouts.LOWER_MILLIS / 3;
   private static final long WRITE_MILLIS = 30_000;
-  private static final long FIRST_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int FIRST_COMMIT_TIMEOUTS = 6;
 
   private final RaftLinks links;
   private final VoteGate gate;
@@ -88,7 +88,9 @@ final class Appender extends LogAppenderBase {
     }
     // Ratis lets no entry follow a leader's first until that commits, so voters that restart in
     // the meantime could never get a barrier. A new election gives them one.
-    if (!getServer().getInfo().isLeaderReady() && admissions.nanosInOffice() > FIRST_COMMIT_NANOS) {
+    long timeoutNanos = getServer().properties().maxRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+    if (!getServer().getInfo().isLeaderReady()
+        && admissions.nanosInOffice() > FIRST_COMMIT_TIMEOUTS * timeoutNanos) {
       onFollowerTerm(admissions.term() + 1);
     }
     if (isRunning() && !shouldSendAppendEntries()) {
@@ -235,7 +237,7 @@ final class Appender extends LogAppenderBase {
             .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
     var _ =
         links
-            .call(getFollower().getPeer(), appendCall(heartbeat), RatisSettings.ELECTION_MAX_MILLIS)
+            .call(getFollower().getPeer(), appendCall(heartbeat), Timeouts.GREATEST_UPPER_MILLIS)
             .thenRun(getFollower()::updateLastRpcResponseTime);
   }
 

@@ -51,14 +51,18 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
 
   private final VoteGate gate;
   private final RaftLinks links;
+  private final Timeouts timeouts;
   private final Runnable appendEntry;
   private volatile @Nullable RaftServer server;
   private @Nullable Ballot ballot;
   private @Nullable Admissions admissions;
+  private long campaignTerm;
+  private long ballots;
 
-  GatedRpc(VoteGate gate, RaftLinks links, Runnable appendEntry) {
+  GatedRpc(VoteGate gate, RaftLinks links, Timeouts timeouts, Runnable appendEntry) {
     this.gate = gate;
     this.links = links;
+    this.timeouts = timeouts;
     this.appendEntry = appendEntry;
   }
 
@@ -74,13 +78,13 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     Ballot round = ballotFor(request, id);
     try {
       RaftCall.Builder call = RaftCall.newBuilder().setRequestVote(RaftLinks.bytes(request));
-      RaftReply vote = links.call(peer, call, 2 * RatisSettings.ELECTION_MAX_MILLIS).get();
+      RaftReply vote = links.call(peer, call, 2L * timeouts.maxRpcTimeoutMs()).get();
       var reply = RequestVoteReplyProto.parseFrom(vote.getReply().asReadOnlyByteBuffer());
       if (reply.getServerReply().getSuccess()) {
         round.granted(id, vote, gate.quorum(voters));
         // A higher term ends the round in Ratis without being counted, so it need not wait.
         if (reply.getTerm() <= request.getCandidateTerm()
-            && !round.awaitWin(RatisSettings.ELECTION_MIN_MILLIS)) {
+            && !round.awaitWin(timeouts.maxRpcTimeoutMs() / 2)) {
           throw new IOException("Too few voters can vouch for their disks");
         }
       }
@@ -98,8 +102,22 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     if (ballot == null || !ballot.ask(request.getCandidateTerm(), request.getPreVote(), peer)) {
       ballot = new Ballot(request.getCandidateTerm(), request.getPreVote(), gate);
       ballot.ask(request.getCandidateTerm(), request.getPreVote(), peer);
+      ballots++;
+    }
+    if (!request.getPreVote()) {
+      campaignTerm = Math.max(campaignTerm, request.getCandidateTerm());
     }
     return ballot;
+  }
+
+  /** Whether this boot has asked for votes in this term or a later one. */
+  synchronized boolean hasCampaignedIn(long term) {
+    return campaignTerm >= term;
+  }
+
+  /** How many rounds this boot has begun. */
+  synchronized long ballots() {
+    return ballots;
   }
 
   @Override

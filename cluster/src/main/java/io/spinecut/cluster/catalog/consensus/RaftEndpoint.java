@@ -10,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -19,13 +20,17 @@ final class RaftEndpoint {
   private final RaftServer.Division division;
   private final RaftServer server;
   private final VoteGate gate;
+  private final GatedRpc rpc;
+  private final Timeouts timeouts;
 
   /** A call that its sender gave up on may still be writing when the next arrives. */
   private final ReentrantLock writing = new ReentrantLock();
 
-  RaftEndpoint(RaftServer.Division division, VoteGate gate) {
+  RaftEndpoint(RaftServer.Division division, VoteGate gate, GatedRpc rpc, Timeouts timeouts) {
     this.division = division;
     this.gate = gate;
+    this.rpc = rpc;
+    this.timeouts = timeouts;
     server = division.getRaftServer();
   }
 
@@ -37,6 +42,7 @@ final class RaftEndpoint {
     }
     gate.admit(call.getAdmitBoot());
     boolean wasAdmitted = gate.isAdmitted();
+    long arrived = System.nanoTime();
     MessageLite reply =
         switch (call.getRequestCase()) {
           case REQUEST_VOTE ->
@@ -53,17 +59,48 @@ final class RaftEndpoint {
                       call.getInstallSnapshot().asReadOnlyByteBuffer()));
           case REQUEST_NOT_SET -> throw new IOException("Unknown Raft call");
         };
+    if (call.hasRequestVote()) {
+      // If a vote is slow to sync here, it is elsewhere too, and its candidate needs the time.
+      timeouts.observe(System.nanoTime() - arrived);
+    }
     return gate.report(wasAdmitted).setReply(RaftLinks.bytes(reply)).build();
   }
 
-  private RequestVoteReplyProto vote(RequestVoteRequestProto request, boolean recovering)
-      throws IOException {
+  private synchronized RequestVoteReplyProto vote(
+      RequestVoteRequestProto request, boolean recovering) throws IOException {
     // A candidate with an old disk may have led in this very term and forgotten it. Raft would
     // repeat the vote, and two different entries could then have one term and index.
     boolean usedTerm =
         !request.getPreVote() && request.getCandidateTerm() <= division.getInfo().getCurrentTerm();
+    if (!usedTerm && isNewerStranger(request)) {
+      return voteForStranger(request);
+    }
     RequestVoteReplyProto.Builder reply = server.requestVote(request).toBuilder();
     if (recovering && usedTerm) {
+      reply.getServerReplyBuilder().setSuccess(false);
+    }
+    return reply.build();
+  }
+
+  /** Whether the candidate took its seat in entries that this voter does not have. */
+  private boolean isNewerStranger(RequestVoteRequestProto request) {
+    RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    return division.getRaftConf().getPeer(candidate) == null
+        && (last == null || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last) > 0);
+  }
+
+  /**
+   * Raft votes for a candidate whether or not it knows it, since that may have the only complete
+   * log. Ratis refuses, so it is asked in this voter's own name, which uses up the term's vote.
+   */
+  private RequestVoteReplyProto voteForStranger(RequestVoteRequestProto request)
+      throws IOException {
+    RequestVoteRequestProto.Builder own = request.toBuilder();
+    own.getServerRequestBuilder().setRequestorId(server.getId().toByteString());
+    RequestVoteReplyProto.Builder reply = server.requestVote(own.build()).toBuilder();
+    // Ratis would repeat a vote that this voter has meanwhile cast for a campaign of its own.
+    if (!request.getPreVote() && rpc.hasCampaignedIn(request.getCandidateTerm())) {
       reply.getServerReplyBuilder().setSuccess(false);
     }
     return reply.build();

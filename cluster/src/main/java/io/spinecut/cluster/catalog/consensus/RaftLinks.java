@@ -14,14 +14,19 @@ import java.util.function.Function;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/** Carries Raft's calls to the other voters, and notes who answers. */
+/**
+ * Carries Raft's calls to the other voters, and notes who answers and how soon. Replies complete on
+ * the network's own thread.
+ */
 final class RaftLinks {
   private final Function<String, Channel> channels;
   private final VoteGate gate;
+  private final Timeouts timeouts;
 
-  RaftLinks(Function<String, Channel> channels, VoteGate gate) {
+  RaftLinks(Function<String, Channel> channels, VoteGate gate, Timeouts timeouts) {
     this.channels = channels;
     this.gate = gate;
+    this.timeouts = timeouts;
   }
 
   /** Ratis has its own copy of protobuf, so its messages travel as bytes. */
@@ -31,12 +36,14 @@ final class RaftLinks {
 
   CompletableFuture<RaftReply> call(RaftPeer peer, RaftCall.Builder call, long deadlineMillis) {
     String id = peer.getId().toString();
+    long sent = System.nanoTime();
     CompletableFuture<RaftReply> result = new CompletableFuture<>();
     StreamObserver<RaftReply> replies =
         new StreamObserver<>() {
           @Override
           public void onNext(RaftReply reply) {
             gate.attendance().record(id, true);
+            timeouts.observe(System.nanoTime() - sent);
             result.complete(reply);
           }
 
@@ -51,6 +58,7 @@ final class RaftLinks {
         };
     Context.ROOT.run(() ->
         CatalogVoterGrpc.newStub(channels.apply(peer.getAddress()))
+            .withExecutor(Runnable::run)
             .withDeadlineAfter(deadlineMillis, TimeUnit.MILLISECONDS)
             .raft(call.setTo(id).setRecovering(!gate.isAdmitted()).build(), replies));
     return result;

@@ -11,18 +11,15 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where Ratis's defaults do not suit the catalog, and why. */
 final class RatisSettings {
-  static final int ELECTION_MIN_MILLIS = 400;
-  static final int ELECTION_MAX_MILLIS = 800;
-
   private RatisSettings() {}
 
   static RaftProperties of(Path storage, int snapshotEntries) {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
 
-    // The defaults, 150 and 300 ms, flap on busy cores.
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_MIN_MILLIS));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(ELECTION_MAX_MILLIS));
+    // These hold until the server has started, and Timeouts takes over.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(Timeouts.LOWER_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(Timeouts.USUAL_UPPER_MILLIS));
     // A leader that stepped down may hold the only electable log, so it must not sit out for 10 s.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
     // By default a pause of 60 s closes the server and leaves the process running.

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -32,22 +33,36 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One boot of a voter's Ratis server, with its gate and its state machine. */
 final class Replica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("spinecut catalog".getBytes(UTF_8)));
   static final Command TICK =
       Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
 
+  /** How often {@link #resignIfStalled} and {@link #needsRestart} expect to be called. */
+  static final long CHECK_MILLIS = 100;
+
+  private static final int STALLED_DISK_CHECKS = 10;
+  private static final int STALLED_CAMPAIGN_CHECKS = 150;
+
   private final Peer self;
   private final boolean beganEmpty;
   private final VoteGate gate;
   private final LogApplier applier;
+  private final Timeouts timeouts = new Timeouts(System::nanoTime);
+  private final GatedRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftEndpoint endpoint;
@@ -56,6 +71,8 @@ final class Replica implements AutoCloseable {
   private final Map<ClientInvocationId, CompletableFuture<Optional<Result>>> waiting =
       new ConcurrentHashMap<>();
   private final AtomicBoolean tickWanted = new AtomicBoolean();
+  private final Standstill flushes = new Standstill(STALLED_DISK_CHECKS);
+  private final Standstill ballots = new Standstill(STALLED_CAMPAIGN_CHECKS);
   private volatile @Nullable Throwable logFailure;
 
   Replica(VoterConfig config, VoterFolder folder, Function<String, Channel> channels)
@@ -65,7 +82,9 @@ final class Replica implements AutoCloseable {
     beganEmpty = folder.takeNewId();
     gate = new VoteGate(seat.getId(), config.grace());
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
-    GatedRpc rpc = new GatedRpc(gate, new RaftLinks(channels, gate), () -> tickWanted.set(true));
+    rpc =
+        new GatedRpc(
+            gate, new RaftLinks(channels, gate, timeouts), timeouts, () -> tickWanted.set(true));
     RaftProperties properties = RatisSettings.of(folder.raft(), config.snapshotEntries());
     RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
     Parameters parameters = new Parameters();
@@ -87,11 +106,16 @@ final class Replica implements AutoCloseable {
       applier.close();
       throw e;
     }
-    endpoint = new RaftEndpoint(division, gate);
+    timeouts.installIn(division);
+    endpoint = new RaftEndpoint(division, gate, rpc, timeouts);
   }
 
   Peer self() {
     return self;
+  }
+
+  Timeouts timeouts() {
+    return timeouts;
   }
 
   RaftEndpoint endpoint() {
@@ -197,9 +221,41 @@ final class Replica implements AutoCloseable {
     return !gate.isAdmitted() || !isSeated() || division.getInfo().getLeaderId() == null;
   }
 
-  /** Ratis closes a server whose log says that it is no voter, though the log may be behind. */
-  boolean hasResignedSeat() {
-    return logFailure == null && !division.getInfo().isAlive() && !isSeated();
+  /**
+   * Whether Ratis has given up over something that passes. It closes a server whose log says that
+   * it is no voter, though the log may be behind. And it stays a candidate, but never campaigns
+   * again, if it once fails to store a new term.
+   */
+  boolean needsRestart() {
+    DivisionInfo info = division.getInfo();
+    return logFailure == null
+        && (info.isAlive() ? ballots.check(info.isCandidate(), rpc.ballots()) : !isSeated());
+  }
+
+  /**
+   * Ratis commits nothing that the leader has not synced itself, while its heartbeats keep others
+   * from taking over. So a leader steps down if its disk hangs and a majority could go on.
+   */
+  void resignIfStalled() {
+    long flushed = division.getRaftLog().getFlushIndex();
+    long[] matched = division.getInfo().getFollowerMatchIndices();
+    long ahead = matched == null ? 0 : LongStream.of(matched).filter(at -> at > flushed).count();
+    if (flushes.check(ahead > voters().size() / 2, flushed)) {
+      LOG.warn("The disk of voter {} is too slow for a leader, so it resigns", self.getId());
+      try {
+        var _ =
+            server.transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    client,
+                    server.getId(),
+                    GROUP,
+                    calls.incrementAndGet(),
+                    null,
+                    timeouts.maxRpcTimeoutMs()));
+      } catch (IOException e) {
+        LOG.debug("Cannot resign", e);
+      }
+    }
   }
 
   VoterStatus status() {

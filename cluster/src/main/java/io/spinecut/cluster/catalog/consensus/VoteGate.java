@@ -32,16 +32,15 @@ final class VoteGate {
   private static final Duration OVERRIDE_LASTS = Duration.ofMinutes(1);
 
   private final String id;
-  private final Duration grace;
   private final long boot = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-  private final Attendance attendance = new Attendance(System::nanoTime);
+  private final Attendance attendance;
   private volatile boolean admitted;
   private volatile long overriddenUntilNanos = System.nanoTime();
   private TermIndex held = TermIndex.INITIAL_VALUE;
 
   VoteGate(String id, Duration grace) {
     this.id = id;
-    this.grace = grace;
+    attendance = new Attendance(System::nanoTime, grace);
   }
 
   String id() {
@@ -97,6 +96,6 @@ final class VoteGate {
                 peers.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()))
             .toList();
     boolean overridden = overriddenUntilNanos - System.nanoTime() > 0;
-    return new Quorum(groups, attendance.silentFor(overridden ? Duration.ZERO : grace), overridden);
+    return new Quorum(groups, overridden ? attendance.silent() : attendance.excused(), overridden);
   }
 }

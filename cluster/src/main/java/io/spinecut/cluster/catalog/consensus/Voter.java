@@ -2,12 +2,14 @@ package io.spinecut.cluster.catalog.consensus;
 
 import io.grpc.BindableService;
 import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -18,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /** One of the catalog's voters, running. */
 public final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-  private static final long WATCH_MILLIS = 100;
 
   /** Leases end only when an entry moves the clock, so a leader appends one this often. */
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -33,12 +34,17 @@ public final class Voter implements AutoCloseable {
   private final SpareMetadata spare;
   private final Seating seating;
   private final VoterService service;
-  private final Thread watcher = Thread.ofVirtual().name("voter-watcher").unstarted(this::watch);
+  private final Thread watcher =
+      Thread.ofPlatform().daemon().name("voter-watcher").unstarted(this::watch);
 
   /** Apart from the watcher, because its calls may wait for a paused peer. */
   private final Thread seatKeeper = Thread.ofVirtual().name("voter-seat").unstarted(this::keepSeat);
 
+  private long tickedNanos = System.nanoTime();
+  private long complainedNanos = tickedNanos;
+
   private Replica replica;
+  private boolean outOfRoom;
   private boolean closed;
 
   private Voter(VoterConfig config, Function<String, Channel> channels, Consumer<String> onStop)
@@ -106,10 +112,14 @@ public final class Voter implements AutoCloseable {
   }
 
   public synchronized VoterStatus status() {
-    return replica.status();
+    return replica().status();
   }
 
   synchronized Replica replica() {
+    if (outOfRoom) {
+      throw SpinecutException.unavailable(
+          "VOTER_NOT_READY", "The disk of voter " + config.name() + " is full.");
+    }
     return replica;
   }
 
@@ -118,6 +128,7 @@ public final class Voter implements AutoCloseable {
     closed = true;
     watcher.interrupt();
     seatKeeper.interrupt();
+    service.close();
     try {
       replica.close();
     } catch (IOException e) {
@@ -126,24 +137,18 @@ public final class Voter implements AutoCloseable {
   }
 
   private void watch() {
-    long ticked = System.nanoTime();
-    long complained = ticked;
     try {
       while (true) {
-        Thread.sleep(WATCH_MILLIS);
-        spare.refresh();
-        if (!checkHealth()) {
-          return;
-        }
-        Replica current = replica();
-        long now = System.nanoTime();
-        if (current.leads() && (current.takeTickWish() || now - ticked > TICK_NANOS)) {
-          ticked = now;
-          var _ = current.submit(Replica.TICK);
-        }
-        if (now - complained > COMPLAINT_NANOS) {
-          complained = now;
-          explainWait(current);
+        long start = System.nanoTime();
+        Thread.sleep(Replica.CHECK_MILLIS);
+        long lateNanos =
+            System.nanoTime() - start - TimeUnit.MILLISECONDS.toNanos(Replica.CHECK_MILLIS);
+        try {
+          working().ifPresent(current -> current.timeouts().observe(lateNanos));
+          spare.refresh();
+          mend().ifPresent(this::tend);
+        } catch (RuntimeException e) {
+          LOG.warn("Cannot check on voter {}", config.name(), e);
         }
       }
     } catch (InterruptedException e) {
@@ -151,36 +156,65 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  /** Returns whether the voter goes on. */
-  private synchronized boolean checkHealth() {
-    if (!closed) {
-      if (replica.hasResignedSeat()) {
-        reopen(false);
+  private void tend(Replica current) {
+    long now = System.nanoTime();
+    if (current.leads() && (current.takeTickWish() || now - tickedNanos > TICK_NANOS)) {
+      tickedNanos = now;
+      var _ = current.submit(Replica.TICK);
+    }
+    current.resignIfStalled();
+    // This keeps the connections open, so that an election waits for no handshake.
+    for (Peer peer : current.voters()) {
+      var _ = channels.apply(peer.getAddress());
+    }
+    if (now - complainedNanos > COMPLAINT_NANOS) {
+      complainedNanos = now;
+      explainWait(current);
+    }
+  }
+
+  /** Starts the replica again if that could help, and returns it if it works. */
+  private synchronized Optional<Replica> mend() {
+    if (closed) {
+      return Optional.empty();
+    }
+    if (outOfRoom || replica.needsRestart()) {
+      reopen(false);
+    } else if (replica.failure().isPresent()) {
+      if (folder.hasRoom()) {
+        stop(replica.failure().get());
       } else {
-        replica.failure().ifPresent(this::stop);
+        reopen(false);
       }
     }
-    return !closed;
+    return working();
+  }
+
+  private synchronized Optional<Replica> working() {
+    return closed || outOfRoom ? Optional.empty() : Optional.of(replica);
   }
 
   private void keepSeat() {
     try {
       while (true) {
         Thread.sleep(SEAT_MILLIS);
-        Replica current = replica();
-        if (current.isNewcomer()) {
-          seating.askForOwnSeat();
-        } else if (current.doubtsSeat() && seating.isLost(current.self())) {
-          retire(current);
-        }
+        working().ifPresent(this::checkSeat);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
+  private void checkSeat(Replica current) {
+    if (current.isNewcomer()) {
+      seating.askForOwnSeat();
+    } else if (current.doubtsSeat() && seating.isLost(current.self())) {
+      retire(current);
+    }
+  }
+
   private synchronized void retire(Replica unseated) {
-    if (!closed && replica.equals(unseated)) {
+    if (working().equals(Optional.of(unseated))) {
       LOG.warn(
           "Voter {} has lost its seat to another disk. It sets its log aside in {}, and starts"
               + " afresh",
@@ -192,10 +226,21 @@ public final class Voter implements AutoCloseable {
 
   private void reopen(boolean afresh) {
     try {
-      replica.close();
+      if (!outOfRoom) {
+        replica.close();
+      }
+      if (!folder.hasRoom()) {
+        if (!outOfRoom) {
+          LOG.warn("The disk of voter {} is full. It goes on when there is room", config.name());
+        }
+        outOfRoom = true;
+        return;
+      }
+      outOfRoom = false;
       if (afresh) {
         folder.retire();
       }
+      spare.repair();
       replica = new Replica(config, folder, channels);
     } catch (IOException | RuntimeException e) {
       stop("it cannot start again: " + e);
@@ -204,6 +249,8 @@ public final class Voter implements AutoCloseable {
 
   private void stop(String why) {
     closed = true;
+    watcher.interrupt();
+    seatKeeper.interrupt();
     onStop.accept("Voter " + config.name() + " has stopped: " + why + ".");
   }
 

@@ -32,6 +32,7 @@ import org.apache.ratis.util.FileUtils;
  */
 final class VoterFolder {
   private static final byte[] HEADER = "spinecut voter 1\n".getBytes(US_ASCII);
+  private static final long ROOM_BYTES = 16 << 20;
 
   private final VoterConfig config;
   private final Path dir;
@@ -125,6 +126,11 @@ final class VoterFolder {
     boolean drawn = idIsNew;
     idIsNew = false;
     return drawn;
+  }
+
+  /** Whether the disk could take a few more segments of the log. */
+  boolean hasRoom() {
+    return dir.toFile().getUsableSpace() > ROOM_BYTES;
   }
 
   Path retired() {

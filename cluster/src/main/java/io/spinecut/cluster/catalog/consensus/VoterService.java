@@ -19,21 +19,32 @@ import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.RocksStore;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.ratis.util.FileUtils;
 
 /** A voter's calls. The node's server lets only the cluster's own nodes reach them. */
-final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
+final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
+    implements RpcServer.NonBlocking, AutoCloseable {
+  private static final int RAFT_THREADS = 8;
+
   private final Supplier<Replica> replicas;
   private final Seating seating;
   private final Path scratch;
+
+  /** A coordinator in this process may keep every carrier of virtual threads busy. */
+  private final ExecutorService raftThreads =
+      Executors.newFixedThreadPool(
+          RAFT_THREADS, Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
 
   /** What a leader does for a caller. Empty means that the caller should ask again. */
   private interface Action {
@@ -68,34 +79,54 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
 
   @Override
   public void getStatus(Command.None request, StreamObserver<VoterStatus> replies) {
-    Replies.unary(replies, replicas.get()::status);
+    handOver(() -> Replies.unary(replies, () -> replicas.get().status()));
   }
 
   @Override
   public void overrideGate(Command.None request, StreamObserver<VoterStatus> replies) {
-    replicas.get().gate().override();
-    getStatus(request, replies);
+    handOver(() ->
+        Replies.unary(
+            replies,
+            () -> {
+              Replica replica = replicas.get();
+              replica.gate().override();
+              return replica.status();
+            }));
   }
 
   @Override
   public void raft(RaftCall call, StreamObserver<RaftReply> replies) {
-    Replies.unary(
-        replies,
-        () -> {
-          try {
-            return replicas.get().endpoint().handle(call);
-          } catch (IOException e) {
-            throw SpinecutException.unavailable("VOTER_NOT_READY", e.toString());
-          }
-        });
+    Context caller = Context.current();
+    raftThreads.execute(() -> {
+      if (!caller.isCancelled()) {
+        Replies.unary(replies, () -> handle(call));
+      }
+    });
   }
 
   @Override
   public void backup(Command.None request, StreamObserver<BackupPage> replies) {
     var pages = (ServerCallStreamObserver<BackupPage>) replies;
-    Replica replica = replicas.get();
+    handOver(() -> sendBackup(pages));
+  }
+
+  @Override
+  public void close() {
+    raftThreads.shutdown();
+  }
+
+  private RaftReply handle(RaftCall call) {
+    try {
+      return replicas.get().endpoint().handle(call);
+    } catch (IOException e) {
+      throw SpinecutException.unavailable("VOTER_NOT_READY", e.toString());
+    }
+  }
+
+  private void sendBackup(ServerCallStreamObserver<BackupPage> pages) {
     Path copy = scratch.resolve("backup-" + UUID.randomUUID());
     try {
+      Replica replica = replicas.get();
       if (replica.submit(Replica.TICK).join().isEmpty()) {
         throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
       }
@@ -126,19 +157,24 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
   }
 
   private void asLeader(StreamObserver<LeaderReply> replies, Action action) {
-    Replica replica = replicas.get();
-    Replies.unary(
-        replies,
-        () -> {
-          Optional<Result> result;
-          try {
-            result = replica.leads() ? action.on(replica) : Optional.empty();
-          } catch (SpinecutException refusal) {
-            result = Optional.of(Refusals.toResult(refusal));
-          }
-          LeaderReply.Builder reply = LeaderReply.newBuilder();
-          result.ifPresentOrElse(reply::setResult, () -> reply.addAllVoters(replica.voters()));
-          return reply.build();
-        });
+    handOver(() ->
+        Replies.unary(
+            replies,
+            () -> {
+              Replica replica = replicas.get();
+              Optional<Result> result;
+              try {
+                result = replica.leads() ? action.on(replica) : Optional.empty();
+              } catch (SpinecutException refusal) {
+                result = Optional.of(Refusals.toResult(refusal));
+              }
+              LeaderReply.Builder reply = LeaderReply.newBuilder();
+              result.ifPresentOrElse(reply::setResult, () -> reply.addAllVoters(replica.voters()));
+              return reply.build();
+            }));
+  }
+
+  private static void handOver(Runnable handler) {
+    Thread.startVirtualThread(Context.current().wrap(handler));
   }
 }

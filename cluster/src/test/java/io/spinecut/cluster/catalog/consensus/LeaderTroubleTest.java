@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Ways in which trouble with a leader could keep a voter or the whole catalog stuck. */
@@ -33,6 +36,45 @@ class LeaderTroubleTest {
       Voters.await("a new term", () -> voters.status(voters.leader()).getTerm() > term);
 
       assertThat(ingest(catalog, "doc").getNumber()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "spinecut.long", matches = "true")
+  void candidatesThatCouldNotStoreATermCampaignAgainOnceTheyCan()
+      throws IOException, InterruptedException {
+    try (Voters voters = Voters.found(dir)) {
+      int leader = voters.leader();
+      List<Path> obstacles = new ArrayList<>();
+      for (int voter : others(leader).toArray()) {
+        Path current = new VoterFolder(voters.config(voter)).snapshots().resolveSibling("current");
+        obstacles.add(Files.createDirectory(current.resolve("raft-meta.tmp")));
+      }
+      voters.stop(leader);
+      Voters.await(
+          "four failed campaigns",
+          () ->
+              others(leader)
+                  .allMatch(
+                      voter -> voters.voter(voter).replica().division().getInfo().isCandidate()));
+      // The last one has yet to reach the attempt to store its term.
+      Thread.sleep(300);
+      for (Path obstacle : obstacles) {
+        Files.deleteIfExists(obstacle);
+      }
+
+      assertThat(voters.catalog().members()).isEmpty();
+      assertThat(voters.stops()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeaderIsElectedThoughEveryCallOutlastsTheUsualTimeout() {
+    try (Voters voters = Voters.found(dir)) {
+      voters.lag(Duration.ofMillis(Timeouts.USUAL_UPPER_MILLIS + 50));
+      voters.stop(voters.leader());
+
+      assertThat(voters.catalog().members()).isEmpty();
     }
   }
 

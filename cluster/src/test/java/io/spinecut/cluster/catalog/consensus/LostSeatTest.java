@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,31 @@ class LostSeatTest {
       voters.stop((victim + 1) % ALL.length, (victim + 2) % ALL.length);
       assertThat(ingest(catalog, "doc").getNumber()).isEqualTo(4);
       assertThat(voters.stops()).isEmpty();
+    }
+  }
+
+  @Test
+  void votersThatNeverHeardOfTheOnlyCompleteLogStillElectIt() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog(Duration.ofSeconds(30));
+      registerWorkers(catalog, 3);
+      voters.awaitCaughtUp(ALL);
+      voters.saveDisk(3);
+      voters.saveDisk(4);
+      voters.stop(0, 1);
+      voters.wipe(0, 1);
+      voters.start(0, 1);
+      voters.awaitAdmitted(ALL);
+      voters.stop(2);
+      ingest(catalog, "doc");
+
+      voters.stopAll();
+      voters.rollBack(3);
+      voters.rollBack(4);
+      voters.start(ALL);
+
+      assertThat(catalog.versions("doc")).hasSize(1);
+      voters.awaitAdmitted(ALL);
     }
   }
 

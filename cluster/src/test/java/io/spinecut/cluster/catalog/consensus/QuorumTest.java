@@ -37,18 +37,29 @@ class QuorumTest {
   @Test
   void theGracePeriodStartsWhenTheLastOfTheOthersArrives() {
     AtomicLong nanos = new AtomicLong();
-    Attendance attendance = new Attendance(nanos::get);
-    Duration grace = Duration.ofSeconds(3);
+    Attendance attendance = new Attendance(nanos::get, Duration.ofSeconds(3));
     for (int second = 1; second <= 103; second++) {
       nanos.addAndGet(1_000_000_000);
       attendance.record("d", second >= 100);
       attendance.record("e", false);
       if (second >= 100) {
-        assertThat(attendance.silentFor(grace)).isEqualTo(second < 103 ? NONE : Set.of("e"));
+        assertThat(attendance.excused()).isEqualTo(second < 103 ? NONE : Set.of("e"));
       }
     }
     nanos.addAndGet(Duration.ofMinutes(1).toNanos());
-    assertThat(attendance.silentFor(grace)).as("with nobody called for a minute").isEmpty();
+    assertThat(attendance.excused()).as("with nobody called for a minute").isEmpty();
+  }
+
+  @Test
+  void lateCallsToOneVoterDoNotProlongTheWaitForAnother() {
+    AtomicLong nanos = new AtomicLong();
+    Attendance attendance = new Attendance(nanos::get, Duration.ofSeconds(10));
+    for (int second = 0; second <= 10; second++) {
+      attendance.record("d", second % 2 == 1);
+      attendance.record("e", false);
+      assertThat(attendance.excused()).isEqualTo(second < 10 ? NONE : Set.of("e"));
+      nanos.addAndGet(1_000_000_000);
+    }
   }
 
   private static Quorum quorum(Set<String> excused, boolean overridden) {

@@ -14,11 +14,13 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,11 +143,7 @@ class VoteGateTest {
           List<Path> open =
               files.filter(file -> file.toString().contains("log_inprogress_")).toList();
           assertThat(open).hasSize(1);
-          try (RandomAccessFile log = new RandomAccessFile(open.getFirst().toFile(), "rw")) {
-            log.seek(log.length());
-            log.write(new byte[] {100, 8, 1, 16, 42, 26});
-            log.write(new byte[4096]);
-          }
+          tear(open.getFirst(), voter);
         }
         Files.writeString(voters.dir(voter).resolve("scratch/store/CURRENT"), "torn");
       }
@@ -153,6 +151,25 @@ class VoteGateTest {
       assertThat(catalog.versions("doc")).containsExactly(version);
       assertThat(ingest(catalog, "doc").getNumber()).isEqualTo(2);
     }
+  }
+
+  /** Each way leaves some sectors of a write that was never synced, and not others. */
+  private static void tear(Path log, int way) throws IOException {
+    byte[] noise = new byte[700];
+    new Random(way).nextBytes(noise);
+    byte[] written = Files.readAllBytes(log);
+    byte[][] tail =
+        switch (way) {
+          case 0 -> new byte[][] {{100, 8, 1, 16, 42, 26}, new byte[4096]};
+          case 1 -> new byte[][] {{100, 8, 1}};
+          case 2 -> new byte[][] {new byte[512], noise};
+          case 3 -> new byte[][] {{-1, -1, -1, -1, -1, -1}, noise};
+          default -> new byte[][] {Arrays.copyOfRange(written, written.length - 9, written.length)};
+        };
+    for (byte[] part : tail) {
+      Files.write(log, part, StandardOpenOption.APPEND);
+    }
+    Files.write(log.resolveSibling("raft-meta.tmp"), noise);
   }
 
   /** Leaves all stopped: 0 and 1 have version 2, which 2 has forgotten and 3 and 4 never had. */

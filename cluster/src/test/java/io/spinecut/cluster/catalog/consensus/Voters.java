@@ -2,10 +2,16 @@ package io.spinecut.cluster.catalog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -48,6 +54,7 @@ final class Voters implements AutoCloseable {
   private final Set<List<Integer>> faultyLinks = ConcurrentHashMap.newKeySet();
   private final RpcServer nobody = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of());
   private final List<String> stops = new CopyOnWriteArrayList<>();
+  private volatile Duration lag = Duration.ZERO;
   private boolean gated = true;
 
   Voters(Path root, int snapshotEntries) {
@@ -143,6 +150,11 @@ final class Voters implements AutoCloseable {
   /** The next call from one voter to another throws what no caller expects. */
   void throwOnce(int from, int to) {
     faultyLinks.add(List.of(from, to));
+  }
+
+  /** Each of Raft's calls is held up for this long from now on, as on starved machines. */
+  void lag(Duration delay) {
+    lag = delay;
   }
 
   void isolate(int voter) {
@@ -274,10 +286,23 @@ final class Voters implements AutoCloseable {
 
   private Channel link(int from, String address) {
     int to = ports.indexOf(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
-    if (faultyLinks.remove(List.of(from, to))) {
-      throw new IllegalStateException("a planted fault");
-    }
-    return channels.get(cutLinks.contains(List.of(from, to)) ? nobody.address() : address);
+    Channel channel =
+        channels.get(cutLinks.contains(List.of(from, to)) ? nobody.address() : address);
+    return ClientInterceptors.intercept(
+        channel,
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            if (method.equals(CatalogVoterGrpc.getRaftMethod())) {
+              if (faultyLinks.remove(List.of(from, to))) {
+                throw new IllegalStateException("a planted fault");
+              }
+              LockSupport.parkNanos(lag.toNanos());
+            }
+            return next.newCall(method, options);
+          }
+        });
   }
 
   private static void copy(Path from, Path to) throws IOException {
