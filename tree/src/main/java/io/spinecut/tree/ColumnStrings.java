@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,29 @@ final class ColumnStrings {
     }
     codePlanes.select(passing, header.texts(), into, scratch.temporary);
     scratch.temporary.release(mark);
+  }
+
+  /**
+   * Writes a mask of the slots in which a word may be: all whose text has one, and those that are
+   * spelled from their numbers. The column has no dictionary.
+   */
+  void selectWith(List<? extends WordTest.Word> words, long[] into) {
+    Masks.clear(into, slots);
+    int end = starts[header.texts()];
+    for (WordTest.Word word : words) {
+      int slot = 0;
+      for (int at = word.find(text, starts[0], end); at >= 0; at = word.find(text, starts[slot + 1], end)) {
+        while (starts[slot + 1] <= at) {
+          slot++;
+        }
+        Masks.set(into, slot);
+      }
+    }
+    for (int slot = 0; hasSpelledNumbers && slot < slots; slot++) {
+      if (header.lowestSpelling() + spellings[slot] > 0) {
+        Masks.set(into, slot);
+      }
+    }
   }
 
   private void readText(int index, Slice into) {

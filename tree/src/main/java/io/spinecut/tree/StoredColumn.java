@@ -1,10 +1,14 @@
 package io.spinecut.tree;
 
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a {@link StoredTile}, laid out as {@link ColumnHeader} says. */
 final class StoredColumn implements ValueColumn {
+  /** With one value in this many wanted, one search of all the text is quicker than one of each. */
+  private static final int SEARCH_ALL_ABOVE = 4;
+
   private final TileSections sections;
   private final int number;
   private final int rows;
@@ -162,14 +166,15 @@ final class StoredColumn implements ValueColumn {
     Masks.and(presentRows, chosen, rows);
     int candidates = Masks.count(chosen, rows);
     if (header.dictionary() && candidates >= header.texts()) {
-      int mark = temporary.mark();
-      long[] bySlot = temporary.mask(slots);
-      long[] byRow = temporary.mask(rows);
-      strings().select(test, bySlot);
-      Masks.deposit(bySlot, presentRows, rows, byRow);
-      Masks.and(byRow, chosen, rows);
-      temporary.release(mark);
+      retainSlots(bySlot -> strings().select(test, bySlot), chosen);
       return;
+    }
+    if (test instanceof WordTest sought
+        && !sought.words().isEmpty()
+        && !header.dictionary()
+        && header.texts() > 0
+        && candidates >= slots / SEARCH_ALL_ABOVE) {
+      retainSlots(bySlot -> strings().selectWith(sought.words(), bySlot), chosen);
     }
     Slice value = new Slice();
     for (int word = 0; word < Masks.words(rows); word++) {
@@ -196,6 +201,16 @@ final class StoredColumn implements ValueColumn {
       }
     }
     return header.texts();
+  }
+
+  private void retainSlots(Consumer<long[]> selection, long[] chosen) {
+    int mark = temporary.mark();
+    long[] bySlot = temporary.mask(slots);
+    long[] byRow = temporary.mask(rows);
+    selection.accept(bySlot);
+    Masks.deposit(bySlot, presentRows, rows, byRow);
+    Masks.and(byRow, chosen, rows);
+    temporary.release(mark);
   }
 
   private ColumnStrings strings() {

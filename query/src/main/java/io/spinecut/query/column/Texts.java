@@ -1,5 +1,6 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -15,9 +16,6 @@ import java.util.function.UnaryOperator;
  * for the rows that are asked about.
  */
 public abstract class Texts {
-  /** What making a string may take for each character: a builder, its copies, and the UTF-8. */
-  public static final long BYTES_PER_CHARACTER = 12;
-
   protected final Scratch scratch;
 
   protected Texts(Scratch scratch) {
@@ -97,14 +95,20 @@ public abstract class Texts {
   }
 
   /** A function of each string. Tests and codes go through to this column. */
-  public final Texts map(UnaryOperator<String> function) {
+  public final Texts map(TextChange change) {
     Texts source = this;
-    Texts results =
-        computed(scratch, row -> function.apply(get(row)).getBytes(StandardCharsets.UTF_8));
     return new Texts(scratch) {
+      private final Slice last = new Slice();
+      private int lastRow = -1;
+
       @Override
       public void read(int row, Slice into) {
-        results.read(row, into);
+        if (row != lastRow) {
+          source.read(row, last);
+          change.apply(last);
+          lastRow = row;
+        }
+        into.set(last.bytes(), last.start(), last.end());
       }
 
       @Override
@@ -114,7 +118,11 @@ public abstract class Texts {
 
       @Override
       public void retain(Predicate<Slice> test, long[] rows) {
-        source.retain(value -> test.test(Slice.of(function.apply(value.toString()))), rows);
+        Slice changed = new Slice();
+        source.retain(value -> {
+          change.apply(changed.set(value.bytes(), value.start(), value.end()));
+          return test.test(changed);
+        }, rows);
       }
 
       @Override

@@ -53,6 +53,9 @@ final class Fields {
     }
     Atom atom = Sequences.single(context, value);
     boolean date = atom.here() instanceof Numeric number && number.unit() != Atom.Unit.NUMBER;
-    return key(context, date ? Atoms.string(atom.here()) : atom);
+    Atom printed = date ? Atoms.string(atom.here()) : atom.here();
+    return key(
+        context,
+        printed instanceof Textual text ? new Textual(text.text().forShowing(), text.present(), text.untyped()) : printed);
   }
 }

@@ -67,7 +67,7 @@ final class Literals {
               .max()
               .orElse(0);
       var start =
-          text.text().abridged(context.where(text.present()), new Abridgement.Head(longest + 1));
+          text.text().against(context.where(text.present()), new Abridgement.Head(longest + 1), name);
       return text.present()
           .and(
               Mask.of(

@@ -1,5 +1,12 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.memory.Heap;
+import java.io.ByteArrayOutputStream;
+import io.spinecut.tree.Slice;
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.regex.Searcher;
+import io.spinecut.query.regex.Regex;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -9,7 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
-/** {@code matches} and {@code replace}, on RE2/J, which takes time linear in the text. */
+/** {@code matches} and {@code replace}, and XPath's patterns in the syntax of RE2. */
 final class Regexes {
   static final int MAX_LENGTH = 1000;
 
@@ -33,32 +40,21 @@ final class Regexes {
 
   static Mask matches(Context context, List<Text> arguments) {
     String flags = arguments.size() > 2 ? literal(arguments.get(2)) : "";
-    Pattern pattern = compile(arguments.get(1), flags);
+    Regex regex = compile(arguments.get(1), flags);
     Text text = arguments.getFirst();
     String literal = text.literal();
-    if (literal != null) {
-      return Mask.of(pattern.matcher(literal).find());
-    }
-    Predicate<String> mayMatch = RequiredText.test(literal(arguments.get(1)), flags);
-    return Mask.of(
-        Strings.test(
-            "matches " + identify(pattern),
-            text.whole(context),
-            value -> {
-              String string = value.toString();
-              return mayMatch.test(string) && pattern.matcher(string).find();
-            }));
+    return literal != null ? Mask.of(regex.test(Slice.of(literal))) : text.matches(context, regex);
   }
 
   static Text replace(Context context, List<Text> arguments) {
     String flags = arguments.size() > 3 ? literal(arguments.get(3)) : "";
-    Pattern pattern = compile(arguments.get(1), flags);
-    if (pattern.matcher("").find()) {
+    Regex regex = compile(arguments.get(1), flags);
+    if (regex.test(new Slice())) {
       throw bad("replace needs a pattern that doesn't match the empty string");
     }
     String written = literal(arguments.get(2));
     String replacement = flags.contains("q") ? Matcher.quoteReplacement(written) : written;
-    String groups = "0-" + Math.min(pattern.groupCount(), 9);
+    String groups = "0-" + Math.min(regex.pattern().groupCount(), 9);
     if (!Pattern.matches("(?s)(?:[^\\\\$]|\\\\[\\\\$]|\\$[" + groups + "])*", replacement)
         || Pattern.matches("(?s).*\\$\\d\\d.*", replacement.replaceAll("\\\\.", "_"))) {
       throw bad(
@@ -66,24 +62,46 @@ final class Regexes {
     }
     return StringFunctions.map(
         context,
-        "replace " + replacement.length() + " " + replacement + " for " + identify(pattern),
+        "replace " + replacement.length() + " " + replacement + " for " + regex,
         arguments.getFirst(),
         replacement.length() + 1L,
-        text -> pattern.matcher(text).replaceAll(replacement));
+        replacing(regex, replacement));
+  }
+
+  /** Only a replacement that names a group needs RE2/J, and only for a text with a match. */
+  private static TextChange replacing(Regex regex, String replacement) {
+    if (replacement.replaceAll("\\\\.", "").contains("$")) {
+      return text -> {
+        if (regex.test(text)) {
+          TextChanges.viaString(text, replacement.length() + 1L, it -> regex.pattern().matcher(it).replaceAll(replacement));
+        }
+      };
+    }
+    Slice plain = Slice.of(replacement.replaceAll("\\\\(.)", "$1"));
+    return text -> {
+      Searcher searcher = regex.searcher();
+      if (searcher.find(text, text.start())) {
+        var result = new ByteArrayOutputStream(text.length());
+        int from = text.start();
+        do {
+          Heap.expect(3L * (searcher.matchStart() - from + plain.length()), 3L * result.size());
+          result.write(text.bytes(), from, searcher.matchStart() - from);
+          result.write(plain.bytes(), 0, plain.length());
+          from = searcher.matchEnd();
+        } while (searcher.find(text, from));
+        result.write(text.bytes(), from, text.end() - from);
+        text.set(result.toByteArray(), 0, result.size());
+      }
+    };
   }
 
   /** The separator for {@code tokenize}, given its pattern and any flags. */
-  static Pattern separator(List<Text> arguments) {
-    Pattern pattern =
-        compile(arguments.getFirst(), arguments.size() > 1 ? literal(arguments.get(1)) : "");
-    if (pattern.matcher("").find()) {
+  static Regex separator(List<Text> arguments) {
+    Regex regex = compile(arguments.getFirst(), arguments.size() > 1 ? literal(arguments.get(1)) : "");
+    if (regex.test(new Slice())) {
       throw bad("tokenize needs a pattern that doesn't match the empty string");
     }
-    return pattern;
-  }
-
-  static String identify(Pattern pattern) {
-    return pattern.flags() + " " + pattern.pattern();
+    return regex;
   }
 
   private static String literal(Text text) {
@@ -95,7 +113,7 @@ final class Regexes {
     return literal;
   }
 
-  static Pattern compile(Text regex, String flags) {
+  static Regex compile(Text regex, String flags) {
     String written = literal(regex);
     if (!flags.matches("[imsq]*")) {
       throw bad("the flags are i, m, s and q");
@@ -105,9 +123,9 @@ final class Regexes {
         (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0)
             | (flags.contains("m") ? Pattern.MULTILINE : 0);
     try {
-      return Pattern.compile(
+      return new Regex(Pattern.compile(
           flags.contains("q") ? Pattern.quote(written) : toRe2(written, flags.contains("s")),
-          options);
+          options));
     } catch (PatternSyntaxException e) {
       throw bad(
           e.getDescription() + " in the pattern (back-references can't be matched in linear time)");

@@ -1,5 +1,8 @@
 package io.spinecut.query.compile;
 
+import java.util.Objects;
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
@@ -29,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The string functions. Any atom is taken as a string, and an absent one as "". */
 final class StringFunctions {
-  private static final Pattern WHITESPACE = Pattern.compile("[ \t\r\n]+");
   private static final BigDecimal HALF = new BigDecimal("0.5");
   private static final int LONGEST_CHARACTER = 4;
 
@@ -49,8 +51,8 @@ final class StringFunctions {
         0,
         1,
         (context, texts) -> normalized(context, texts.getFirst()));
-    addMapping(library, "upper-case", text -> text.toUpperCase(Locale.ROOT));
-    addMapping(library, "lower-case", text -> text.toLowerCase(Locale.ROOT));
+    addCase(library, "upper-case", TextChanges.UPPER_CASE);
+    addCase(library, "lower-case", TextChanges.LOWER_CASE);
     addSearch(library, "contains", String::contains, Strings::contains, Abridgement.Around::new);
     addSearch(
         library,
@@ -64,9 +66,9 @@ final class StringFunctions {
         String::endsWith,
         Strings::endsWith,
         part -> new Abridgement.Tail(bytes(part)));
-    addPart(library, "substring-before", 2, StringFunctions::before);
-    addPart(library, "substring-after", 2, StringFunctions::after);
-    addPart(library, "translate", 3, StringFunctions::translate);
+    addPart(library, "substring-before", 2, with -> TextChanges.before(with.apply(1)));
+    addPart(library, "substring-after", 2, with -> TextChanges.after(with.apply(1)));
+    addPart(library, "translate", 3, with -> TextChanges.translate(with.apply(1), with.apply(2)));
     library.addOfAtoms("substring", 2, 3, StringFunctions::substring);
     add(library, "concat", 2, Integer.MAX_VALUE, StringFunctions::concatenate);
     library.add("string-join", 1, 2, StringFunctions::join);
@@ -90,27 +92,21 @@ final class StringFunctions {
         name, fewest, most, (context, atoms) -> Textual.of(body.apply(context, texts(atoms))));
   }
 
-  private static void addMapping(Library library, String name, UnaryOperator<String> body) {
-    add(library, name, 1, 1, (context, texts) -> map(context, name, texts.getFirst(), 1, body));
+  private static void addCase(Library library, String name, TextChange body) {
+    add(library, name, 1, 1, (context, texts) ->
+        texts.getFirst() instanceof Text.StringValue value
+            ? new Text.Cased(value, name, body)
+            : map(context, name, texts.getFirst(), 1, body));
   }
 
   /** A function of one string, which makes it at most {@code growth} times as long. */
-  static Text map(
-      Context context, String name, Text text, long growth, UnaryOperator<String> body) {
+  static Text map(Context context, String name, Text text, long growth, TextChange body) {
     String literal = text.literal();
     if (growth == 1 && literal != null) {
       return Text.of(body.apply(literal));
     }
-    UnaryOperator<String> guarded =
-        value -> {
-          Heap.expect(Texts.BYTES_PER_CHARACTER * growth * value.length());
-          return body.apply(value);
-        };
     return new Text.Column(
-        Strings.map(name, text.whole(context), guarded),
-        Mask.NONE,
-        growth * text.column().growth(),
-        null);
+        Strings.map(name, text.whole(context), body), Mask.NONE, growth * text.column().growth(), null);
   }
 
   /** A search for a literal needs only an abridgement of the text, and so has no limit on it. */
@@ -139,13 +135,13 @@ final class StringFunctions {
           return Truth.of(
               Mask.of(
                   onColumns.apply(
-                      text.abridged(context, abridgement.apply(wanted)), part.whole(context))));
+                      text.against(context, abridgement.apply(wanted), wanted), part.whole(context))));
         });
   }
 
-  /** A function whose result has no more characters than its first argument. */
+  /** A function whose result has no more characters than its first argument, given the others. */
   private static void addPart(
-      Library library, String name, int arity, Function<IntFunction<String>, String> body) {
+      Library library, String name, int arity, Function<IntFunction<String>, TextChange> body) {
     add(
         library,
         name,
@@ -155,8 +151,13 @@ final class StringFunctions {
           if ("".equals(texts.getFirst().literal())) {
             return texts.getFirst();
           }
+          List<String> literals = texts.stream().skip(1).map(Text::literal).filter(Objects::nonNull).toList();
+          if (literals.size() == arity - 1) {
+            String identity = name + " " + literals.getFirst().length() + " " + String.join(" ", literals);
+            return map(context, identity, texts.getFirst(), 1, body.apply(at -> literals.get(at - 1)));
+          }
           var columns = texts.stream().map(text -> text.whole(context)).toList();
-          var part = RowFunctions.text(name, columns, row -> body.apply(row::text));
+          var part = RowFunctions.text(name, columns, row -> body.apply(row::text).apply(row.text(0)));
           return new Text.Column(part, Mask.NONE, texts.getFirst().column().growth(), null);
         });
   }
@@ -168,40 +169,7 @@ final class StringFunctions {
   static Text normalized(Context context, Text text) {
     return text instanceof Text.StringValue value
         ? new Text.Normalized(value)
-        : map(context, "normalize-space", text, 1, StringFunctions::normalizeSpace);
-  }
-
-  static String normalizeSpace(String text) {
-    return WHITESPACE
-        .splitAsStream(text)
-        .filter(word -> !word.isEmpty())
-        .collect(Collectors.joining(" "));
-  }
-
-  private static String before(IntFunction<String> arguments) {
-    String text = arguments.apply(0);
-    return text.substring(0, Math.max(0, text.indexOf(arguments.apply(1))));
-  }
-
-  private static String after(IntFunction<String> arguments) {
-    String text = arguments.apply(0);
-    String part = arguments.apply(1);
-    int at = text.indexOf(part);
-    return at < 0 ? "" : text.substring(at + part.length());
-  }
-
-  private static String translate(IntFunction<String> arguments) {
-    String from = arguments.apply(1);
-    int[] to = arguments.apply(2).codePoints().toArray();
-    StringBuilder result = new StringBuilder();
-    for (int character : arguments.apply(0).codePoints().toArray()) {
-      int at = from.indexOf(character);
-      int index = at < 0 ? -1 : from.codePointCount(0, at);
-      if (index < to.length) {
-        result.appendCodePoint(index < 0 ? character : to[index]);
-      }
-    }
-    return result.toString();
+        : map(context, "normalize-space", text, 1, TextChanges.NORMALIZE_SPACE);
   }
 
   private static Atom substring(Context context, List<Atom> atoms) {
@@ -211,23 +179,27 @@ final class StringFunctions {
       context.check(bound.present().not(), "TYPE_ERROR", "substring needs a number but found none");
       bounds.add(Atoms.operand(context, bound).amounts());
     }
-    BigDecimal end = bounds.size() == 2 ? bounds.getFirst().plus(bounds.getLast()).literal() : null;
-    Operator<Texts> source;
-    if (end != null
-        && end.abs().compareTo(BigDecimal.valueOf(Text.MAX_BYTES / LONGEST_CHARACTER)) < 0) {
-      var head = new Abridgement.Head(LONGEST_CHARACTER * (Math.abs(end.intValue()) + 1));
-      source = Abridging.apply(head, text.abridged(context, head));
-    } else {
-      source = text.whole(context);
-    }
-    List<Operator<?>> arguments = new ArrayList<>(List.of(source));
-    bounds.forEach(bound -> arguments.add(bound.operator()));
     boolean toEnd = bounds.size() == 1;
-    var part =
-        RowFunctions.text(
-            "substring",
-            arguments,
-            row -> substring(row.text(0), row.number(1), toEnd, toEnd ? null : row.number(2)));
+    BigDecimal start = bounds.getFirst().literal();
+    BigDecimal length = bounds.getLast().literal();
+    Operator<Texts> part;
+    if (start != null && length != null) {
+      int from = offset(rounded(start));
+      int to = toEnd ? Integer.MAX_VALUE : end(start, length);
+      Operator<Texts> source =
+          to < Text.MAX_BYTES / LONGEST_CHARACTER
+              ? text.abridged(context, new Abridgement.Head(LONGEST_CHARACTER * (to + 1)))
+              : text.whole(context);
+      part = Strings.map("characters " + from + " to " + to, source, TextChanges.between(from, to));
+    } else {
+      List<Operator<?>> arguments = new ArrayList<>(List.of(text.whole(context)));
+      bounds.forEach(bound -> arguments.add(bound.operator()));
+      part =
+          RowFunctions.text(
+              "substring",
+              arguments,
+              row -> substring(row.text(0), row.number(1), toEnd, toEnd ? null : row.number(2)));
+    }
     return Textual.of(new Text.Column(part, Mask.NONE, text.column().growth(), null));
   }
 
@@ -236,20 +208,21 @@ final class StringFunctions {
     if (start == null || (length == null && !toEnd)) {
       return "";
     }
-    int size = text.codePointCount(0, text.length());
-    int from = offset(rounded(start), size);
-    int to =
-        length == null ? size : Math.max(from, offset(rounded(start).add(rounded(length)), size));
-    return text.substring(text.offsetByCodePoints(0, from), text.offsetByCodePoints(0, to));
+    int to = length == null ? Integer.MAX_VALUE : end(start, length);
+    return TextChanges.between(offset(rounded(start)), to).apply(text);
+  }
+
+  private static int end(BigDecimal start, BigDecimal length) {
+    return Math.max(offset(rounded(start)), offset(rounded(start).add(rounded(length))));
   }
 
   private static BigDecimal rounded(BigDecimal number) {
     return number.add(HALF).setScale(0, RoundingMode.FLOOR);
   }
 
-  /** How many of the characters come before a position. */
-  private static int offset(BigDecimal position, int size) {
-    return position.max(BigDecimal.ONE).min(BigDecimal.valueOf(size + 1L)).intValue() - 1;
+  /** How many characters come before a position. */
+  private static int offset(BigDecimal position) {
+    return position.max(BigDecimal.ONE).min(BigDecimal.valueOf(Integer.MAX_VALUE)).intValue() - 1;
   }
 
   private static Text concatenate(Context context, List<Text> texts) {

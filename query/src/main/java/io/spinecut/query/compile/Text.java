@@ -1,5 +1,10 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.operator.Logic;
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.regex.Regex;
+import java.util.function.UnaryOperator;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.Abridgement;
@@ -51,11 +56,26 @@ sealed interface Text {
     context.check(
         column.tooLong,
         "STRING_TOO_LONG",
-        "a string value of more than "
-            + MAX_BYTES
-            + " bytes can only be measured, or compared with or searched for a literal; use a node"
-            + " further down");
+        ("a string value can't be used whole if it has more than " + MAX_BYTES + " bytes, or if the")
+            + (" same text would be read for more than " + StringValues.MAX_READS + " elements above it.")
+            + " Use a node further down, or only measure the value, compare it with a literal, or"
+            + " search it with contains or matches");
     return column.operator;
+  }
+
+  /** The same string, for a use that reads it only on the rows of one page. */
+  default Text forShowing() {
+    return this;
+  }
+
+  /** Like {@link #abridged}, for a test that looks only for the characters of a literal. */
+  default Operator<Texts> against(Context context, Abridgement abridgement, String literal) {
+    return abridged(context, abridgement);
+  }
+
+  /** The rows on which a pattern has a match. */
+  default Mask matches(Context context, Regex regex) {
+    return Mask.of(Strings.test("matches " + regex, whole(context), regex));
   }
 
   /** A string that can't be told from this one by a test that the abridgement suits. */
@@ -193,12 +213,31 @@ sealed interface Text {
 
     @Override
     public Column column() {
+      return isStored() ? forShowing() : within(StringValues.overlapping(wanted.labels().toTest(), wanted.operator()));
+    }
+
+    @Override
+    public Column forShowing() {
+      return within(Mask.NONE.operator());
+    }
+
+    private Column within(Operator<long[]> refused) {
       Operator<Texts> start = abridged(new Abridgement.Head(MAX_BYTES + 1));
       if (isStored()) {
         return Text.of(start).column();
       }
-      Operator<long[]> tooLong = Strings.test("too long", start, text -> text.length() > MAX_BYTES);
+      Operator<long[]> tooLong =
+          Logic.or(refused, Strings.test("too long", start, text -> text.length() > MAX_BYTES));
       return new Column(Strings.choose(tooLong, Strings.EMPTY, start), Mask.of(tooLong), 1, null);
+    }
+
+    @Override
+    public Mask matches(Context context, Regex regex) {
+      return regex.hasSmallEffects() ? matches(UnaryOperator.identity(), regex) : Text.super.matches(context, regex);
+    }
+
+    private Mask matches(UnaryOperator<Operator<Texts>> change, Regex regex) {
+      return Mask.of(StringValues.matching(wanted.labels().toTest(), wanted.operator(), change, regex, profile));
     }
 
     @Override
@@ -223,13 +262,48 @@ sealed interface Text {
     }
   }
 
+  /**
+   * A string value in one case. A test changes each stored value once, and not once for each
+   * element above it, unless it could tell the difference: whether a capital sigma becomes a final
+   * one depends on its neighbours.
+   */
+  record Cased(StringValue source, String name, TextChange body) implements Text {
+    private static final char SIGMA = 'σ';
+    private static final char FINAL_SIGMA = 'ς';
+
+    private Operator<Texts> change(Operator<Texts> text) {
+      return Strings.map(name, text, body);
+    }
+
+    @Override
+    public Operator<Texts> against(Context context, Abridgement abridgement, String literal) {
+      Mask wanted = source.wanted;
+      return literal.chars().anyMatch(it -> it == SIGMA || it == FINAL_SIGMA)
+          ? whole(context)
+          : StringValues.of(wanted.labels().toTest(), wanted.operator(), this::change, abridgement, source.profile);
+    }
+
+    @Override
+    public Mask matches(Context context, Regex regex) {
+      return !regex.hasSmallEffects() || regex.tellsApart(SIGMA, FINAL_SIGMA)
+          ? Text.super.matches(context, regex)
+          : source.matches(this::change, regex);
+    }
+
+    @Override
+    public Column column() {
+      Column whole = source.column();
+      return new Column(change(whole.operator), whole.tooLong, 1, null);
+    }
+  }
+
   /** A string value with its whitespace normalized, which may be short when the value is not. */
   record Normalized(StringValue source) implements Text {
     /** Room for a space at each end and for a character that is cut in two. */
     private static final int SLACK = 6;
 
     static Operator<Texts> normalize(Operator<Texts> text) {
-      return Strings.map("normalize-space", text, StringFunctions::normalizeSpace);
+      return Strings.map("normalize-space", text, TextChanges.NORMALIZE_SPACE);
     }
 
     private Operator<Texts> start(int bytes) {

@@ -1,5 +1,13 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.WordTest;
+import java.util.function.Predicate;
+import io.spinecut.query.kernel.Needle;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.regex.Searcher;
+import io.spinecut.query.regex.Regex;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import io.spinecut.query.compile.Atom.Textual;
@@ -15,14 +23,14 @@ import java.util.List;
  * What {@code tokenize} gives: the parts of each row's string. They have no rows of their own, so
  * they can be counted, compared and taken by position, but not visited one by one.
  */
-record Words(Textual source, Pattern separator) implements Value {
+record Words(Textual source, Regex separator) implements Value {
   private static final Pattern SPACE = Pattern.compile(" ");
 
   static Value tokenize(Context context, List<Value> arguments) {
     List<Text> texts =
         arguments.stream().map(value -> Atoms.text(Sequences.single(context, value))).toList();
     return texts.size() == 1
-        ? new Words(Textual.of(StringFunctions.normalized(context, texts.getFirst())), SPACE)
+        ? new Words(Textual.of(StringFunctions.normalized(context, texts.getFirst())), new Regex(SPACE))
         : new Words(
             Textual.of(texts.getFirst()), Regexes.separator(texts.subList(1, texts.size())));
   }
@@ -51,26 +59,19 @@ record Words(Textual source, Pattern separator) implements Value {
   Amounts count(Context context) {
     Text text = Atoms.text(source);
     return Amounts.everywhere(
-        RowFunctions.number(
-            name("count"),
+        Strings.count(name("count"),
             (text.isConstant() ? Mask.ALL : context.candidates()).operator(),
-            List.of(text.whole(context)),
-            row -> BigDecimal.valueOf(split(row.text(0)).size())));
+            text.whole(context), this::count));
   }
 
   /** The part at a range's one position. */
   Atom at(Context context, PositionRange position) {
     Text text = Atoms.text(source);
     var part =
-        RowFunctions.text(
+        Strings.map(
             name((position.fromEnd() ? "last " : "first ") + position.low()),
-            List.of(text.whole(context)),
-            row -> {
-              List<String> parts = split(row.text(0));
-              return parts.size() < position.low()
-                  ? ""
-                  : (position.fromEnd() ? parts.reversed() : parts).get(position.low() - 1);
-            });
+            text.whole(context),
+            value -> select(value, position.fromEnd() ? count(value) - position.low() : position.low() - 1));
     return new Textual(
         new Text.Column(part, Mask.NONE, text.column().growth(), null),
         count(context).compare(Relation.GREATER_OR_EQUAL, Amounts.of(position.low())),
@@ -90,35 +91,66 @@ record Words(Textual source, Pattern separator) implements Value {
     }
     Atom other = Sequences.anyOne(context, others).here();
     Comparisons.requireSameType(source, other);
-    var holds =
-        RowFunctions.test(
-            name(relation.name()),
-            List.of(Atoms.text(source).whole(context), Atoms.text(other).whole(context)),
-            row -> {
-              String text = row.text(0);
-              if (relation == Relation.EQUAL && !text.contains(row.text(1))) {
-                return false;
-              }
-              Slice value = Slice.of(row.text(1));
-              return split(text).stream()
-                  .anyMatch(part -> relation.holds(Utf8.compare(Slice.of(part), value)));
-            });
+    Operator<Texts> text = Atoms.text(source).whole(context);
+    String literal = Atoms.text(other).literal();
+    Operator<long[]> holds =
+        literal != null
+            ? Strings.test(name(relation + " " + literal.length() + " " + literal), text, hasPart(relation, Slice.of(literal)))
+            : RowFunctions.test(
+                name(relation.name()),
+                List.of(text, Atoms.text(other).whole(context)),
+                row -> hasPart(relation, row.bytes(1)).test(row.bytes(0)));
     return other.present().and(Mask.of(holds));
   }
 
-  private String name(String use) {
-    return "tokenize " + use + " by " + Regexes.identify(separator);
+  private Predicate<Slice> hasPart(Relation relation, Slice value) {
+    List<Needle> words = relation == Relation.EQUAL && value.length() > 0 ? List.of(new Needle(value)) : List.of();
+    return new WordTest() {
+      @Override
+      public List<Needle> words() {
+        return words;
+      }
+
+      @Override
+      public boolean test(Slice text) {
+        return (words.isEmpty() || words.getFirst().isIn(text))
+            && findPart(text, new Slice(), (_, part) -> relation.holds(Utf8.compare(part, value)));
+      }
+    };
   }
 
-  private List<String> split(String text) {
-    List<String> parts = new ArrayList<>();
-    int start = 0;
-    for (Matcher match = separator.matcher(text); match.find(); start = match.end()) {
-      parts.add(text.substring(start, match.start()));
+  private String name(String use) {
+    return "tokenize " + use + " by " + separator;
+  }
+
+  private int count(Slice text) {
+    return text.length() == 0 ? 0 : separator.searcher().count(text) + 1;
+  }
+
+  /** Narrows the text to the part with an index, or to nothing. */
+  private void select(Slice text, int wanted) {
+    Slice part = new Slice();
+    if (!findPart(text, part, (index, _) -> index == wanted)) {
+      part.clear();
     }
-    if (!text.isEmpty()) {
-      parts.add(text.substring(start));
+    text.set(part.bytes(), part.start(), part.end());
+  }
+
+  /** A test of a part, given how many come before it. */
+  private interface PartTest {
+    boolean passes(int index, Slice part);
+  }
+
+  /** Points {@code part} at the first one that passes, if any does. */
+  private boolean findPart(Slice text, Slice part, PartTest test) {
+    Searcher searcher = separator.searcher();
+    boolean more = text.length() > 0;
+    for (int index = 0, start = text.start(); more; index++, start = searcher.matchEnd()) {
+      more = searcher.find(text, start);
+      if (test.passes(index, part.set(text.bytes(), start, more ? searcher.matchStart() : text.end()))) {
+        return true;
+      }
     }
-    return parts;
+    return false;
   }
 }

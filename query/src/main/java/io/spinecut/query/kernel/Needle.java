@@ -1,72 +1,113 @@
 package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.WordTest;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.List;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
-/**
- * A substring search that compares a vector of first and last bytes at a time. It remembers how far
- * it has looked in the latest array, so the string values of nested elements, which are overlapping
- * slices of one array, are searched once in all. For one thread and one tile.
- */
-public final class Needle implements Predicate<Slice> {
+/** A substring search that compares a vector of first, middle and last bytes at a time. */
+public final class Needle implements WordTest.Word {
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+  private static final byte CASE_BIT = 0x20;
 
   private final byte[] part;
-  private byte[] searched = {};
-
-  /** No occurrence starts in {@code searched} from here up to {@link #clearTo}. */
-  private int clearFrom;
-
-  private int clearTo;
+  private final byte ignored;
 
   public Needle(Slice part) {
+    this(part, false);
+  }
+
+  /** With {@code anyCase} it finds ASCII in either case, and a few other strings as well. */
+  public Needle(Slice part, boolean anyCase) {
     this.part = Utf8.copy(part);
+    ignored = anyCase ? CASE_BIT : 0;
+    for (int at = 0; at < this.part.length; at++) {
+      this.part[at] |= ignored;
+    }
+  }
+
+  public boolean isIn(Slice text) {
+    return find(text.bytes(), text.start(), text.end()) >= 0;
   }
 
   @Override
-  public boolean test(Slice text) {
-    if (part.length == 0 || text.length() < part.length) {
-      return part.length == 0;
+  public int find(byte[] bytes, int from, int to) {
+    if (part.length == 0) {
+      return from;
     }
-    if (text.bytes() != searched || text.start() < clearFrom || text.start() > clearTo) {
-      searched = text.bytes();
-      clearFrom = text.start();
-      clearTo = text.start();
-    }
-    int starts = text.end() - part.length + 1;
-    if (clearTo < starts) {
-      clearTo = find(clearTo, starts);
-    }
-    return clearTo < starts;
-  }
-
-  /** The first start of an occurrence from {@code from} up to {@code to}, or else {@code to}. */
-  private int find(int from, int to) {
     int last = part.length - 1;
+    int middle = last / 2;
+    int starts = to - last;
     int at = from;
-    for (; at < to && at + last + BYTES.length() <= searched.length; at += BYTES.length()) {
-      long candidates =
-          ByteVector.fromArray(BYTES, searched, at)
-              .eq(part[0])
-              .and(ByteVector.fromArray(BYTES, searched, at + last).eq(part[last]))
-              .toLong();
-      for (; candidates != 0; candidates &= candidates - 1) {
+    for (; at < starts && at + last + BYTES.length() <= bytes.length; at += BYTES.length()) {
+      VectorMask<Byte> alike =
+          equal(bytes, at, 0).and(equal(bytes, at, middle)).and(equal(bytes, at, last));
+      for (long candidates = alike.toLong(); candidates != 0; candidates &= candidates - 1) {
         int start = at + Long.numberOfTrailingZeros(candidates);
-        if (start >= to || occursAt(start)) {
-          return Math.min(start, to);
+        if (start >= starts || occursAt(bytes, start)) {
+          return start < starts ? start : -1;
         }
       }
     }
-    while (at < to && !(searched[at] == part[0] && occursAt(at))) {
+    while (at < starts && !((bytes[at] | ignored) == part[0] && occursAt(bytes, at))) {
       at++;
     }
-    return Math.min(at, to);
+    return at < starts ? at : -1;
   }
 
-  private boolean occursAt(int start) {
-    return Arrays.equals(searched, start, start + part.length, part, 0, part.length);
+  private VectorMask<Byte> equal(byte[] bytes, int start, int offset) {
+    return ByteVector.fromArray(BYTES, bytes, start + offset).or(ignored).eq(part[offset]);
+  }
+
+  private boolean occursAt(byte[] bytes, int start) {
+    if (ignored == 0) {
+      return Arrays.equals(bytes, start, start + part.length, part, 0, part.length);
+    }
+    int same = 0;
+    while (same < part.length && (bytes[start + same] | ignored) == part[same]) {
+      same++;
+    }
+    return same == part.length;
+  }
+
+  /**
+   * A test for one thread and one tile. It remembers how far it has looked in the latest array, so
+   * the values of nested elements, which are overlapping slices of one array, are searched once.
+   */
+  public WordTest test() {
+    return new WordTest() {
+      private byte[] searched = {};
+
+      /** No occurrence starts in {@code searched} from here up to {@code clearTo}. */
+      private int clearFrom;
+
+      private int clearTo;
+
+      @Override
+      public List<Needle> words() {
+        return part.length == 0 ? List.of() : List.of(Needle.this);
+      }
+
+      @Override
+      public boolean test(Slice text) {
+        if (part.length == 0 || text.length() < part.length) {
+          return part.length == 0;
+        }
+        if (text.bytes() != searched || text.start() < clearFrom || text.start() > clearTo) {
+          searched = text.bytes();
+          clearFrom = text.start();
+          clearTo = text.start();
+        }
+        int starts = text.end() - part.length + 1;
+        if (clearTo < starts) {
+          int found = find(searched, clearTo, text.end());
+          clearTo = found < 0 ? starts : found;
+        }
+        return clearTo < starts;
+      }
+    };
   }
 }

@@ -1,11 +1,18 @@
 package io.spinecut.query.kernel;
 
+import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.ByteVector;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
 
 /** Small operations on slices of UTF-8. */
 public final class Utf8 {
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+
+  /** As signed bytes, only those that continue a character are less. */
+  private static final byte FIRST_LEAD = (byte) 0xc0;
+
   private Utf8() {}
 
   /** Byte order, which for UTF-8 is code point order. */
@@ -28,10 +35,42 @@ public final class Utf8 {
 
   public static int codePoints(byte[] bytes, int start, int end) {
     int continuations = 0;
-    for (int at = start; at < end; at++) {
-      continuations += (bytes[at] + 64) >>> 31;
+    int at = start;
+    for (; at < end && at + BYTES.length() <= bytes.length; at += BYTES.length()) {
+      long found = ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).toLong();
+      continuations += Long.bitCount(found << Math.max(0, Long.SIZE - (end - at)));
+    }
+    for (; at < end; at++) {
+      continuations += bytes[at] < FIRST_LEAD ? 1 : 0;
     }
     return end - start - continuations;
+  }
+
+  /** The bytes in the character that starts with this one. */
+  public static int width(byte lead) {
+    return lead >= 0 ? 1 : Integer.numberOfLeadingZeros(~lead << 24);
+  }
+
+  /** The well-formed character that starts here. */
+  public static int characterAt(byte[] bytes, int at) {
+    if (bytes[at] >= 0) {
+      return bytes[at];
+    }
+    int width = width(bytes[at]);
+    int character = bytes[at] & (0x7f >> width);
+    for (int next = at + 1; next < at + width; next++) {
+      character = character << 6 | (bytes[next] & 0x3f);
+    }
+    return character;
+  }
+
+  /** Where the character that ends here starts. */
+  public static int startBefore(byte[] bytes, int end) {
+    int at = end - 1;
+    while (bytes[at] < FIRST_LEAD) {
+      at--;
+    }
+    return at;
   }
 
   public static byte[] copy(Slice text) {

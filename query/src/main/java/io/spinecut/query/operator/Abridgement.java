@@ -40,7 +40,7 @@ public sealed interface Abridgement {
     @Override
     public byte[] abridge(Slice text) {
       byte[] needle = part.getBytes(StandardCharsets.UTF_8);
-      if (new Needle(Utf8.view(needle)).test(text)) {
+      if (new Needle(Utf8.view(needle)).isIn(text)) {
         return needle;
       }
       if (text.length() <= 2 * needle.length + 1) {

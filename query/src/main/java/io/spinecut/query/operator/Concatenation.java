@@ -20,63 +20,32 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * For each wanted row, the values of its descendants joined in document order. A summary is the
- * abridged text on each side of the hole. Text with no wanted ancestor is never read.
- */
-final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
-  record Summary(boolean hasHole, byte[] before, byte[] after) {}
-
+/** For each wanted row, the values of its descendants joined. A summary abridges them. */
+final class Concatenation extends TextScan<byte[], Texts> {
   private static final byte[] NOTHING = {};
-  private static final Summary EMPTY = new Summary(false, NOTHING, NOTHING);
-  private static final Summary HOLE = new Summary(true, NOTHING, NOTHING);
 
   private final Abridgement abridgement;
-  private final Operator<long[]> holders;
-  private final Operator<Texts> values;
-  private final Operator<long[]> covered;
 
-  Concatenation(LabelTest holders, Operator<long[]> wanted, Abridgement abridgement) {
-    this(
-        Nodes.labelled(holders),
-        Nodes.ownValue(holders),
-        Scans.any(Axis.ANCESTOR, wanted),
-        abridgement);
-  }
-
-  private Concatenation(
-      Operator<long[]> holders,
-      Operator<Texts> values,
-      Operator<long[]> covered,
-      Abridgement abridgement) {
-    super("string value", List.of(abridgement), List.of(holders, values, covered));
+  Concatenation(Source source, Abridgement abridgement) {
+    super("string value", abridgement, source, NOTHING);
     this.abridgement = abridgement;
-    this.holders = holders;
-    this.values = values;
-    this.covered = covered;
   }
 
   @Override
-  public Summary summarize(Frame frame) {
-    int hole = frame.shape().hole();
-    // The first real row is a root, so it is covered exactly when a wanted row lies above the tile.
-    int root = frame.scratch().next(frame.real(), 0);
-    if (root < 0 || !Bits.get(frame.get(covered), root)) {
-      return hole < 0 ? EMPTY : HOLE;
-    }
-    Joined joined = join(frame, NOTHING);
-    int rows = frame.scratch().rows();
-    int split = hole < 0 ? rows : hole;
-    return new Summary(
-        hole >= 0,
-        abridgement.abridge(joined.slice(0, split, new Slice())),
-        hole < 0 ? NOTHING : abridgement.abridge(joined.slice(split, rows, new Slice())));
+  byte[] summarizeText(Frame frame, long[] rows) {
+    long enough = abridgement instanceof Abridgement.Head(int bytes) ? bytes : Long.MAX_VALUE;
+    Joined joined = join(frame, rows, NOTHING, enough);
+    return abridgement.abridge(joined.slice(0, frame.scratch().rows(), new Slice()));
   }
 
   @Override
   public Texts evaluate(Frame frame) {
-    Joined joined = join(frame, frame.boundary(this).inside().before);
     Shape shape = frame.shape();
+    long[] rows = textRows(frame);
+    if (shape.hole() >= 0) {
+      Bits.set(rows, shape.hole());
+    }
+    Joined joined = join(frame, rows, frame.boundary(this).inside().before(), Long.MAX_VALUE);
     return Texts.of(
         frame.scratch(), (row, into) -> joined.slice(row, shape.ends()[row], into), false);
   }
@@ -88,23 +57,19 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
     }
   }
 
-  private Joined join(Frame frame, byte[] inHole) {
+  /** Stops reading once it has {@code enough} bytes. */
+  private Joined join(Frame frame, long[] rows, byte[] inHole, long enough) {
     Scratch scratch = frame.scratch();
-    long[] rows = frame.among(frame.get(covered), holders);
     int[] starts = scratch.ints();
     int hole = frame.shape().hole();
-    Texts texts = frame.get(values);
-    Bits.and(rows, ((StoredTexts) texts).present(), rows, scratch.rows());
-    if (hole >= 0) {
-      Bits.set(rows, hole);
-    }
+    Texts texts = frame.get(source.values());
     byte[] bytes = NOTHING;
     int length = 0;
     int filled = 0;
     int afterHole = 0;
     boolean squeezes = abridgement instanceof Abridgement.Squeezed;
     Slice value = new Slice();
-    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+    for (int row = scratch.next(rows, 0); row >= 0 && length < enough; row = scratch.next(rows, row + 1)) {
       Arrays.fill(starts, filled, row + 1, length);
       filled = row + 1;
       if (row == hole) {
@@ -131,7 +96,8 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
     return new Joined(bytes, starts);
   }
 
-  private byte[] append(byte[] left, byte[] right) {
+  @Override
+ byte[] append(byte[] left, byte[] right) {
     if (left.length == 0 || right.length == 0) {
       return left.length == 0 ? right : left;
     }
@@ -145,52 +111,12 @@ final class Concatenation extends Homomorphism<Concatenation.Summary, Texts> {
   }
 
   @Override
-  public Summary empty() {
-    return EMPTY;
+  void writeText(byte[] text, DataOutput out) throws IOException {
+    Wire.writeBytes(out, text);
   }
 
   @Override
-  public Summary hole() {
-    return HOLE;
-  }
-
-  @Override
-  public Summary beside(Summary left, Summary right) {
-    return left.hasHole
-        ? new Summary(true, left.before, append(left.after, right.before))
-        : new Summary(right.hasHole, append(left.before, right.before), right.after);
-  }
-
-  @Override
-  public Summary nest(Summary outer, Summary inner) {
-    if (!outer.hasHole) {
-      return outer;
-    }
-    byte[] before = append(outer.before, inner.before);
-    return inner.hasHole
-        ? new Summary(true, before, append(inner.after, outer.after))
-        : new Summary(false, append(before, outer.after), NOTHING);
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return false;
-  }
-
-  @Override
-  public boolean looksInside() {
-    return true;
-  }
-
-  @Override
-  public void write(Summary summary, DataOutput out) throws IOException {
-    out.writeBoolean(summary.hasHole);
-    Wire.writeBytes(out, summary.before);
-    Wire.writeBytes(out, summary.after);
-  }
-
-  @Override
-  public Summary read(DataInput in) throws IOException {
-    return new Summary(in.readBoolean(), Wire.readBytes(in), Wire.readBytes(in));
+  byte[] readText(DataInput in) throws IOException {
+    return Wire.readBytes(in);
   }
 }

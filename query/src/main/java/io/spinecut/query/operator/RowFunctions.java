@@ -1,5 +1,7 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.tree.Slice;
+import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
@@ -57,7 +59,13 @@ public final class RowFunctions {
       String text = ((Texts) column(argument)).get(row);
       characters += text.length();
       Heap.expect(
-          Texts.BYTES_PER_CHARACTER * text.length(), Texts.BYTES_PER_CHARACTER * characters);
+          TextChanges.BYTES_PER_CHARACTER * text.length(), TextChanges.BYTES_PER_CHARACTER * characters);
+      return text;
+    }
+
+    public Slice bytes(int argument) {
+      Slice text = new Slice();
+      ((Texts) column(argument)).read(row, text);
       return text;
     }
 

@@ -1,5 +1,10 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.regex.Regex;
+import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.math.BigDecimal;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
@@ -10,6 +15,14 @@ import io.spinecut.tree.Profile;
 
 /** The string values of nodes, which for an element may span any number of pieces. */
 public final class StringValues {
+  /** How often, on average, a character may be read for the whole values of elements above it. */
+  public static final int MAX_READS = 16;
+
+  /** What doesn't count toward that: so much in all, and so much for each element. */
+  private static final int FREE_CHARACTERS = 256_000_000;
+
+  private static final int FREE_CHARACTERS_EACH = 64;
+
   private static final LabelTest TEXT_HOLDERS =
       LabelTest.of(NodeKind.ELEMENT, NodeKind.TEXT, NodeKind.TEXT_FRAGMENT);
   private static final LabelTest NOTE_HOLDERS = LabelTest.of(NodeKind.NOTE_FRAGMENT);
@@ -26,21 +39,84 @@ public final class StringValues {
    */
   public static Operator<Texts> of(
       LabelTest test, Operator<long[]> guard, Abridgement abridgement, Profile profile) {
-    Operator<Texts> own = Nodes.ownValue(test);
-    if (!profile.mayHaveChildRows(test)) {
-      return own;
+    return of(test, guard, UnaryOperator.identity(), abridgement, profile);
+  }
+
+  /** The same, as if each stored value had first gone through a function. */
+  public static Operator<Texts> of(
+      LabelTest test,
+      Operator<long[]> guard,
+      UnaryOperator<Operator<Texts>> change,
+      Abridgement abridgement,
+      Profile profile) {
+    return new Gathering(test, guard, change, profile)
+        .of(own -> own, source -> new Concatenation(source, abridgement), Strings::choose);
+  }
+
+  /** Of those rows, the ones whose string value, of any length, has a match. */
+  public static Operator<long[]> matching(
+      LabelTest test,
+      Operator<long[]> guard,
+      UnaryOperator<Operator<Texts>> change,
+      Regex regex,
+      Profile profile) {
+    return new Gathering(test, guard, change, profile)
+        .of(
+            own -> Strings.test("matches " + regex, own, regex),
+            source -> new PatternScan(source, regex),
+            (rows, chosen, others) -> Logic.or(Logic.and(rows, chosen), Logic.and(Logic.not(rows), others)));
+  }
+
+  /** Takes one column on the rows of a mask, and another elsewhere. */
+  private interface Choice<C> {
+    Operator<C> of(Operator<long[]> rows, Operator<C> chosen, Operator<C> others);
+  }
+
+  private record Gathering(
+      LabelTest test, Operator<long[]> guard, UnaryOperator<Operator<Texts>> change, Profile profile) {
+    <C> Operator<C> of(
+        Function<Operator<Texts>, Operator<C>> ofLeaves,
+        Function<TextScan.Source, Operator<C>> ofParents,
+        Choice<C> choice) {
+      Operator<C> own = ofLeaves.apply(change.apply(Nodes.ownValue(test)));
+      if (!profile.mayHaveChildRows(test)) {
+        return own;
+      }
+      Operator<long[]> wanted = wantedParents(test, guard);
+      Operator<C> below = ofParents.apply(source(TEXT_HOLDERS, wanted));
+      if (hasLongNotes(test, profile)) {
+        Operator<long[]> notes = Nodes.labelled(NOTES);
+        below = choice.of(notes, ofParents.apply(source(NOTE_HOLDERS, Logic.and(notes, wanted))), below);
+      }
+      return choice.of(Nodes.PARENTS, below, own);
     }
-    Operator<long[]> wanted = Logic.and(Nodes.labelled(test), Nodes.PARENTS, guard);
-    Operator<Texts> joined = new Concatenation(TEXT_HOLDERS, wanted, abridgement);
-    if (hasLongNotes(test, profile)) {
-      Operator<long[]> notes = Nodes.labelled(NOTES);
-      joined =
-          Strings.choose(
-              notes,
-              new Concatenation(NOTE_HOLDERS, Logic.and(notes, wanted), abridgement),
-              joined);
+
+    private TextScan.Source source(LabelTest holders, Operator<long[]> wanted) {
+      Operator<Texts> stored = Nodes.ownValue(holders);
+      return new TextScan.Source(
+          Nodes.labelled(holders), stored, change.apply(stored), wanted, Scans.any(Axis.ANCESTOR, wanted));
     }
-    return Strings.choose(Nodes.PARENTS, joined, own);
+  }
+
+  private static Operator<long[]> wantedParents(LabelTest test, Operator<long[]> guard) {
+    return Logic.and(Nodes.labelled(test), Nodes.PARENTS, guard);
+  }
+
+  /**
+   * The rows with child rows, if their string values overlap too much to read each whole, and
+   * otherwise none. The limit is on totals over the document, so it doesn't depend on the cut.
+   */
+  public static Operator<long[]> overlapping(LabelTest test, Operator<long[]> guard) {
+    Operator<long[]> wanted = wantedParents(test, guard);
+    Operator<Numbers> above = Scans.count(Axis.ANCESTOR, wanted);
+    Operator<Numbers> excess =
+        Arithmetic.subtract(above, Arithmetic.constant(BigDecimal.valueOf(MAX_READS)));
+    Operator<Numbers> characters = Totals.sum(Arithmetic.multiply(coveredLengths(TEXT_HOLDERS, wanted), excess));
+    Operator<Numbers> allowed =
+        Arithmetic.add(
+            Arithmetic.multiply(Totals.count(wanted), Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS_EACH))),
+            Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS)));
+    return Logic.and(Arithmetic.compare(characters, Relation.GREATER, allowed), Nodes.PARENTS);
   }
 
   /**
@@ -62,8 +138,12 @@ public final class StringValues {
   }
 
   private static Operator<Numbers> lengthBelow(LabelTest holders, Operator<long[]> wanted) {
+    return Scans.sum(Axis.DESCENDANT, coveredLengths(holders, wanted));
+  }
+
+  private static Operator<Numbers> coveredLengths(LabelTest holders, Operator<long[]> wanted) {
     Operator<long[]> covered = Logic.and(Nodes.labelled(holders), Scans.any(Axis.ANCESTOR, wanted));
-    return Scans.sum(Axis.DESCENDANT, Strings.length(covered, Nodes.ownValue(holders)));
+    return Strings.length(covered, Nodes.ownValue(holders));
   }
 
   private static boolean hasLongNotes(LabelTest test, Profile profile) {

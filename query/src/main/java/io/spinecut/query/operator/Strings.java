@@ -1,5 +1,8 @@
 package io.spinecut.query.operator;
 
+import java.math.BigDecimal;
+import java.util.function.ToIntFunction;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
@@ -70,7 +73,7 @@ public final class Strings {
   }
 
   public static Operator<long[]> contains(Operator<Texts> text, Operator<Texts> part) {
-    return binary("contains", text, part, (a, b) -> new Needle(b).test(a), Needle::new);
+    return binary("contains", text, part, (a, b) -> new Needle(b).isIn(a), b -> new Needle(b).test());
   }
 
   private static Operator<long[]> binary(
@@ -117,15 +120,21 @@ public final class Strings {
   }
 
   /** Any pure function of one string. Tests on the result still use the input's dictionary. */
-  public static Operator<Texts> map(String name, Operator<Texts> text, UnaryOperator<String> body) {
+  public static Operator<Texts> map(String name, Operator<Texts> text, TextChange body) {
     return Operator.local(name, List.of("map"), List.of(text), frame -> frame.get(text).map(body));
   }
 
   /** The number of code points, valid on the rows of the guard. */
   public static Operator<Numbers> length(Operator<long[]> guard, Operator<Texts> text) {
+    return count("string-length", guard, text, Utf8::codePoints);
+  }
+
+  /** Any pure count of something in one string, valid on the rows of the guard. */
+  public static Operator<Numbers> count(
+      String name, Operator<long[]> guard, Operator<Texts> text, ToIntFunction<Slice> body) {
     return Operator.local(
-        "string-length",
-        List.of(),
+        name,
+        List.of("count"),
         List.of(guard, text),
         frame -> {
           Scratch scratch = frame.scratch();
@@ -134,15 +143,20 @@ public final class Strings {
             return Numbers.none(scratch);
           }
           Texts texts = frame.get(text);
-          long[] lengths = scratch.longs();
-          long longest = 0;
+          if (texts.isConstant()) {
+            Slice only = new Slice();
+            texts.read(0, only);
+            return Numbers.constant(scratch, BigDecimal.valueOf(body.applyAsInt(only))).where(rows);
+          }
+          long[] counts = scratch.longs();
+ long most = 0;
           Slice slice = new Slice();
           for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
             texts.read(row, slice);
-            lengths[row] = Utf8.codePoints(slice);
-            longest = Math.max(longest, lengths[row]);
+            counts[row] = body.applyAsInt(slice);
+ most = Math.max(most, counts[row]);
           }
-          return Narrow.of(scratch, rows, lengths, 0, longest);
+          return Narrow.of(scratch, rows, counts, 0, most);
         });
   }
 

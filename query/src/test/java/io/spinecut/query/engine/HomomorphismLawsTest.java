@@ -40,6 +40,7 @@ class HomomorphismLawsTest {
           "max(//*/count(.//a//b))",
           "count(//*[contains(., 'xyx')])",
           "count(//*[starts-with(., 'xy')])",
+          "count(//*[matches(., '^x.*y x|yx$')])",
           "count(//*[ends-with(., 'yx')])",
           "count(//*[normalize-space(.) = 'x y'])",
           fold("$n/@w + max((0, $n/*/local:f(.)))"),

@@ -67,7 +67,7 @@ class LanesTest {
       String text = letters(random.nextInt(400));
       String part = letters(random.nextInt(9));
       byte[] bytes = Slice.of(text).bytes();
-      Needle needle = new Needle(Slice.of(part));
+      var needle = new Needle(Slice.of(part)).test();
       for (int probe = 0; probe < 40; probe++) {
         int start = random.nextInt(text.length() + 1);
         int end = random.nextInt(start, text.length() + 1);

@@ -1,0 +1,174 @@
+package io.spinecut.query.kernel;
+
+import java.util.Arrays;
+import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.Slice;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The string functions, on UTF-8. Most have a way for ASCII that never makes a Java string. */
+public final class TextChanges {
+  public static final TextChange LOWER_CASE = text -> changeCase(text, 'A');
+  public static final TextChange UPPER_CASE = text -> changeCase(text, 'a');
+  public static final TextChange NORMALIZE_SPACE = TextChanges::normalizeSpace;
+
+  /** What making a string may take for each character: a builder, its copies, and the UTF-8. */
+  public static final long BYTES_PER_CHARACTER = 12;
+
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+  private static final int LETTERS = 26;
+  private static final byte CASE_BIT = 0x20;
+  private static final int DELETED = -1;
+
+  private TextChanges() {}
+
+  /** Applies a function of Java strings, which makes them at most {@code growth} times as long. */
+  public static void viaString(Slice text, long growth, UnaryOperator<String> function) {
+    Heap.expect(BYTES_PER_CHARACTER * growth * text.length());
+    byte[] result = function.apply(text.toString()).getBytes(StandardCharsets.UTF_8);
+    text.set(result, 0, result.length);
+  }
+
+  /** Moves the text to a new array, which has room for the last vector. */
+  private static byte[] detach(Slice text) {
+    Heap.expect(text.length());
+    byte[] copy = new byte[text.length() + 2 * BYTES.length()];
+    System.arraycopy(text.bytes(), text.start(), copy, 0, text.length());
+    text.set(copy, 0, text.length());
+    return copy;
+  }
+
+  private static void changeCase(Slice text, char firstLetter) {
+    if (Utf8.codePoints(text) < text.length()) {
+      viaString(
+          text, 3, it -> firstLetter == 'A' ? it.toLowerCase(Locale.ROOT) : it.toUpperCase(Locale.ROOT));
+      return;
+    }
+    byte[] bytes = detach(text);
+    for (int at = 0; at < text.length(); at += BYTES.length()) {
+      ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
+      VectorMask<Byte> letters =
+          some.sub((byte) firstLetter).compare(VectorOperators.ULT, (byte) LETTERS);
+      some.blend(some.lanewise(VectorOperators.XOR, CASE_BIT), letters).intoArray(bytes, at);
+    }
+  }
+
+  private static void normalizeSpace(Slice text) {
+    int start = text.start();
+    int end = text.end();
+    while (start < end && Utf8.isBlank(text.bytes()[start])) {
+      start++;
+    }
+    while (start < end && Utf8.isBlank(text.bytes()[end - 1])) {
+      end--;
+    }
+    if (hasOnlySingleSpaces(text.set(text.bytes(), start, end))) {
+      return;
+    }
+    byte[] bytes = detach(text);
+    int length = 0;
+    boolean afterBlank = false;
+    for (int at = 0; at < text.length(); at++) {
+      boolean blank = Utf8.isBlank(bytes[at]);
+      bytes[length] = blank ? (byte) ' ' : bytes[at];
+      length += blank && afterBlank ? 0 : 1;
+      afterBlank = blank;
+    }
+    text.set(bytes, 0, length);
+  }
+
+  /** For a text that doesn't end in a blank. It may say no when it can't tell quickly. */
+  private static boolean hasOnlySingleSpaces(Slice text) {
+    byte[] bytes = text.bytes();
+    for (int at = text.start(); at < text.end(); at += BYTES.length()) {
+      if (at + BYTES.length() >= bytes.length) {
+        return false;
+      }
+      ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
+      long odd =
+          some.eq((byte) ' ')
+              .and(ByteVector.fromArray(BYTES, bytes, at + 1).eq((byte) ' '))
+              .or(some.compare(VectorOperators.ULT, (byte) ' '))
+              .toLong();
+      if (odd != 0 && at + Long.numberOfTrailingZeros(odd) < text.end()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static TextChange before(String part) {
+    Needle needle = new Needle(Slice.of(part));
+    return text -> {
+      int found = needle.find(text.bytes(), text.start(), text.end());
+      text.set(text.bytes(), text.start(), Math.max(text.start(), found));
+    };
+  }
+
+  public static TextChange after(String part) {
+    Slice bytes = Slice.of(part);
+    Needle needle = new Needle(bytes);
+    return text -> {
+      int found = needle.find(text.bytes(), text.start(), text.end());
+      text.set(text.bytes(), found < 0 ? text.end() : found + bytes.length(), text.end());
+    };
+  }
+
+  /** Keeps the characters from one index up to another, counting from 0. */
+  public static TextChange between(int from, int to) {
+    return text -> {
+      int start = skip(text, text.start(), from);
+      text.set(text.bytes(), start, skip(text, start, to - from));
+    };
+  }
+
+  private static int skip(Slice text, int from, int characters) {
+    if (characters >= text.end() - from) {
+      return text.end();
+    }
+    int at = from;
+    for (int left = characters; left > 0 && at < text.end(); left--) {
+      at += Utf8.width(text.bytes()[at]);
+    }
+    return Math.min(at, text.end());
+  }
+
+  public static TextChange translate(String from, String to) {
+    int[] sources = from.codePoints().toArray();
+    int[] targets = to.codePoints().toArray();
+    Map<Integer, Integer> changes = new HashMap<>();
+    for (int at = 0; at < sources.length; at++) {
+      changes.putIfAbsent(sources[at], at < targets.length ? targets[at] : DELETED);
+    }
+    if (!(from + to).chars().allMatch(character -> character < 128)) {
+      IntUnaryOperator change = character -> changes.getOrDefault(character, character);
+      return text -> viaString(text, 4, string -> translate(string, change));
+    }
+    int[] byByte = new int[256];
+    Arrays.setAll(byByte, value -> value);
+    changes.forEach((source, target) -> byByte[source] = target);
+    return text -> {
+      byte[] bytes = detach(text);
+      int length = 0;
+      for (int at = 0, end = text.length(); at < end; at++) {
+        int changed = byByte[bytes[at] & 0xff];
+        bytes[length] = (byte) changed;
+        length += ~changed >>> 31;
+      }
+      text.set(bytes, 0, length);
+    };
+  }
+
+  private static String translate(String text, IntUnaryOperator change) {
+    int[] kept = text.codePoints().map(change).filter(it -> it != DELETED).toArray();
+    return new String(kept, 0, kept.length);
+  }
+}

@@ -1,0 +1,103 @@
+package io.spinecut.query.regex;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A pattern as a nondeterministic automaton, by Thompson's construction. It is immutable. */
+final class Program {
+  /** What an instruction does before it goes on to its {@code next}. */
+  enum Action {
+    /** Takes a character of the set {@code other}. */
+    TAKE,
+    TAKE_ANY,
+    /** Also goes on to {@code other}, which is less preferred. */
+    FORK,
+    AT_START,
+    AT_END,
+    MATCH
+  }
+
+  record Instruction(Action action, int next, int other) {}
+
+  private final List<Instruction> instructions = new ArrayList<>();
+  private final boolean reversed;
+  final boolean multiline;
+  final boolean looksBehind;
+  final int start;
+
+  /** Going forward a match may start anywhere, and going backward only at the first character. */
+  Program(Term term, boolean multiline, boolean reversed) {
+    this.multiline = multiline;
+    this.reversed = reversed;
+    int anchored = compile(term, add(Action.MATCH, 0, 0));
+    start = reversed ? anchored : add(Action.FORK, anchored, add(Action.TAKE_ANY, size() + 1, 0));
+    looksBehind = instructions.stream().anyMatch(it -> it.action == Action.AT_START);
+  }
+
+  int size() {
+    return instructions.size();
+  }
+
+  Instruction get(int index) {
+    return instructions.get(index);
+  }
+
+  /** Returns the first instruction of a term that goes on to {@code next}. */
+  private int compile(Term term, int next) {
+    return switch (term) {
+      case Term.One one -> add(Action.TAKE, next, one.set());
+      case Term.Anchor(boolean atStart) ->
+          add(atStart != reversed ? Action.AT_START : Action.AT_END, next, 0);
+      case Term.Sequence(List<Term> terms) -> {
+        int first = next;
+        for (Term each : reversed ? terms : terms.reversed()) {
+          first = compile(each, first);
+        }
+        yield first;
+      }
+      case Term.Choice(List<Term> terms) -> {
+        int first = compile(terms.getLast(), next);
+        for (Term each : terms.subList(0, terms.size() - 1).reversed()) {
+          first = add(Action.FORK, compile(each, next), first);
+        }
+        yield first;
+      }
+      case Term.Repeat repeat -> compileRepeat(repeat, next);
+    };
+  }
+
+  private int compileRepeat(Term.Repeat repeat, int next) {
+    int first = next;
+    int copies = repeat.least();
+    if (repeat.most() == Term.Repeat.UNBOUNDED) {
+      int loop = add(Action.FORK, 0, 0);
+      int body = compile(repeat.term(), loop);
+      instructions.set(loop, fork(repeat, body, next));
+      // As in RE2, x* is (x+)? where x may be empty, so that an empty x is preferred to none.
+      first = copies > 0 ? body : repeat.term().mayBeEmpty() ? add(fork(repeat, body, next)) : loop;
+      copies--;
+    }
+    for (int optional = repeat.least(); optional < repeat.most(); optional++) {
+      first = add(fork(repeat, compile(repeat.term(), first), next));
+    }
+    for (; copies > 0; copies--) {
+      first = compile(repeat.term(), first);
+    }
+    return first;
+  }
+
+  private static Instruction fork(Term.Repeat repeat, int again, int done) {
+    return repeat.greedy()
+        ? new Instruction(Action.FORK, again, done)
+        : new Instruction(Action.FORK, done, again);
+  }
+
+  private int add(Action action, int next, int other) {
+    return add(new Instruction(action, next, other));
+  }
+
+  private int add(Instruction instruction) {
+    instructions.add(instruction);
+    return size() - 1;
+  }
+}

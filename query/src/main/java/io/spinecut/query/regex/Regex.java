@@ -1,0 +1,85 @@
+package io.spinecut.query.regex;
+
+import com.google.re2j.Pattern;
+import io.spinecut.query.kernel.Needle;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.WordTest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A pattern, and the test of whether a text has a match. Threads may share it. */
+public final class Regex implements WordTest {
+  /** Past this many instructions, an {@link Effect} would be too large to send. */
+  private static final int MAX_SUMMARIZED_INSTRUCTIONS = 400;
+
+  private final Pattern pattern;
+  private final List<Needle> words;
+  private final Map<Thread, Searcher> searchers = new ConcurrentHashMap<>();
+  final Term term;
+  final List<Pattern> sets;
+  final Program forward;
+
+  /** The pattern has no flags inside it but {@code (?s:.)}, and no escapes for places in the text. */
+  public Regex(Pattern pattern) {
+    this.pattern = pattern;
+    TermReader reader = new TermReader(pattern);
+    term = reader.choice();
+    sets = reader.sets();
+    forward = new Program(term, (pattern.flags() & Pattern.MULTILINE) != 0, false);
+    boolean anyCase = (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0;
+    words =
+        RequiredWords.of(term, anyCase).stream()
+            .map(word -> new Needle(Slice.of(word), anyCase))
+            .toList();
+  }
+
+  public Pattern pattern() {
+    return pattern;
+  }
+
+  @Override
+  public List<Needle> words() {
+    return words;
+  }
+
+  @Override
+  public boolean test(Slice text) {
+    return mayMatch(text) && searcher().hasMatch(text);
+  }
+
+  /** False only for a text without a match. */
+  boolean mayMatch(Slice text) {
+    for (Needle word : words) {
+      if (word.isIn(text)) {
+        return true;
+      }
+    }
+    return words.isEmpty();
+  }
+
+  /** This thread's searcher, which keeps what it has learnt of the automata. */
+  public Searcher searcher() {
+    Searcher searcher = searchers.get(Thread.currentThread());
+    return searcher != null
+        ? searcher
+        : searchers.computeIfAbsent(Thread.currentThread(), _ -> new Searcher(this));
+  }
+
+  /** Whether a text of any length can be summarized by an {@link Effect}. */
+  public boolean hasSmallEffects() {
+    return forward.size() <= MAX_SUMMARIZED_INSTRUCTIONS;
+  }
+
+  /** Whether putting one character in place of the other can change what matches. */
+  public boolean tellsApart(char one, char other) {
+    Alphabet alphabet = new Alphabet(sets);
+    return alphabet.symbol(one) != alphabet.symbol(other);
+  }
+
+  /** Tells apart every two patterns that differ. */
+  @Override
+  public String toString() {
+    return pattern.flags() + " " + pattern.pattern();
+  }
+}

@@ -1,0 +1,127 @@
+package io.spinecut.query.regex;
+
+import io.spinecut.query.regex.Automaton.State;
+import io.spinecut.tree.Slice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches that start and end at different places in one stream of text, as the values of nested
+ * elements do. Those that reach the same state go on as one, so a piece of text is read once for
+ * each state that it meets, however many elements hold it.
+ */
+public final class Runs {
+  private final Automaton automaton;
+  
+  private final List<Run> live = new ArrayList<>();
+  private final Map<State, Run> byState = new HashMap<>();
+
+  /** One search. */
+  public static final class Run {
+    private State state;
+    private @Nullable Run mergedInto;
+    private int open = 1;
+
+    private Run(State state) {
+      this.state = state;
+    }
+  }
+
+  Runs(Automaton automaton) {
+    this.automaton = automaton;
+    
+  }
+
+  /** Starts a search at the next text. */
+  public Run start() {
+    return start(automaton.start(-1));
+  }
+
+  private Run start(State state) {
+    if (!live.isEmpty() && live.getLast().state.equals(state)) {
+      live.getLast().open++;
+    } else {
+      live.add(new Run(state));
+    }
+    return live.getLast();
+  }
+
+  /** Whether no further text matters to the searches that have started. */
+  public boolean isIdle() {
+    return live.isEmpty();
+  }
+
+  public void read(Slice text) {
+    advance(state -> automaton.run(state, text.bytes(), text.start(), text.end()));
+  }
+
+  /** Reads a text that is known only by its effect. */
+  public void read(Effect effect) {
+    advance(state -> new State(effect.apply(state.threads)));
+  }
+
+  /** Ends a search, and says whether its text has a match. */
+  public boolean end(Run run) {
+    Run leader = leader(run);
+    leader.open--;
+    return automaton.accepts(leader.state);
+  }
+
+  /** The effect of some texts in a row, each of which is read before the next is asked for. */
+  public Effect effectOf(Iterator<Slice> texts) {
+    Map<Integer, Run> byThread = new HashMap<>();
+    while (texts.hasNext()) {
+      Slice text = texts.next();
+      if (text.length() > 0 && byThread.isEmpty()) {
+        automaton.threads().forEach(thread -> byThread.put(thread, start(new State(new int[] {thread}))));
+      }
+      read(text);
+      if (isIdle() && !byThread.isEmpty()) {
+        break;
+      }
+    }
+    int[][] rows = Effect.deadRows(byThread.isEmpty() ? 0 : automaton.threadBound());
+    byThread.forEach((thread, run) -> rows[thread] = leader(run).state.threads);
+    live.clear();
+    return new Effect(rows);
+  }
+
+  private void advance(UnaryOperator<State> step) {
+    int kept = 0;
+    for (int at = 0; at < live.size(); at++) {
+      Run run = live.get(at);
+      run.state = run.open > 0 ? step.apply(run.state) : run.state;
+      if (run.open > 0 && !run.state.settled) {
+        Run same = live.size() == 1 ? null : byState.putIfAbsent(run.state, run);
+        if (same == null) {
+          live.set(kept++, run);
+        } else {
+          run.mergedInto = same;
+          same.open += run.open;
+        }
+      }
+    }
+    while (live.size() > kept) {
+      live.removeLast();
+    }
+    live.forEach(run -> byState.remove(run.state));
+  }
+
+  private static Run leader(Run run) {
+    Run leader = run;
+    while (leader.mergedInto != null) {
+      leader = leader.mergedInto;
+    }
+    for (Run each = run; each.mergedInto != null; ) {
+      Run next = each.mergedInto;
+      each.mergedInto = leader;
+      each = next;
+    }
+    return leader;
+  }
+}

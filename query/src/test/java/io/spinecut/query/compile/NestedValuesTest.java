@@ -1,0 +1,51 @@
+package io.spinecut.query.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The string values of a chain's elements, which together are quadratic in its depth. */
+class NestedValuesTest {
+  private static final int DEPTH = 40_000;
+
+  private static LocalDocument chain(String before, String middle, String after, int chunkBytes) {
+    String xml = ("<a>" + before).repeat(DEPTH) + middle + (after + "</a>").repeat(DEPTH);
+    return LocalIngest.inMemory(xml, IngestOptions.of(Format.XML).withChunkBytes(chunkBytes));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 10_000_000})
+  void patternsAndCasesTakeAValueOfAnyLength(int chunkBytes) {
+    LocalDocument document = chain("Open up ", "<b>Cœ</b>UR", " shut", chunkBytes);
+    assertThat(Answers.of("count(//*[matches(., '(up Open ){2}.*œU')])", document)).isEqualTo("39998");
+    assertThat(Answers.of("count(//*[matches(., '^((Open up ){2})*C\\w+( shut)+$')])", document)).isEqualTo("20000");
+    assertThat(Answers.of("count(//*[matches(upper-case(.), 'ŒUR( SHUT){3}')])", document)).isEqualTo("39998");
+    assertThat(Answers.of("count(//*[contains(lower-case(.), 'cœur shut shut')])", document)).isEqualTo("39999");
+    assertThat(Answers.of("count(//*[lower-case(.) = ('open up cœur shut', 'cœ')])", document)).isEqualTo("2");
+    assertThat(Answers.of("count(//*[ends-with(upper-case(.), 'R SHUT SHUT')])", document)).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 10_000_000})
+  void readingTheSameTextForEveryAncestorIsRefused(int chunkBytes) {
+    LocalDocument document = chain("x", "", "", chunkBytes);
+    assertThat(Answers.of("count(//a[replace(., 'x', 'y') = 'yy'])", document)).isEqualTo("error STRING_TOO_LONG");
+    assertThat(Answers.of("count(distinct-values(//a))", document)).isEqualTo("error STRING_TOO_LONG");
+    assertThat(Answers.of("count(//a[count(.//a) < 500][replace(., 'x', 'y') = 'yy'])", document)).isEqualTo("1");
+    assertThat(Answers.of("//a/string()", document)).startsWith("x".repeat(DEPTH) + "; ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 1_000})
+  void aSigmaIsFinalOnlyAtTheEndOfTheWholeWord(int chunkBytes) {
+    LocalDocument document =
+        LocalIngest.inMemory("<a>ΟΣ<b>ΟΣ</b></a>", IngestOptions.of(Format.XML).withChunkBytes(chunkBytes));
+    assertThat(Answers.of("//*[contains(lower-case(.), 'σος')]", document)).isEqualTo("a#1");
+    assertThat(Answers.of("//*[matches(lower-case(.), '^ος')]", document)).isEqualTo("b#3");
+  }
+}
