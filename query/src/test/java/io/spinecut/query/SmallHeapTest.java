@@ -79,7 +79,10 @@ public class SmallHeapTest {
               source,
               100,
               at -> "<a w='1'>" + (at % 10 + "x").repeat(100_000) + "</a>",
-              list(30, " + ", at -> "count(//*[not(@w = " + at + ")][lower-case(.) = 'y'])"));
+              list(
+                  30,
+                  " + ",
+                  at -> "count(//*[not(@w = " + at + ")][translate(., 'x', 'y') = 'y'])"));
       case "long-string" ->
           run(
               source,

@@ -105,7 +105,9 @@ final class ColumnStrings {
     int end = starts[header.texts()];
     for (WordTest.Word word : words) {
       int slot = 0;
-      for (int at = word.find(text, starts[0], end); at >= 0; at = word.find(text, starts[slot + 1], end)) {
+      for (int at = word.find(text, starts[0], end);
+          at >= 0;
+          at = word.find(text, starts[slot + 1], end)) {
         while (starts[slot + 1] <= at) {
           slot++;
         }

@@ -1,15 +1,13 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
 /**
  * A string on every row, "" where there is nothing else to say. Strings are read or computed only
@@ -119,10 +117,12 @@ public abstract class Texts {
       @Override
       public void retain(Predicate<Slice> test, long[] rows) {
         Slice changed = new Slice();
-        source.retain(value -> {
-          change.apply(changed.set(value.bytes(), value.start(), value.end()));
-          return test.test(changed);
-        }, rows);
+        source.retain(
+            value -> {
+              change.apply(changed.set(value.bytes(), value.start(), value.end()));
+              return test.test(changed);
+            },
+            rows);
       }
 
       @Override

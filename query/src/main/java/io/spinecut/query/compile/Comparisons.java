@@ -320,6 +320,7 @@ final class Comparisons {
               .or(Labels.named(NodeKind.PROCESSING_INSTRUCTION, literal)));
     }
     var head = new Abridgement.Head(literal.getBytes(StandardCharsets.UTF_8).length + 1);
-    return Mask.of(Strings.compare(left.against(context, head, literal), relation, right.whole(context)));
+    return Mask.of(
+        Strings.compare(left.against(context, head, literal), relation, right.whole(context)));
   }
 }

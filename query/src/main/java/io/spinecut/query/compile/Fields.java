@@ -56,6 +56,8 @@ final class Fields {
     Atom printed = date ? Atoms.string(atom.here()) : atom.here();
     return key(
         context,
-        printed instanceof Textual text ? new Textual(text.text().forShowing(), text.present(), text.untyped()) : printed);
+        printed instanceof Textual text
+            ? new Textual(text.text().forShowing(), text.present(), text.untyped())
+            : printed);
   }
 }

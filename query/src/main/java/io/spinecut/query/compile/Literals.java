@@ -67,7 +67,8 @@ final class Literals {
               .max()
               .orElse(0);
       var start =
-          text.text().against(context.where(text.present()), new Abridgement.Head(longest + 1), name);
+          text.text()
+              .against(context.where(text.present()), new Abridgement.Head(longest + 1), name);
       return text.present()
           .and(
               Mask.of(

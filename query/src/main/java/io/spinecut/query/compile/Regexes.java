@@ -1,20 +1,18 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.memory.Heap;
-import java.io.ByteArrayOutputStream;
-import io.spinecut.tree.Slice;
-import io.spinecut.query.kernel.TextChange;
-import io.spinecut.query.kernel.TextChanges;
-import io.spinecut.query.regex.Searcher;
-import io.spinecut.query.regex.Regex;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.memory.Heap;
+import io.spinecut.query.regex.Regex;
+import io.spinecut.query.regex.Searcher;
+import io.spinecut.tree.Slice;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** {@code matches} and {@code replace}, and XPath's patterns in the syntax of RE2. */
 final class Regexes {
@@ -73,7 +71,10 @@ final class Regexes {
     if (replacement.replaceAll("\\\\.", "").contains("$")) {
       return text -> {
         if (regex.test(text)) {
-          TextChanges.viaString(text, replacement.length() + 1L, it -> regex.pattern().matcher(it).replaceAll(replacement));
+          TextChanges.viaString(
+              text,
+              replacement.length() + 1L,
+              it -> regex.pattern().matcher(it).replaceAll(replacement));
         }
       };
     }
@@ -97,7 +98,8 @@ final class Regexes {
 
   /** The separator for {@code tokenize}, given its pattern and any flags. */
   static Regex separator(List<Text> arguments) {
-    Regex regex = compile(arguments.getFirst(), arguments.size() > 1 ? literal(arguments.get(1)) : "");
+    Regex regex =
+        compile(arguments.getFirst(), arguments.size() > 1 ? literal(arguments.get(1)) : "");
     if (regex.test(new Slice())) {
       throw bad("tokenize needs a pattern that doesn't match the empty string");
     }
@@ -123,9 +125,10 @@ final class Regexes {
         (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0)
             | (flags.contains("m") ? Pattern.MULTILINE : 0);
     try {
-      return new Regex(Pattern.compile(
-          flags.contains("q") ? Pattern.quote(written) : toRe2(written, flags.contains("s")),
-          options));
+      return new Regex(
+          Pattern.compile(
+              flags.contains("q") ? Pattern.quote(written) : toRe2(written, flags.contains("s")),
+              options));
     } catch (PatternSyntaxException e) {
       throw bad(
           e.getDescription() + " in the pattern (back-references can't be matched in linear time)");

@@ -1,15 +1,12 @@
 package io.spinecut.query.compile;
 
-import java.util.Objects;
-import io.spinecut.query.kernel.TextChange;
-import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
-import io.spinecut.query.memory.Heap;
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.operator.Abridgement;
-import io.spinecut.query.operator.Abridging;
 import io.spinecut.query.operator.Listing;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
@@ -19,15 +16,12 @@ import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The string functions. Any atom is taken as a string, and an absent one as "". */
@@ -93,10 +87,15 @@ final class StringFunctions {
   }
 
   private static void addCase(Library library, String name, TextChange body) {
-    add(library, name, 1, 1, (context, texts) ->
-        texts.getFirst() instanceof Text.StringValue value
-            ? new Text.Cased(value, name, body)
-            : map(context, name, texts.getFirst(), 1, body));
+    add(
+        library,
+        name,
+        1,
+        1,
+        (context, texts) ->
+            texts.getFirst() instanceof Text.StringValue value
+                ? new Text.Cased(value, name, body)
+                : map(context, name, texts.getFirst(), 1, body));
   }
 
   /** A function of one string, which makes it at most {@code growth} times as long. */
@@ -106,7 +105,10 @@ final class StringFunctions {
       return Text.of(body.apply(literal));
     }
     return new Text.Column(
-        Strings.map(name, text.whole(context), body), Mask.NONE, growth * text.column().growth(), null);
+        Strings.map(name, text.whole(context), body),
+        Mask.NONE,
+        growth * text.column().growth(),
+        null);
   }
 
   /** A search for a literal needs only an abridgement of the text, and so has no limit on it. */
@@ -135,7 +137,8 @@ final class StringFunctions {
           return Truth.of(
               Mask.of(
                   onColumns.apply(
-                      text.against(context, abridgement.apply(wanted), wanted), part.whole(context))));
+                      text.against(context, abridgement.apply(wanted), wanted),
+                      part.whole(context))));
         });
   }
 
@@ -151,13 +154,17 @@ final class StringFunctions {
           if ("".equals(texts.getFirst().literal())) {
             return texts.getFirst();
           }
-          List<String> literals = texts.stream().skip(1).map(Text::literal).filter(Objects::nonNull).toList();
+          List<String> literals =
+              texts.stream().skip(1).map(Text::literal).filter(Objects::nonNull).toList();
           if (literals.size() == arity - 1) {
-            String identity = name + " " + literals.getFirst().length() + " " + String.join(" ", literals);
-            return map(context, identity, texts.getFirst(), 1, body.apply(at -> literals.get(at - 1)));
+            String identity =
+                name + " " + literals.getFirst().length() + " " + String.join(" ", literals);
+            return map(
+                context, identity, texts.getFirst(), 1, body.apply(at -> literals.get(at - 1)));
           }
           var columns = texts.stream().map(text -> text.whole(context)).toList();
-          var part = RowFunctions.text(name, columns, row -> body.apply(row::text).apply(row.text(0)));
+          var part =
+              RowFunctions.text(name, columns, row -> body.apply(row::text).apply(row.text(0)));
           return new Text.Column(part, Mask.NONE, texts.getFirst().column().growth(), null);
         });
   }

@@ -1,22 +1,22 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.operator.Logic;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
-import io.spinecut.query.regex.Regex;
-import java.util.function.UnaryOperator;
-import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.Abridging;
+import io.spinecut.query.operator.Logic;
 import io.spinecut.query.operator.Nodes;
 import io.spinecut.query.operator.StringValues;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.TileLimits;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +56,12 @@ sealed interface Text {
     context.check(
         column.tooLong,
         "STRING_TOO_LONG",
-        ("a string value can't be used whole if it has more than " + MAX_BYTES + " bytes, or if the")
-            + (" same text would be read for more than " + StringValues.MAX_READS + " elements above it.")
+        ("a string value can't be used whole if it has more than "
+                + MAX_BYTES
+                + " bytes, or if the")
+            + (" same text would be read for more than "
+                + StringValues.MAX_READS
+                + " elements above it.")
             + " Use a node further down, or only measure the value, compare it with a literal, or"
             + " search it with contains or matches");
     return column.operator;
@@ -213,7 +217,9 @@ sealed interface Text {
 
     @Override
     public Column column() {
-      return isStored() ? forShowing() : within(StringValues.overlapping(wanted.labels().toTest(), wanted.operator()));
+      return isStored()
+          ? forShowing()
+          : within(StringValues.overlapping(wanted.labels().toTest(), wanted.operator()));
     }
 
     @Override
@@ -233,11 +239,15 @@ sealed interface Text {
 
     @Override
     public Mask matches(Context context, Regex regex) {
-      return regex.hasSmallEffects() ? matches(UnaryOperator.identity(), regex) : Text.super.matches(context, regex);
+      return regex.hasSmallEffects()
+          ? matches(UnaryOperator.identity(), regex)
+          : Text.super.matches(context, regex);
     }
 
     private Mask matches(UnaryOperator<Operator<Texts>> change, Regex regex) {
-      return Mask.of(StringValues.matching(wanted.labels().toTest(), wanted.operator(), change, regex, profile));
+      return Mask.of(
+          StringValues.matching(
+              wanted.labels().toTest(), wanted.operator(), change, regex, profile));
     }
 
     @Override
@@ -280,7 +290,12 @@ sealed interface Text {
       Mask wanted = source.wanted;
       return literal.chars().anyMatch(it -> it == SIGMA || it == FINAL_SIGMA)
           ? whole(context)
-          : StringValues.of(wanted.labels().toTest(), wanted.operator(), this::change, abridgement, source.profile);
+          : StringValues.of(
+              wanted.labels().toTest(),
+              wanted.operator(),
+              this::change,
+              abridgement,
+              source.profile);
     }
 
     @Override

@@ -1,23 +1,20 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.column.Texts;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.tree.WordTest;
-import java.util.function.Predicate;
-import io.spinecut.query.kernel.Needle;
-import io.spinecut.query.operator.Strings;
-import io.spinecut.query.regex.Searcher;
-import io.spinecut.query.regex.Regex;
-import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.regex.Regex;
+import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Slice;
-import java.math.BigDecimal;
-import java.util.ArrayList;
+import io.spinecut.tree.WordTest;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What {@code tokenize} gives: the parts of each row's string. They have no rows of their own, so
@@ -30,7 +27,8 @@ record Words(Textual source, Regex separator) implements Value {
     List<Text> texts =
         arguments.stream().map(value -> Atoms.text(Sequences.single(context, value))).toList();
     return texts.size() == 1
-        ? new Words(Textual.of(StringFunctions.normalized(context, texts.getFirst())), new Regex(SPACE))
+        ? new Words(
+            Textual.of(StringFunctions.normalized(context, texts.getFirst())), new Regex(SPACE))
         : new Words(
             Textual.of(texts.getFirst()), Regexes.separator(texts.subList(1, texts.size())));
   }
@@ -59,9 +57,11 @@ record Words(Textual source, Regex separator) implements Value {
   Amounts count(Context context) {
     Text text = Atoms.text(source);
     return Amounts.everywhere(
-        Strings.count(name("count"),
+        Strings.count(
+            name("count"),
             (text.isConstant() ? Mask.ALL : context.candidates()).operator(),
-            text.whole(context), this::count));
+            text.whole(context),
+            this::count));
   }
 
   /** The part at a range's one position. */
@@ -71,7 +71,10 @@ record Words(Textual source, Regex separator) implements Value {
         Strings.map(
             name((position.fromEnd() ? "last " : "first ") + position.low()),
             text.whole(context),
-            value -> select(value, position.fromEnd() ? count(value) - position.low() : position.low() - 1));
+            value ->
+                select(
+                    value,
+                    position.fromEnd() ? count(value) - position.low() : position.low() - 1));
     return new Textual(
         new Text.Column(part, Mask.NONE, text.column().growth(), null),
         count(context).compare(Relation.GREATER_OR_EQUAL, Amounts.of(position.low())),
@@ -95,7 +98,10 @@ record Words(Textual source, Regex separator) implements Value {
     String literal = Atoms.text(other).literal();
     Operator<long[]> holds =
         literal != null
-            ? Strings.test(name(relation + " " + literal.length() + " " + literal), text, hasPart(relation, Slice.of(literal)))
+            ? Strings.test(
+                name(relation + " " + literal.length() + " " + literal),
+                text,
+                hasPart(relation, Slice.of(literal)))
             : RowFunctions.test(
                 name(relation.name()),
                 List.of(text, Atoms.text(other).whole(context)),
@@ -104,7 +110,8 @@ record Words(Textual source, Regex separator) implements Value {
   }
 
   private Predicate<Slice> hasPart(Relation relation, Slice value) {
-    List<Needle> words = relation == Relation.EQUAL && value.length() > 0 ? List.of(new Needle(value)) : List.of();
+    List<Needle> words =
+        relation == Relation.EQUAL && value.length() > 0 ? List.of(new Needle(value)) : List.of();
     return new WordTest() {
       @Override
       public List<Needle> words() {
@@ -147,7 +154,8 @@ record Words(Textual source, Regex separator) implements Value {
     boolean more = text.length() > 0;
     for (int index = 0, start = text.start(); more; index++, start = searcher.matchEnd()) {
       more = searcher.find(text, start);
-      if (test.passes(index, part.set(text.bytes(), start, more ? searcher.matchStart() : text.end()))) {
+      if (test.passes(
+          index, part.set(text.bytes(), start, more ? searcher.matchStart() : text.end()))) {
         return true;
       }
     }

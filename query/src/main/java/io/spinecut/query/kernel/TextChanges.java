@@ -1,9 +1,9 @@
 package io.spinecut.query.kernel;
 
-import java.util.Arrays;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -49,7 +49,9 @@ public final class TextChanges {
   private static void changeCase(Slice text, char firstLetter) {
     if (Utf8.codePoints(text) < text.length()) {
       viaString(
-          text, 3, it -> firstLetter == 'A' ? it.toLowerCase(Locale.ROOT) : it.toUpperCase(Locale.ROOT));
+          text,
+          3,
+          it -> firstLetter == 'A' ? it.toLowerCase(Locale.ROOT) : it.toUpperCase(Locale.ROOT));
       return;
     }
     byte[] bytes = detach(text);

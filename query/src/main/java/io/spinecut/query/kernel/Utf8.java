@@ -1,10 +1,10 @@
 package io.spinecut.query.kernel;
 
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.ByteVector;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Small operations on slices of UTF-8. */
 public final class Utf8 {

@@ -1,24 +1,18 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Slice;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 
 /** For each wanted row, the values of its descendants joined. A summary abridges them. */
 final class Concatenation extends TextScan<byte[], Texts> {
@@ -69,7 +63,9 @@ final class Concatenation extends TextScan<byte[], Texts> {
     int afterHole = 0;
     boolean squeezes = abridgement instanceof Abridgement.Squeezed;
     Slice value = new Slice();
-    for (int row = scratch.next(rows, 0); row >= 0 && length < enough; row = scratch.next(rows, row + 1)) {
+    for (int row = scratch.next(rows, 0);
+        row >= 0 && length < enough;
+        row = scratch.next(rows, row + 1)) {
       Arrays.fill(starts, filled, row + 1, length);
       filled = row + 1;
       if (row == hole) {
@@ -97,7 +93,7 @@ final class Concatenation extends TextScan<byte[], Texts> {
   }
 
   @Override
- byte[] append(byte[] left, byte[] right) {
+  byte[] append(byte[] left, byte[] right) {
     if (left.length == 0 || right.length == 0) {
       return left.length == 0 ? right : left;
     }

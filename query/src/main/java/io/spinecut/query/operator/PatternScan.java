@@ -31,10 +31,11 @@ final class PatternScan extends TextScan<Effect, long[]> {
     Texts texts = frame.get(source.values());
     Slice value = new Slice();
     var values =
-        Arrays.stream(listed, 0, count).mapToObj(row -> {
-          texts.read(row, value);
-          return value;
-        });
+        Arrays.stream(listed, 0, count)
+            .mapToObj(row -> {
+              texts.read(row, value);
+              return value;
+            });
     return regex.searcher().runs().effectOf(values.iterator());
   }
 

@@ -1,15 +1,15 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.tree.Slice;
-import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -59,7 +59,8 @@ public final class RowFunctions {
       String text = ((Texts) column(argument)).get(row);
       characters += text.length();
       Heap.expect(
-          TextChanges.BYTES_PER_CHARACTER * text.length(), TextChanges.BYTES_PER_CHARACTER * characters);
+          TextChanges.BYTES_PER_CHARACTER * text.length(),
+          TextChanges.BYTES_PER_CHARACTER * characters);
       return text;
     }
 

@@ -1,17 +1,17 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.regex.Regex;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
-import java.math.BigDecimal;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import java.math.BigDecimal;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The string values of nodes, which for an element may span any number of pieces. */
 public final class StringValues {
@@ -64,7 +64,8 @@ public final class StringValues {
         .of(
             own -> Strings.test("matches " + regex, own, regex),
             source -> new PatternScan(source, regex),
-            (rows, chosen, others) -> Logic.or(Logic.and(rows, chosen), Logic.and(Logic.not(rows), others)));
+            (rows, chosen, others) ->
+                Logic.or(Logic.and(rows, chosen), Logic.and(Logic.not(rows), others)));
   }
 
   /** Takes one column on the rows of a mask, and another elsewhere. */
@@ -73,7 +74,10 @@ public final class StringValues {
   }
 
   private record Gathering(
-      LabelTest test, Operator<long[]> guard, UnaryOperator<Operator<Texts>> change, Profile profile) {
+      LabelTest test,
+      Operator<long[]> guard,
+      UnaryOperator<Operator<Texts>> change,
+      Profile profile) {
     <C> Operator<C> of(
         Function<Operator<Texts>, Operator<C>> ofLeaves,
         Function<TextScan.Source, Operator<C>> ofParents,
@@ -86,7 +90,9 @@ public final class StringValues {
       Operator<C> below = ofParents.apply(source(TEXT_HOLDERS, wanted));
       if (hasLongNotes(test, profile)) {
         Operator<long[]> notes = Nodes.labelled(NOTES);
-        below = choice.of(notes, ofParents.apply(source(NOTE_HOLDERS, Logic.and(notes, wanted))), below);
+        below =
+            choice.of(
+                notes, ofParents.apply(source(NOTE_HOLDERS, Logic.and(notes, wanted))), below);
       }
       return choice.of(Nodes.PARENTS, below, own);
     }
@@ -94,7 +100,11 @@ public final class StringValues {
     private TextScan.Source source(LabelTest holders, Operator<long[]> wanted) {
       Operator<Texts> stored = Nodes.ownValue(holders);
       return new TextScan.Source(
-          Nodes.labelled(holders), stored, change.apply(stored), wanted, Scans.any(Axis.ANCESTOR, wanted));
+          Nodes.labelled(holders),
+          stored,
+          change.apply(stored),
+          wanted,
+          Scans.any(Axis.ANCESTOR, wanted));
     }
   }
 
@@ -111,10 +121,13 @@ public final class StringValues {
     Operator<Numbers> above = Scans.count(Axis.ANCESTOR, wanted);
     Operator<Numbers> excess =
         Arithmetic.subtract(above, Arithmetic.constant(BigDecimal.valueOf(MAX_READS)));
-    Operator<Numbers> characters = Totals.sum(Arithmetic.multiply(coveredLengths(TEXT_HOLDERS, wanted), excess));
+    Operator<Numbers> characters =
+        Totals.sum(Arithmetic.multiply(coveredLengths(TEXT_HOLDERS, wanted), excess));
     Operator<Numbers> allowed =
         Arithmetic.add(
-            Arithmetic.multiply(Totals.count(wanted), Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS_EACH))),
+            Arithmetic.multiply(
+                Totals.count(wanted),
+                Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS_EACH))),
             Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS)));
     return Logic.and(Arithmetic.compare(characters, Relation.GREATER, allowed), Nodes.PARENTS);
   }

@@ -1,8 +1,5 @@
 package io.spinecut.query.operator;
 
-import java.math.BigDecimal;
-import java.util.function.ToIntFunction;
-import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
@@ -10,16 +7,18 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
+import java.util.function.ToIntFunction;
 
 /**
  * String operators on UTF-8 bytes. A test against a constant runs once for each entry of a
@@ -73,7 +72,8 @@ public final class Strings {
   }
 
   public static Operator<long[]> contains(Operator<Texts> text, Operator<Texts> part) {
-    return binary("contains", text, part, (a, b) -> new Needle(b).isIn(a), b -> new Needle(b).test());
+    return binary(
+        "contains", text, part, (a, b) -> new Needle(b).isIn(a), b -> new Needle(b).test());
   }
 
   private static Operator<long[]> binary(
@@ -149,12 +149,12 @@ public final class Strings {
             return Numbers.constant(scratch, BigDecimal.valueOf(body.applyAsInt(only))).where(rows);
           }
           long[] counts = scratch.longs();
- long most = 0;
+          long most = 0;
           Slice slice = new Slice();
           for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
             texts.read(row, slice);
             counts[row] = body.applyAsInt(slice);
- most = Math.max(most, counts[row]);
+            most = Math.max(most, counts[row]);
           }
           return Narrow.of(scratch, rows, counts, 0, most);
         });

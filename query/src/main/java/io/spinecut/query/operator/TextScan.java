@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * A scan of the text below each wanted row, in document order. A summary stands for the text on
- * each side of the hole by a {@code T} of constant size. Text with no wanted ancestor is never read.
+ * each side of the hole by a {@code T} of constant size. Text with no wanted ancestor is never
+ * read.
  */
 abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
   record Summary<T>(boolean hasHole, T before, T after) {}

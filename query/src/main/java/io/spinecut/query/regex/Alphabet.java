@@ -41,7 +41,8 @@ final class Alphabet {
   }
 
   private int learn(int character) {
-    int symbol = character == '\n' ? NEWLINE : symbols.computeIfAbsent(setsWith(character), this::add);
+    int symbol =
+        character == '\n' ? NEWLINE : symbols.computeIfAbsent(setsWith(character), this::add);
     if (pages[character >> PAGE_BITS] == null) {
       pages[character >> PAGE_BITS] = new int[1 << PAGE_BITS];
     }

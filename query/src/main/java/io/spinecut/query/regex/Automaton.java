@@ -1,11 +1,11 @@
 package io.spinecut.query.regex;
 
-import java.util.stream.IntStream;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.memory.Heap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,9 +110,11 @@ final class Automaton {
     IntStream afterCharacters =
         IntStream.range(0, program.size())
             .mapToObj(program::get)
-            .filter(it -> it.action() == Program.Action.TAKE || it.action() == Program.Action.TAKE_ANY)
+            .filter(
+                it -> it.action() == Program.Action.TAKE || it.action() == Program.Action.TAKE_ANY)
             .flatMapToInt(it -> IntStream.of(thread(it.next(), 0), thread(it.next(), LINE_START)));
-    return IntStream.concat(afterCharacters, IntStream.of(thread(program.start, TEXT_START))).distinct();
+    return IntStream.concat(afterCharacters, IntStream.of(thread(program.start, TEXT_START)))
+        .distinct();
   }
 
   /** More than any thread. */
@@ -247,7 +249,9 @@ final class Automaton {
           }
           case AT_START, AT_END -> {
             boolean holds =
-                instruction.action() == Program.Action.AT_END ? atEnd : threads[index] % CONTEXTS != 0;
+                instruction.action() == Program.Action.AT_END
+                    ? atEnd
+                    : threads[index] % CONTEXTS != 0;
             stack[top] = next;
             top += holds ? 1 : 0;
           }

@@ -1,10 +1,10 @@
 package io.spinecut.query.regex;
 
-import java.util.Arrays;
 import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**

@@ -20,7 +20,9 @@ public final class Regex implements WordTest {
   final List<Pattern> sets;
   final Program forward;
 
-  /** The pattern has no flags inside it but {@code (?s:.)}, and no escapes for places in the text. */
+  /**
+   * The pattern has no flags inside it but {@code (?s:.)}, and no escapes for places in the text.
+   */
   public Regex(Pattern pattern) {
     this.pattern = pattern;
     TermReader reader = new TermReader(pattern);

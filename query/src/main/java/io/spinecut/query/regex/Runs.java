@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Runs {
   private final Automaton automaton;
-  
+
   private final List<Run> live = new ArrayList<>();
   private final Map<State, Run> byState = new HashMap<>();
 
@@ -34,7 +34,6 @@ public final class Runs {
 
   Runs(Automaton automaton) {
     this.automaton = automaton;
-    
   }
 
   /** Starts a search at the next text. */
@@ -78,7 +77,9 @@ public final class Runs {
     while (texts.hasNext()) {
       Slice text = texts.next();
       if (text.length() > 0 && byThread.isEmpty()) {
-        automaton.threads().forEach(thread -> byThread.put(thread, start(new State(new int[] {thread}))));
+        automaton
+            .threads()
+            .forEach(thread -> byThread.put(thread, start(new State(new int[] {thread}))));
       }
       read(text);
       if (isIdle() && !byThread.isEmpty()) {

@@ -108,10 +108,12 @@ final class TermReader {
   }
 
   private int number(String set) {
-    return setsByText.computeIfAbsent(set, _ -> {
-      sets.add(Pattern.compile(set, flags));
-      return sets.size() - 1;
-    });
+    return setsByText.computeIfAbsent(
+        set,
+        _ -> {
+          sets.add(Pattern.compile(set, flags));
+          return sets.size() - 1;
+        });
   }
 
   private boolean skip(String token) {

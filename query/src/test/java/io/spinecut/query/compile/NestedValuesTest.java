@@ -22,21 +22,30 @@ class NestedValuesTest {
   @ValueSource(ints = {5_000, 10_000_000})
   void patternsAndCasesTakeAValueOfAnyLength(int chunkBytes) {
     LocalDocument document = chain("Open up ", "<b>Cœ</b>UR", " shut", chunkBytes);
-    assertThat(Answers.of("count(//*[matches(., '(up Open ){2}.*œU')])", document)).isEqualTo("39998");
-    assertThat(Answers.of("count(//*[matches(., '^((Open up ){2})*C\\w+( shut)+$')])", document)).isEqualTo("20000");
-    assertThat(Answers.of("count(//*[matches(upper-case(.), 'ŒUR( SHUT){3}')])", document)).isEqualTo("39998");
-    assertThat(Answers.of("count(//*[contains(lower-case(.), 'cœur shut shut')])", document)).isEqualTo("39999");
-    assertThat(Answers.of("count(//*[lower-case(.) = ('open up cœur shut', 'cœ')])", document)).isEqualTo("2");
-    assertThat(Answers.of("count(//*[ends-with(upper-case(.), 'R SHUT SHUT')])", document)).isEqualTo("1");
+    assertThat(Answers.of("count(//*[matches(., '(up Open ){2}.*œU')])", document))
+        .isEqualTo("39998");
+    assertThat(Answers.of("count(//*[matches(., '^((Open up ){2})*C\\w+( shut)+$')])", document))
+        .isEqualTo("20000");
+    assertThat(Answers.of("count(//*[matches(upper-case(.), 'ŒUR( SHUT){3}')])", document))
+        .isEqualTo("39998");
+    assertThat(Answers.of("count(//*[contains(lower-case(.), 'cœur shut shut')])", document))
+        .isEqualTo("39999");
+    assertThat(Answers.of("count(//*[lower-case(.) = ('open up cœur shut', 'cœ')])", document))
+        .isEqualTo("2");
+    assertThat(Answers.of("count(//*[ends-with(upper-case(.), 'R SHUT SHUT')])", document))
+        .isEqualTo("1");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {5_000, 10_000_000})
   void readingTheSameTextForEveryAncestorIsRefused(int chunkBytes) {
     LocalDocument document = chain("x", "", "", chunkBytes);
-    assertThat(Answers.of("count(//a[replace(., 'x', 'y') = 'yy'])", document)).isEqualTo("error STRING_TOO_LONG");
-    assertThat(Answers.of("count(distinct-values(//a))", document)).isEqualTo("error STRING_TOO_LONG");
-    assertThat(Answers.of("count(//a[count(.//a) < 500][replace(., 'x', 'y') = 'yy'])", document)).isEqualTo("1");
+    assertThat(Answers.of("count(//a[replace(., 'x', 'y') = 'yy'])", document))
+        .isEqualTo("error STRING_TOO_LONG");
+    assertThat(Answers.of("count(distinct-values(//a))", document))
+        .isEqualTo("error STRING_TOO_LONG");
+    assertThat(Answers.of("count(//a[count(.//a) < 500][replace(., 'x', 'y') = 'yy'])", document))
+        .isEqualTo("1");
     assertThat(Answers.of("//a/string()", document)).startsWith("x".repeat(DEPTH) + "; ");
   }
 
@@ -44,7 +53,8 @@ class NestedValuesTest {
   @ValueSource(ints = {8, 1_000})
   void aSigmaIsFinalOnlyAtTheEndOfTheWholeWord(int chunkBytes) {
     LocalDocument document =
-        LocalIngest.inMemory("<a>ΟΣ<b>ΟΣ</b></a>", IngestOptions.of(Format.XML).withChunkBytes(chunkBytes));
+        LocalIngest.inMemory(
+            "<a>ΟΣ<b>ΟΣ</b></a>", IngestOptions.of(Format.XML).withChunkBytes(chunkBytes));
     assertThat(Answers.of("//*[contains(lower-case(.), 'σος')]", document)).isEqualTo("a#1");
     assertThat(Answers.of("//*[matches(lower-case(.), '^ος')]", document)).isEqualTo("b#3");
   }

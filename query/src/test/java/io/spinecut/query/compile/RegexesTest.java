@@ -20,10 +20,12 @@ class RegexesTest {
   private static final List<String> PIECES =
       List.of(
           "a", "k", "s", "ak", "L", "2", " ", "é", "😀", "(", ")", "(a|", "(?:", "|", "?", "*", "+",
-          ")*", ")+", "{0}", "{0,2}", "{2,}", "{01}", "{", "}", "[", "]", "[^", "[a-k]", "\\d", "\\W",
-          "\\n", "\\pL", "\\p{Ll}", "\\(", "\\]", "\\\\", ".", "^", "$");
+          ")*", ")+", "{0}", "{0,2}", "{2,}", "{01}", "{", "}", "[", "]", "[^", "[a-k]", "\\d",
+          "\\W", "\\n", "\\pL", "\\p{Ll}", "\\(", "\\]", "\\\\", ".", "^", "$");
   private static final List<String> LETTERS =
-      List.of("a", "a", "A", "k", "k", "\u212A", "s", "ſ", "L", "2", " ", "\n", "]", "{", "é", "É", "😀");
+      List.of(
+          "a", "a", "A", "k", "k", "\u212A", "s", "ſ", "L", "2", " ", "\n", "]", "{", "é", "É",
+          "😀");
   private static final List<String> FLAGS = List.of("", "", "i", "m", "s", "ims", "q");
 
   private final Random random = new Random(1);
@@ -53,9 +55,12 @@ class RegexesTest {
     Regex regex = Regexes.compile(Text.of("a[ab]{12}c"), "");
     int matched = 0;
     for (int i = 0; i < 30; i++) {
-      String text = random.ints(3000, 0, 2).mapToObj(List.of("a", "b")::get).collect(joining()) + "c";
+      String text =
+          random.ints(3000, 0, 2).mapToObj(List.of("a", "b")::get).collect(joining()) + "c";
       matched += check(regex, text) ? 1 : 0;
-      checkParts(regex, List.of(text.substring(0, 1000), text.substring(1000, 2995), text.substring(2995)));
+      checkParts(
+          regex,
+          List.of(text.substring(0, 1000), text.substring(1000, 2995), text.substring(2995)));
     }
     assertThat(matched).isBetween(1, 29);
   }
@@ -80,7 +85,11 @@ class RegexesTest {
       List<String> ours = new ArrayList<>();
       Searcher searcher = regex.searcher();
       for (int from = 1; searcher.find(slice, from); from = searcher.matchEnd()) {
-        ours.add((searcher.matchStart() - 1) + new Slice().set(slice.bytes(), searcher.matchStart(), searcher.matchEnd()).toString());
+        ours.add(
+            (searcher.matchStart() - 1)
+                + new Slice()
+                    .set(slice.bytes(), searcher.matchStart(), searcher.matchEnd())
+                    .toString());
       }
       assertThat(ours).as("%s in '%s'", regex, text).isEqualTo(theirs);
       assertThat(searcher.count(slice)).isEqualTo(theirs.size());
@@ -92,7 +101,9 @@ class RegexesTest {
   private static void checkParts(Regex regex, List<String> parts) {
     Searcher searcher = regex.searcher();
     List<Effect> effects =
-        parts.stream().map(part -> searcher.runs().effectOf(List.of(Slice.of(part)).iterator())).toList();
+        parts.stream()
+            .map(part -> searcher.runs().effectOf(List.of(Slice.of(part)).iterator()))
+            .toList();
     Runs runs = searcher.runs();
     Runs.Run outer = runs.start();
     runs.read(Slice.of(parts.get(0)));
@@ -101,15 +112,24 @@ class RegexesTest {
     Runs.Run inner = runs.start();
     runs.read(effects.get(2).then(effects.get(0)));
     String text = parts.get(2) + parts.get(0);
-    assertThat(runs.end(inner)).as("%s in %s", regex, parts).isEqualTo(regex.pattern().matcher(text).find());
+    assertThat(runs.end(inner))
+        .as("%s in %s", regex, parts)
+        .isEqualTo(regex.pattern().matcher(text).find());
     text = parts.get(1) + text;
-    assertThat(runs.end(middle)).as("%s in %s", regex, parts).isEqualTo(regex.pattern().matcher(text).find());
+    assertThat(runs.end(middle))
+        .as("%s in %s", regex, parts)
+        .isEqualTo(regex.pattern().matcher(text).find());
     runs.read(Slice.of(parts.get(1)));
     text = parts.get(0) + text + parts.get(1);
-    assertThat(runs.end(outer)).as("%s in %s", regex, parts).isEqualTo(regex.pattern().matcher(text).find());
+    assertThat(runs.end(outer))
+        .as("%s in %s", regex, parts)
+        .isEqualTo(regex.pattern().matcher(text).find());
   }
 
   private String draw(List<String> pieces, int most) {
-    return random.ints(random.nextInt(most + 1), 0, pieces.size()).mapToObj(pieces::get).collect(joining());
+    return random
+        .ints(random.nextInt(most + 1), 0, pieces.size())
+        .mapToObj(pieces::get)
+        .collect(joining());
   }
 }

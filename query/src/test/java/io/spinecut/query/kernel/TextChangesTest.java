@@ -9,10 +9,13 @@ import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Holds the kernels against Java's strings, on slices that end near and far from their array's end. */
+/**
+ * Holds the kernels against Java's strings, on slices that end near and far from their array's end.
+ */
 class TextChangesTest {
   private static final List<String> ASCII = List.of("a", "Z", "@", "[", "`", "{", "zA", "word ");
-  private static final List<String> ANY = List.of("a", "Z", " ", " ", "\n", "\t", "é", "Σ", "ß", "😀");
+  private static final List<String> ANY =
+      List.of("a", "Z", " ", " ", "\n", "\t", "é", "Σ", "ß", "😀");
 
   private final Random random = new Random(3);
 
@@ -20,7 +23,11 @@ class TextChangesTest {
   void eachAgreesWithItsPlainTwin() {
     for (int trial = 0; trial < 3000; trial++) {
       List<String> letters = trial % 2 == 0 ? ASCII : ANY;
-      String text = random.ints(random.nextInt(90), 0, letters.size()).mapToObj(letters::get).collect(joining());
+      String text =
+          random
+              .ints(random.nextInt(90), 0, letters.size())
+              .mapToObj(letters::get)
+              .collect(joining());
       int at = text.indexOf("Za");
       int[] characters = text.codePoints().toArray();
       int from = Math.min(3, characters.length);
@@ -30,7 +37,10 @@ class TextChangesTest {
       check(TextChanges.NORMALIZE_SPACE, text, text.strip().replaceAll("\\s+", " "));
       check(TextChanges.before("Za"), text, at < 0 ? "" : text.substring(0, at));
       check(TextChanges.after("Za"), text, at < 0 ? "" : text.substring(at + 2));
-      check(TextChanges.between(3, 40), text, new String(characters, from, Math.min(40, characters.length) - from));
+      check(
+          TextChanges.between(3, 40),
+          text,
+          new String(characters, from, Math.min(40, characters.length) - from));
       check(TextChanges.translate("aaZ", "xy"), text, text.replace('a', 'x').replace("Z", ""));
       check(TextChanges.translate("a😀", "é"), text, text.replace('a', 'é').replace("😀", ""));
     }
