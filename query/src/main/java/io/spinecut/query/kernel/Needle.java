@@ -81,7 +81,7 @@ public final class Needle implements WordTest.Word {
     return new WordTest() {
       private byte[] searched = {};
 
-      /** No occurrence starts in {@code searched} from here up to {@code clearTo}. */
+      // No occurrence starts in the searched array from here up to clearTo.
       private int clearFrom;
 
       private int clearTo;
