@@ -1,6 +1,7 @@
 package io.spinecut.bench.engine;
 
 import io.spinecut.query.Answer;
+import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.workload.CheckedQuery;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,7 +15,7 @@ public final class Answers {
   }
 
   public static void check(CheckedQuery query, String answer) {
-    if (!answer.equals(query.expected())) {
+    if (!query.isAnsweredBy(answer)) {
       throw new IllegalStateException(
           query.text() + " gave " + answer + ", not " + query.expected());
     }
@@ -29,6 +30,6 @@ public final class Answers {
   }
 
   private static String text(List<Answer.Cell> row) {
-    return row.stream().map(cell -> ((Answer.Atom) cell).text()).collect(Collectors.joining("\t"));
+    return row.stream().map(Outcome.Rows::print).collect(Collectors.joining("\t"));
   }
 }

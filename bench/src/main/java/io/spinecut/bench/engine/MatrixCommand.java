@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code spinecut bench matrix}. */
@@ -48,8 +49,7 @@ public final class MatrixCommand extends BaseCommand {
       description = "Default: xml,json.")
   private List<Notation> notations = List.of(Notation.XML, Notation.JSON);
 
-  @Option(names = "--queries", split = ",", paramLabel = "CLASS", description = "Default: all.")
-  private List<QueryClass> classes = List.of(QueryClass.values());
+  @Mixin private ClassOptions classes = new ClassOptions();
 
   @Option(names = "--runs", paramLabel = "N", description = "Queries a cell. Default: 9.")
   private int runs = 9;
@@ -66,7 +66,8 @@ public final class MatrixCommand extends BaseCommand {
     terminal.println(
         "Median CPU milliseconds a GB of source, and supersteps. Every answer is checked.");
     terminal.println(
-        " ".repeat(17) + classes.stream().map("%11.10s"::formatted).collect(Collectors.joining()));
+        " ".repeat(17)
+            + classes.chosen().stream().map("%11.10s"::formatted).collect(Collectors.joining()));
     for (Notation notation : notations) {
       for (String shape : shapes) {
         measure(
@@ -83,11 +84,9 @@ public final class MatrixCommand extends BaseCommand {
         new StringBuilder("%-12s%-5s".formatted(source.shape(), source.notation()));
     try (InputStream bytes = source.open();
         LocalDocument document = LocalIngest.onDisk(bytes, options)) {
-      for (QueryClass queryClass : classes) {
+      for (QueryClass queryClass : classes.chosen()) {
         line.append(
-            workload.classes().contains(queryClass)
-                ? cell(document, workload, queryClass)
-                : " ".repeat(11));
+            workload.has(queryClass) ? cell(document, workload, queryClass) : " ".repeat(11));
       }
     }
     terminal.println(line.toString().stripTrailing());

@@ -35,8 +35,8 @@ final class BusyHourOptions {
       names = "--queries",
       paramLabel = "CLASS",
       split = ",",
-      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
-  List<QueryClass> classes = List.of(QueryClass.values());
+      description = "Of the default, which is ${DEFAULT-VALUE}.")
+  List<QueryClass> classes = QueryClass.STANDARD;
 
   @Option(
       names = "--burst",
@@ -72,6 +72,9 @@ final class BusyHourOptions {
     }
     if (classes.stream().noneMatch(queryClass -> queryClass.compareTo(QueryClass.Q6) <= 0)) {
       throw new UsageException("--queries needs one of Q1 to Q6, which every shape has");
+    }
+    if (!QueryClass.STANDARD.containsAll(classes)) {
+      throw new UsageException("the busy hour's --queries are of " + QueryClass.STANDARD);
     }
     int needed = 2 * faults.size() * faultSeconds;
     if (seconds < needed) {

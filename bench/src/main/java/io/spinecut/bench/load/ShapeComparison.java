@@ -34,9 +34,12 @@ final class ShapeComparison {
   void measure(List<Specimen> specimens, QueryClass queryClass, int runs) {
     List<Cell> row =
         specimens.stream()
-            .filter(specimen -> specimen.workload().classes().contains(queryClass))
+            .filter(specimen -> specimen.workload().has(queryClass))
             .map(specimen -> new Cell(specimen, queryClass, new ArrayList<>()))
             .toList();
+    // The first use of a class may take a pass over each document, to work out the answers.
+    var _ =
+        row.parallelStream().map(cell -> cell.specimen().workload().variants(queryClass)).toList();
     for (int run = 0; run < warmups + runs; run++) {
       for (Cell cell : row) {
         Specimen specimen = cell.specimen();
@@ -110,11 +113,15 @@ final class ShapeComparison {
     return new Waits(cell.replies().stream().skip(warmups).mapToDouble(Specimen.Reply::millis));
   }
 
-  /** The median over that of the balanced document in the same format. */
+  /**
+   * The median over that of the balanced document in the same format. For a class that needs text,
+   * the records stand in for it.
+   */
   private OptionalDouble ratio(Cell cell) {
+    Shape shallow = cell.queryClass().needsRealisticShape() ? Shape.RECORDS : Shape.BALANCED;
     return cells.stream()
         .filter(other -> other.queryClass() == cell.queryClass())
-        .filter(other -> other.specimen().document().shape() == Shape.BALANCED)
+        .filter(other -> other.specimen().document().shape() == shallow)
         .filter(o -> o.specimen().document().notation() == cell.specimen().document().notation())
         .mapToDouble(balanced -> waits(cell).median() / waits(balanced).median())
         .findFirst();

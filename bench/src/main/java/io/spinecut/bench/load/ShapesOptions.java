@@ -1,5 +1,6 @@
 package io.spinecut.bench.load;
 
+import io.spinecut.bench.engine.ClassOptions;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.UsageException;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What the comparison of shapes measures. */
@@ -50,12 +52,7 @@ final class ShapesOptions {
   @Option(names = "--formats", paramLabel = "FORMAT", split = ",", description = "Default: xml.")
   List<Notation> notations = List.of(Notation.XML);
 
-  @Option(
-      names = "--queries",
-      paramLabel = "CLASS",
-      split = ",",
-      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
-  List<QueryClass> classes = List.of(QueryClass.values());
+  @Mixin ClassOptions classes = new ClassOptions();
 
   @Option(names = "--runs", paramLabel = "N", description = "Timed queries a cell. Default: 7.")
   int runs = 7;
@@ -72,7 +69,7 @@ final class ShapesOptions {
       return;
     }
     var comparison = new ShapeComparison(testbed, warmups);
-    for (QueryClass queryClass : classes) {
+    for (QueryClass queryClass : classes.chosen()) {
       comparison.measure(specimens, queryClass, runs);
     }
     comparison.report(terminal);

@@ -69,7 +69,7 @@ public final class Specimen {
     QueryResult result = client.query(request);
     double millis = (System.nanoTime() - start) / 1e6;
     String answer = text(result.answer());
-    if (!answer.equals(query.expected())) {
+    if (!query.isAnsweredBy(answer)) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL,
           WRONG_ANSWER,
@@ -88,7 +88,7 @@ public final class Specimen {
 
   private static String text(List<Answer.Cell> row) {
     return row.stream()
-        .map(cell -> cell instanceof Answer.Scalar scalar ? scalar.text() : cell.toString())
+        .map(cell -> cell instanceof Answer.Scalar scalar ? scalar.text() : "#")
         .collect(Collectors.joining("\t"));
   }
 }

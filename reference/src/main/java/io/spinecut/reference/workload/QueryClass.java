@@ -1,5 +1,8 @@
 package io.spinecut.reference.workload;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** A family of queries that differ only in names and thresholds. */
 public enum QueryClass {
   /** A path filter: {@code count(//a/b[@w > 500])}. */
@@ -14,7 +17,7 @@ public enum QueryClass {
   Q5,
   /** The heaviest independent set, by two recursive functions. */
   Q6,
-  /** A count of the items by one author. This class and the rest need a realistic shape. */
+  /** A count of the items by one author. */
   STRING_EQUALITY,
   /** A count of the items whose text holds a word. */
   CONTAINS,
@@ -23,5 +26,48 @@ public enum QueryClass {
   /** An exact sum of decimals. */
   DECIMAL_SUM,
   /** The ten authors of the most items. */
-  GROUP
+  GROUP,
+  /** Items that follow a sibling with some name. */
+  SIBLING,
+  /** Items on the {@code following} axis of heavy ones. */
+  FOLLOWING,
+  /** Second and last children. */
+  POSITION,
+  /** A filter on the nearest ancestor with some name. */
+  NEAREST_ANCESTOR,
+  /** A union, a difference and an intersection. */
+  SET_OPERATIONS,
+  /** A comparison with an average over the whole document. */
+  DOCUMENT_AGGREGATE,
+  /** A threshold on the sum of a field of each item's children. */
+  CHILD_AGGREGATE,
+  /** A comparison of ISO dates, which are spelled from the weights and then parsed. */
+  DATES,
+  /** The first matching nodes. */
+  MATCHING_NODES,
+  /** The first ten by a computed value. */
+  TOP_K,
+  /** Counts and sums by a number. */
+  NUMERIC_GROUP,
+  // With Q6, the folds of the documentation.
+  HEIGHT,
+  HEAVIEST_PATH,
+  VERTEX_COVER,
+  DIAMETER,
+  CIRCUIT,
+  ORDERED_FOLD,
+  /** A pattern that has no word to look for. */
+  REGEX,
+  /** A word anywhere in the text below each item. */
+  MIXED_CONTAINS,
+  MIXED_REGEX,
+  MIXED_LOWER_CASE;
+
+  /** The busy hour's mix, and what a benchmark runs unless it is told otherwise. */
+  public static final List<QueryClass> STANDARD = List.copyOf(EnumSet.range(Q1, GROUP));
+
+  /** Whether only a realistic shape has the fields that it asks about. */
+  public boolean needsRealisticShape() {
+    return compareTo(Q6) > 0 && (STANDARD.contains(this) || compareTo(REGEX) >= 0);
+  }
 }

@@ -21,6 +21,10 @@ final class WeightHistogram {
     totals[row * WIDTH + weight - NONE] += amount;
   }
 
+  long at(int row, int weight) {
+    return totals[row * WIDTH + weight - NONE];
+  }
+
   long above(int row, int threshold) {
     long total = 0;
     for (int weight = threshold + 1; weight <= Fields.MAX_WEIGHT; weight++) {

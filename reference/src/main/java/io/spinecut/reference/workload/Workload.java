@@ -1,5 +1,7 @@
 package io.spinecut.reference.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.synthetic.Fields;
 import io.spinecut.synthetic.ItemVisitor;
 import io.spinecut.synthetic.SyntheticDocument;
@@ -7,13 +9,17 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The benchmark queries of one synthetic document. Once made, any thread may use it. */
 public final class Workload {
   private final Map<QueryClass, Family> families = new EnumMap<>(QueryClass.class);
+  private final SyntheticDocument document;
   private final long depth;
+  private @Nullable Map<QueryClass, Family> further;
 
   private Workload(SyntheticDocument document) {
+    this.document = document;
     Dialect dialect = Dialect.of(document.shape(), document.notation());
     try (SpillingStack stack = new SpillingStack()) {
       Pass pass = new Pass(document, dialect, stack);
@@ -32,16 +38,24 @@ public final class Workload {
   }
 
   /**
-   * Evaluates every query in one pass on this thread. A deep document spills about five bytes a
-   * level to a temporary file; a bare chain spills nothing.
+   * Evaluates the standard classes in one pass on this thread. A deep document spills about five
+   * bytes a level to a temporary file; a bare chain spills nothing. The first query of any other
+   * class takes a second pass, which spills about fifteen.
    */
   public static Workload of(SyntheticDocument document) {
     return new Workload(document);
   }
 
-  /** The classes that apply to the document: Q1 to Q6 always, the rest to realistic shapes. */
+  /**
+   * The standard classes that apply to the document: Q1 to Q6 always, the rest to realistic shapes.
+   */
   public List<QueryClass> classes() {
     return List.copyOf(families.keySet());
+  }
+
+  /** Whether a class, standard or not, applies to the document. */
+  public boolean has(QueryClass queryClass) {
+    return document.shape().isRealistic() || !queryClass.needsRealisticShape();
   }
 
   /** How many distinct texts the class has: at least 500. */
@@ -66,11 +80,18 @@ public final class Workload {
   }
 
   private Family family(QueryClass queryClass) {
-    Family family = families.get(queryClass);
-    if (family == null) {
+    if (!has(queryClass)) {
       throw new IllegalArgumentException(queryClass + " needs a realistic shape");
     }
-    return family;
+    return requireNonNull(
+        (families.containsKey(queryClass) ? families : further()).get(queryClass));
+  }
+
+  private synchronized Map<QueryClass, Family> further() {
+    if (further == null) {
+      further = FurtherPass.families(document);
+    }
+    return further;
   }
 
   /** Hands each item, with its fields and the sum of the weights above it, to every family. */

@@ -10,6 +10,7 @@ import io.spinecut.reference.workload.Workload;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,11 +29,17 @@ class EngineAgainstWorkloadTest {
   private static void check(SyntheticDocument document) {
     Workload workload = Workload.of(document);
     Cut cut = Cut.of(document.toBytes(), document.notation(), 400_000);
-    for (QueryClass queryClass : workload.classes()) {
-      for (int variant : new int[] {0, 317}) {
+    for (QueryClass queryClass : Stream.of(QueryClass.values()).filter(workload::has).toList()) {
+      for (int variant :
+          QueryClass.STANDARD.contains(queryClass) ? new int[] {0, 317} : new int[] {317}) {
         CheckedQuery query = workload.query(queryClass, variant);
         String actual = cut.run(Query.parse(query.text())).toString();
-        assertThat(actual.lines().limit(CheckedQuery.ROWS).collect(joining("\n")))
+        assertThat(
+                actual
+                    .lines()
+                    .limit(CheckedQuery.ROWS)
+                    .collect(joining("\n"))
+                    .replaceAll("#\\d+", "#"))
             .as("%s on %s", query.text(), document)
             .isEqualTo(query.expected());
       }

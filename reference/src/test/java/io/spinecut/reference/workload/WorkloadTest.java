@@ -10,6 +10,7 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,25 +33,33 @@ class WorkloadTest {
   @MethodSource("documents")
   void answersEqualTheEvaluatorsOnTheText(Shape shape, Notation notation) {
     long items = shape.isRealistic() ? 400 : 1500;
-    check(new SyntheticDocument(shape, notation, items, shape.isDeep() ? 25 : 0, 5), 5);
-    check(new SyntheticDocument(shape, notation, 120, 0, 6), 3);
+    check(
+        new SyntheticDocument(shape, notation, items, shape.isDeep() ? 25 : 0, 5),
+        5,
+        QueryClass.STANDARD);
+    check(new SyntheticDocument(shape, notation, 120, 0, 6), 3, List.of(QueryClass.values()));
   }
 
   @ParameterizedTest
   @CsvSource({"RANDOM, XML, 34000", "RECORDS, JSONL, 4500", "CATERPILLAR, XML, 52000"})
   void answersHoldAcrossBlocks(Shape shape, Notation notation, long items) {
-    check(new SyntheticDocument(shape, notation, items, 6, 7), 1);
+    check(new SyntheticDocument(shape, notation, items, 6, 7), 1, QueryClass.STANDARD);
   }
 
-  private static void check(SyntheticDocument document, int samples) {
+  private static void check(SyntheticDocument document, int samples, List<QueryClass> classes) {
     TreeNode tree = TreeReader.read(document.toBytes(), document.notation());
     Workload workload = Workload.of(document);
-    for (QueryClass queryClass : workload.classes()) {
+    for (QueryClass queryClass : classes.stream().filter(workload::has).toList()) {
       for (int i = 0; i < samples; i++) {
         int variant = i * 1193 % workload.variants(queryClass);
         CheckedQuery query = workload.query(queryClass, variant);
         String actual = Evaluator.evaluate(query.text(), tree).toString();
-        assertThat(actual.lines().limit(CheckedQuery.ROWS).collect(joining("\n")))
+        assertThat(
+                actual
+                    .lines()
+                    .limit(CheckedQuery.ROWS)
+                    .collect(joining("\n"))
+                    .replaceAll("#\\d+", "#"))
             .as("%s on %s", query.text(), document)
             .isEqualTo(query.expected());
       }
@@ -72,9 +81,9 @@ class WorkloadTest {
   @Test
   void noTextRepeats() {
     Workload workload = Workload.of(new SyntheticDocument(Shape.THREADS, Notation.JSON, 9, 0, 1));
-    for (QueryClass queryClass : workload.classes()) {
+    for (QueryClass queryClass : Stream.of(QueryClass.values()).filter(workload::has).toList()) {
       int variants =
-          Math.min(workload.variants(queryClass), queryClass == QueryClass.GROUP ? 40 : 5000);
+          Math.min(workload.variants(queryClass), queryClass.name().endsWith("GROUP") ? 40 : 5000);
       assertThat(
               IntStream.range(0, variants)
                   .mapToObj(i -> workload.query(queryClass, i).text())
