@@ -19,6 +19,10 @@
       <artifactId>re2j</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-formats</artifactId>
       <scope>test</scope>

@@ -3,6 +3,7 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Nodes;
@@ -53,10 +54,33 @@ final class Comparisons {
 
   static Mask general(Context context, Relation relation, Value left, Value right) {
     return sequences(
-        context, relation, Sequences.atomize(context, left), Sequences.atomize(context, right));
+        context,
+        relation,
+        pool(Sequences.atomize(context, left)),
+        pool(Sequences.atomize(context, right)));
   }
 
-  private static Mask any(Context context, Value atoms, BiFunction<Context, Atom, Mask> test) {
+  /** The same values, in any order and number, as paths that each end in values of one type. */
+  private static Value pool(Value atoms) {
+    return switch (atoms) {
+      case Arranged arranged -> pool(arranged.items());
+      case Items(List<Value> items, boolean exclusive) ->
+          new Items(items.stream().map(Comparisons::pool).toList(), exclusive);
+      case Each(Nodes over, Value body) -> pool(over, pool(body));
+      default -> atoms;
+    };
+  }
+
+  private static Value pool(Nodes over, Value body) {
+    return switch (body) {
+      case Items(List<Value> items, _) ->
+          new Items(items.stream().map(item -> pool(over, item)).toList(), false);
+      case Each each -> each.via(over.route());
+      default -> new Each(over, body);
+    };
+  }
+
+  static Mask any(Context context, Value atoms, BiFunction<Context, Atom, Mask> test) {
     return Sequences.total(
         context, atoms, Gathers.ANY, (inner, item) -> test.apply(inner, (Atom) item));
   }
@@ -88,99 +112,10 @@ final class Comparisons {
     if (left.isConstant() || left instanceof Items) {
       return sequences(context, relation.swapped(), right, left);
     }
-    if (Sequences.isAtMostOne(right)) {
-      return againstOne(context, relation, left, Sequences.anyOne(context, right));
-    }
-    if (Sequences.isAtMostOne(left)) {
-      return againstOne(context, relation.swapped(), right, Sequences.anyOne(context, left));
-    }
-    return paths(context, relation, left, right);
+    return PathComparisons.compare(context, relation, left, right);
   }
 
-  /** A path against one value. */
-  private static Mask againstOne(Context context, Relation relation, Value many, Atom one) {
-    if (Sequences.isAtMostOne(many)) {
-      return atoms(context, relation, Sequences.anyOne(context, many), one);
-    }
-    if (takesValues(many)) {
-      Atom here = one.here();
-      return any(
-          context,
-          many,
-          (inner, atom) -> atoms(inner, relation, atom, (Atom) inner.adopt(here, context.focus())));
-    }
-    if (relation != Relation.EQUAL && isNumeric(many, one)) {
-      return byExtremes(context, relation.swapped(), one, many);
-    }
-    return atoms(context, relation, single(context.where(one.present()), requireField(many)), one);
-  }
-
-  /** Two paths, either of which may have several items. */
-  private static Mask paths(Context context, Relation relation, Value left, Value right) {
-    if (relation != Relation.EQUAL && relation != Relation.NOT_EQUAL && isNumeric(left, right)) {
-      boolean greater = relation.holds(1);
-      return extreme(context, left, greater, left, right)
-          .compare(relation, extreme(context, right, !greater, left, right));
-    }
-    if (takesValues(left) && takesValues(right)) {
-      Mask rightHasSeveral = Sequences.several(context, right);
-      Context swapped = context.where(rightHasSeveral);
-      Mask ifRightIsOne =
-          againstOne(
-              context.where(rightHasSeveral.not()),
-              relation,
-              left,
-              Sequences.anyOne(context, right));
-      Mask otherwise = againstOne(swapped, relation.swapped(), right, single(swapped, left));
-      return rightHasSeveral.not().and(ifRightIsOne).or(rightHasSeveral.and(otherwise));
-    }
-    if (!isField(right) || (takesValues(right) && isField(left))) {
-      return paths(context, relation.swapped(), right, requireField(left));
-    }
-    Atom one = single(context.where(Sequences.exists(context, left)), right);
-    return againstOne(context, relation, left, one);
-  }
-
-  private static Atom single(Context context, Value atoms) {
-    context.check(
-        Sequences.several(context, atoms),
-        "MORE_THAN_ONE",
-        "these paths compare in linear time only while one has a single item: take one with [1]");
-    return Sequences.anyOne(context, atoms);
-  }
-
-  /** Whether a value of the row in hand can be taken to the rows of the items. */
-  private static boolean takesValues(Value atoms) {
-    return switch (atoms) {
-      case Atom _ -> true;
-      case Each(Nodes over, Value body) -> over.route().isDownByLevels() && takesValues(body);
-      case Items items -> items.items().stream().allMatch(Comparisons::takesValues);
-      default -> false;
-    };
-  }
-
-  /**
-   * Whether it reads children of one node, as a record's field does, and so is apt to be single.
-   */
-  private static boolean isField(Value atoms) {
-    return atoms instanceof Atom
-        || (atoms instanceof Each(Nodes over, Value body)
-            && isField(body)
-            && over.route().moves().stream()
-                .allMatch(link -> Route.isFunctional(link) || link.is(Reach.CHILD)));
-  }
-
-  private static Value requireField(Value atoms) {
-    if (!isField(atoms)) {
-      throw Refusal.join(
-          "this compares each node with every node of a path from it, which is a join and can take"
-              + " quadratic time. Compare with one node, as in @id = ancestor::a[1]/@id, with an"
-              + " aggregate, as in @w > max(.//@w), or as numbers, as in number(@w) > .//@w");
-    }
-    return atoms;
-  }
-
-  private static boolean isNumeric(Value left, Value right) {
+  static boolean isNumeric(Value left, Value right) {
     return Sequences.sample(left) instanceof Numeric || Sequences.sample(right) instanceof Numeric;
   }
 
@@ -191,8 +126,7 @@ final class Comparisons {
     return (Numeric) typed;
   }
 
-  private static Amounts extreme(
-      Context context, Value atoms, boolean greatest, Value left, Value right) {
+  static Amounts extreme(Context context, Value atoms, boolean greatest, Value left, Value right) {
     return Sequences.total(
         context,
         atoms,
@@ -201,7 +135,7 @@ final class Comparisons {
   }
 
   /** One number against many, by any relation but equality. */
-  private static Mask byExtremes(Context context, Relation relation, Atom one, Value many) {
+  static Mask byExtremes(Context context, Relation relation, Atom one, Value many) {
     Numeric number = asNumeric(context, one.here(), one, many);
     if (relation != Relation.NOT_EQUAL) {
       return number

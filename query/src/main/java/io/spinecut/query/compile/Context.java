@@ -1,8 +1,10 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.tree.NodeKind;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ record Context(
     } else {
       computed = wanted.equals(live) ? targets : route.forward(wanted);
     }
-    return at(focus.enter(wanted.labels(), route), targets, computed, null);
+    return at(focus.enter(wanted, route), targets, computed, null);
   }
 
   /** A context of one row, for what doesn't depend on the rows in hand. */
@@ -64,11 +66,12 @@ record Context(
 
   /** The context for the rows of another, which doesn't depend on the rows in hand. */
   Context enter(Context rows) {
-    Mask asked =
-        grouping != null && grouping.members().focus.equals(rows.focus)
-            ? grouping.membersOf(this)
-            : live.any();
-    return at(focus.jump(), rows.live.and(asked), rows.wanted, rows.grouping);
+    if (grouping != null && grouping.members().focus.equals(rows.focus)) {
+      Groups groups = grouping;
+      Focus members = focus.jump(rows.focus, value -> GroupMembers.send(this, groups, value));
+      return at(members, rows.live.and(groups.membersOf(this)), rows.wanted, rows.grouping);
+    }
+    return at(focus.jump(rows.focus, null), rows.live.and(live.any()), rows.wanted, rows.grouping);
   }
 
   Context where(Mask rows) {
@@ -97,6 +100,18 @@ record Context(
 
   Value adopt(Value value, Focus owner) {
     return focus.adopt(value, owner);
+  }
+
+  /** A number of a context around this one. */
+  Amounts adopt(Amounts amounts, Context owner) {
+    return ((Numeric) ((Atom) adopt(Numeric.of(amounts), owner.focus)).here()).amounts();
+  }
+
+  /** The order of the rows in hand where nothing else decides it. */
+  List<SortKey> naturalOrder() {
+    return grouping == null
+        ? List.of(SortKey.DOCUMENT_ORDER)
+        : grouping.keys().stream().map(SortKey::ascending).toList();
   }
 
   Value variable(String name) {

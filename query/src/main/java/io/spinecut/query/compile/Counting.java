@@ -93,21 +93,12 @@ final class Counting {
           link.is(ANCESTOR, ANCESTOR_OR_SELF)
               ? Spread.CHAIN
               : isSideways(link) ? Spread.APART : Spread.ANY;
-      case APART -> staysInside(link) ? (link instanceof Pick ? Spread.APART : Spread.ANY) : null;
+      case APART ->
+          new Route(List.of(link)).staysInside()
+              ? (link instanceof Pick ? Spread.APART : Spread.ANY)
+              : null;
       case CHAIN -> link.is(PARENT) ? Spread.CHAIN : isSideways(link) ? Spread.APART : null;
       case ANY -> null;
-    };
-  }
-
-  private static boolean staysInside(Link link) {
-    return switch (link) {
-      case Keep _, Descend _ -> true;
-      case Move move -> move.is(CHILD, DESCENDANT, DESCENDANT_OR_SELF);
-      case Pick pick -> !pick.among().anyLink(inner -> !staysInside(inner));
-      case Fork fork ->
-          fork.branches().stream()
-              .noneMatch(branch -> branch.anyLink(inner -> !staysInside(inner)));
-      case Link.Jump _ -> false;
     };
   }
 
@@ -120,6 +111,9 @@ final class Counting {
 
   /** A route equal to {@code before} and then {@code next} with fewer ways to a target, or null. */
   private static @Nullable Route rewrite(Route before, Link next) {
+    if (new Route(List.of(next)).anyLink(Descend.class::isInstance)) {
+      return null;
+    }
     int at = before.links().size() - 1;
     Mask kept = Mask.ALL;
     for (; before.links().get(at) instanceof Keep keep; at--) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
@@ -198,7 +199,14 @@ final class Cycle {
     Function<Site, T> rest =
         inner -> flwor(inner, clauses.subList(1, clauses.size()), gathering, result);
     return switch (clauses.getFirst()) {
-      case Clause.For(_, String name, Expr source) -> bind(site, name, source, gathering, rest);
+      case Clause.For(_, String name, String counter, Expr source) ->
+          bind(
+              site,
+              name,
+              source,
+              gathering,
+              inner ->
+                  rest.apply(counter == null ? inner : inner.with(counter, place(site, source))));
       case Clause.Let(_, String name, Expr value) when recurses(site, value) -> {
         Map<String, Deferred> more = new HashMap<>(site.deferred);
         more.put(name, new Deferred(site, value));
@@ -213,6 +221,11 @@ final class Cycle {
       case Clause.GroupBy _, Clause.OrderBy _ ->
           throw refusal("recursive results can't be grouped or sorted inside their own recursion");
     };
+  }
+
+  /** The position of each of some nodes among them, on its own row. */
+  private Value place(Site site, Expr source) {
+    return Numeric.of(Predicates.place(nodes(site, source).route(), false).apply(false));
   }
 
   /** Binds a variable to each node in turn. Unlike a path, that leaves the context item alone. */

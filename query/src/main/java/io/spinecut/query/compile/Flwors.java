@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Tables.Flat;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
@@ -63,11 +64,12 @@ final class Flwors {
             clause.position(),
             () ->
                 switch (clause) {
-                  case Clause.For(_, String name, Expr source) ->
+                  case Clause.For each ->
                       Sequences.bind(
                           context,
-                          translator.translate(context, source),
-                          (inner, item) -> nest(bind(inner, name, item), rest, result));
+                          translator.translate(context, each.source()),
+                          (inner, item, place) ->
+                              nest(bind(inner, each, item, place), rest, result));
                   case Clause.Let(_, String name, Expr value) ->
                       nest(bind(context, name, translator.translate(context, value)), rest, result);
                   case Clause.Where(_, Expr condition) -> {
@@ -77,6 +79,14 @@ final class Flwors {
                   case Clause.OrderBy _, Clause.GroupBy _ ->
                       throw new IllegalStateException("not nested");
                 });
+  }
+
+  private Context bind(
+      Context context, Clause.For each, Value item, Function<Boolean, Amounts> place) {
+    Context inner = bind(context, each.variable(), item);
+    return each.counter() == null
+        ? inner
+        : bind(inner, each.counter(), Numeric.of(place.apply(false)));
   }
 
   private Context bind(Context context, String name, Value value) {
@@ -125,7 +135,7 @@ final class Flwors {
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
     }
-    Groups groups = new Groups(tuples, keys);
+    Groups groups = new Groups(tuples, keys, order);
     Context grouped = tuples.enter(groups);
     for (String name : bound) {
       grouped =
@@ -133,7 +143,8 @@ final class Flwors {
               name,
               names.contains(name)
                   ? groups.key(names.indexOf(name))
-                  : new Value.Members(groups, tuples.variable(name), Mask.ALL, false));
+                  : new Value.Members(
+                      groups, tuples.variable(name), Mask.ALL, false, false, false));
     }
     order = List.of();
     return grouped;

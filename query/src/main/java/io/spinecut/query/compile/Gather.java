@@ -23,9 +23,12 @@ interface Gather<T> {
   /** Gives each row the value of the row that it picks. */
   T picked(Pick pick, T values);
 
+  /** Gives each row the total over a walk's targets. */
+  T walked(Link.Walk walk, T values);
+
   /** Gives each group the total over its members. */
   default T grouped(Groups groups, T values) {
-    throw Refusal.unsupported("a group's strings can only be counted: make the string a key");
+    throw new IllegalStateException("a group's nodes aren't picked");
   }
 
   /** Gives each barrier the total over the rows whose nearest barrier ancestor it is. */

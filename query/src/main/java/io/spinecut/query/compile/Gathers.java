@@ -4,6 +4,8 @@ import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.operator.BarrierSum;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Grouping;
 import io.spinecut.query.operator.Scans;
 import io.spinecut.query.operator.Totals;
@@ -58,6 +60,11 @@ final class Gathers {
     }
 
     @Override
+    public Mask walked(Link.Walk walk, Mask values) {
+      return MAXIMUM.walked(walk, values.indicator()).valid();
+    }
+
+    @Override
     public Mask grouped(Groups groups, Mask values) {
       return groups.total(Grouping.Kind.MAX, values.indicator()).valid();
     }
@@ -75,6 +82,17 @@ final class Gathers {
       return values.where(rows);
     }
 
+    abstract Combiner<BigDecimal> combiner();
+
+    @Override
+    public Amounts walked(Link.Walk walk, Amounts values) {
+      if (values.valid().isNone()) {
+        return values;
+      }
+      var totals = new Carried<>(combiner()).walked(walk, Carrying.ofNumbers(values.operator()));
+      return Amounts.of(Carrying.numbers("result", totals, number -> number));
+    }
+
     @Override
     public Amounts picked(Pick pick, Amounts values) {
       BigDecimal literal = values.literal();
@@ -86,6 +104,11 @@ final class Gathers {
 
   /** The sum, which may be missing where it is 0. */
   private static final class Sum extends OfAmounts {
+    @Override
+    Combiner<BigDecimal> combiner() {
+      return Combiner.OfNumbers.SUM;
+    }
+
     @Override
     public Amounts join(Amounts left, Amounts right) {
       return left.valid().isNone() ? right : left.orZero().plus(right.orZero());
@@ -125,6 +148,11 @@ final class Gathers {
 
     Extreme(boolean greatest) {
       this.greatest = greatest;
+    }
+
+    @Override
+    Combiner<BigDecimal> combiner() {
+      return greatest ? Combiner.OfNumbers.MAX : Combiner.OfNumbers.MIN;
     }
 
     @Override

@@ -24,7 +24,6 @@ final class Library {
   /** What to write instead of some functions that aren't here. */
   private static final Map<String, String> ADVICE =
       Map.of(
-          "reverse", "use 'order by ... descending', or [last()]",
           "sort", "use 'for ... order by'",
           "doc", "a query runs on one document, which is '/'",
           "id", "write //*[@id = '...']",

@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.walk.Walker;
 import java.util.Arrays;
 import java.util.List;
 
@@ -14,8 +15,22 @@ sealed interface Link {
   /** To the first or the last row in document order that another route, without picks, reaches. */
   record Pick(Route among, boolean last) implements Link {}
 
-  /** From anywhere to the rows of the mask, of which there may be known to be at most one. */
-  record Jump(Mask rows, boolean single) implements Link {}
+  /**
+   * From anywhere to the rows of the mask. It may be known that there is at most one, or that they
+   * lie apart: none is above another.
+   */
+  record Jump(Mask rows, boolean single, boolean apart) implements Link {
+    Jump(Mask rows, boolean single) {
+      this(rows, single, single);
+    }
+  }
+
+  /** Wherever an automaton can walk, each target once. There may be known to be at most one. */
+  record Walk(Course course, Walker walker, List<Mask> guards, boolean single) implements Link {
+    Walk reversed() {
+      return new Walk(course, walker.reversed(), guards, false);
+    }
+  }
 
   /** Along every branch. If they are disjoint, no two lead from one row to the same row. */
   record Fork(List<Route> branches, boolean disjoint) implements Link {}

@@ -8,6 +8,7 @@ import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.operator.Logic;
 import io.spinecut.query.operator.PickChoice;
+import io.spinecut.query.operator.PickCombiner;
 import io.spinecut.query.operator.Picking;
 import io.spinecut.query.operator.Scans;
 import io.spinecut.query.operator.Strings;
@@ -62,6 +63,12 @@ abstract class Nearest implements Gather<Operator<Picks>> {
   @Override
   public Operator<Picks> whole(Operator<Picks> values) {
     return last ? Totals.last(values) : Totals.first(values);
+  }
+
+  @Override
+  public Operator<Picks> walked(Link.Walk walk, Operator<Picks> values) {
+    PickCombiner combiner = last ? PickCombiner.LAST : PickCombiner.FIRST;
+    return PickCombiner.picks(new Carried<>(combiner).walked(walk, PickCombiner.cells(values)));
   }
 
   /** Finds the first or last target of a route that has no picks of its own. */

@@ -85,6 +85,7 @@ final class NodeFunctions {
       throw Refusal.unsupported(
           "outermost and innermost take a path from the root: try a predicate, as in .//a[not(.//a)]");
     }
-    return nodes.along(nodes.route().keep(jump.rows().scan(axis).not()));
+    Mask rows = jump.rows().and(jump.rows().scan(axis).not());
+    return nodes.along(Route.SELF.then(new Link.Jump(rows, false, true)));
   }
 }

@@ -1,6 +1,5 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.syntax.Axis;
@@ -89,23 +88,31 @@ final class Paths {
   }
 
   private Value slash(Context context, Value left, Right right) {
-    if (left instanceof Members(Groups groups, Value body, Mask kept, boolean overlapping)) {
+    if (left instanceof Members members) {
+      Value body = members.body();
       Value each =
           slash(
-              context.where(kept).enter(groups.members()),
+              members.enter(context),
               body,
               (inner, self) -> right.at(inner.withItem(self, Sequences.UNKNOWN_PLACE), self));
-      boolean own = isOwn(body) && (!Sequences.isNodes(each) || isOwn(each));
-      return new Members(groups, each, kept, overlapping || !own);
+      if (!Sequences.isNodes(each)) {
+        return members.with(each);
+      }
+      boolean overlapping =
+          members.overlapping() || !(members.single() || (isOwn(body) && isOwn(each)));
+      return new Members(
+          members.grouping(), each, members.groups(), overlapping, true, members.single());
     }
-    Nodes from = Sequences.nodes(context, left);
-    Context inner =
-        context.enter(from).withItem(from.each(), Predicates.place(from.route(), false));
-    Value each = right.at(inner, from.each());
-    if (Sequences.isNodes(each)) {
-      return Sequences.nodes(inner, each).via(from.route());
-    }
-    return new Each(from, each);
+    // Values come in the order of the left side, with its duplicates. Nodes come as a set.
+    Value each =
+        Sequences.map(
+            context,
+            left,
+            (inner, item, place) -> {
+              Nodes self = Sequences.nodes(inner, item);
+              return right.at(inner.withItem(self, place), self);
+            });
+    return Sequences.isNodes(each) ? Sequences.nodes(context, each) : each;
   }
 
   /** A path drops duplicates, which a group's sum can do only if no two members share a node. */

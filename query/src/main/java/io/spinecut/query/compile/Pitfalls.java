@@ -64,7 +64,7 @@ final class Pitfalls {
 
   private void visit(Clause clause) {
     switch (clause) {
-      case Clause.For(_, String name, Expr source) -> variables.put(name, lastStep(source));
+      case Clause.For(_, String name, _, Expr source) -> variables.put(name, lastStep(source));
       case Clause.Let(_, String name, Expr value) -> variables.put(name, lastStep(value));
       case Clause.OrderBy order ->
           order

@@ -17,6 +17,15 @@ record PositionRange(boolean fromEnd, int low, int high) {
     return low > high;
   }
 
+  boolean isBounded() {
+    return high != UNBOUNDED;
+  }
+
+  /** The same positions, counted from the other end. */
+  PositionRange mirrored() {
+    return new PositionRange(!fromEnd, low, high);
+  }
+
   boolean isSingle() {
     return low == high;
   }

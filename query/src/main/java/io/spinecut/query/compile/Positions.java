@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Link.Jump;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.syntax.Expr.SetOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,13 @@ final class Positions {
   static @Nullable Amounts position(Route route, boolean fromLast) {
     Amounts others = others(route, fromLast, Gathers.SUM, Mask::indicator);
     return others == null ? null : others.orZero().plus(Amounts.ONE);
+  }
+
+  /** The targets whose start has others, or null if that depends on more than the target. */
+  static @Nullable Mask accompanied(Route route) {
+    Mask before = others(route, false, Gathers.ANY, mask -> mask);
+    Mask after = others(route, true, Gathers.ANY, mask -> mask);
+    return before == null || after == null ? null : before.or(after);
   }
 
   /** For each target, the total over the targets before it or after it. */
@@ -62,7 +70,7 @@ final class Positions {
     if (range.isEmpty() || route.isFunctional()) {
       return range.isEmpty() || range.low() > 1 ? Route.NOWHERE : route;
     }
-    if (range.low() == 1 && range.high() == PositionRange.UNBOUNDED) {
+    if (range.low() == 1 && !range.isBounded()) {
       return route;
     }
     Route start = route.upTo(route.functionalPrefix());
@@ -75,10 +83,39 @@ final class Positions {
     Route selected =
         open.moves().size() == 1 && open.links().getFirst() instanceof Move move
             ? onAxis(move.reach(), open.from(1).forward(Mask.ALL), range, fromLast)
-            : range.high() == 1 && !open.anyLink(Pick.class::isInstance)
-                ? Route.SELF.then(new Pick(open, fromLast))
-                : null;
+            : onAnyRoute(open, range, fromLast);
     return selected == null ? null : start.then(selected);
+  }
+
+  /**
+   * The first target is a pick, the rest are a set operation, and the second is a pick among those.
+   */
+  private static @Nullable Route onAnyRoute(Route route, PositionRange range, boolean fromLast) {
+    Route among = route.anyLink(Pick.class::isInstance) ? Walks.whole(route) : route;
+    if (among == null || range.low() > 2 || (range.high() > 2 && range.isBounded())) {
+      return null;
+    }
+    Route first = Route.SELF.then(new Pick(among, fromLast));
+    if (range.high() == 1) {
+      return first;
+    }
+    Route later = route.then(Route.move(fromLast ? Reach.BEFORE : Reach.AFTER));
+    Route rest = Walks.combine(SetOperator.INTERSECT, route, later);
+    if (rest == null || !range.isBounded()) {
+      return rest;
+    }
+    Route second = Route.SELF.then(new Pick(rest, fromLast));
+    return range.isSingle() ? second : SetOperations.fork(List.of(first, second), true);
+  }
+
+  private static @Nullable Route onPreceding(Mask kept, PositionRange range, boolean fromLast) {
+    if (range.isBounded()) {
+      return Walks.of(new Course.Preceding(kept, range, fromLast), range.isSingle());
+    }
+    Route skipped = onPreceding(kept, new PositionRange(false, 1, range.low() - 1), fromLast);
+    return skipped == null
+        ? null
+        : Walks.combine(SetOperator.EXCEPT, Route.move(Reach.PRECEDING).keep(kept), skipped);
   }
 
   /** Keeps a range, given each target's position and whether any comes before it. */
@@ -90,7 +127,7 @@ final class Positions {
       kept = position.equalTo(Amounts.of(range.low()));
     } else {
       kept = range.low() == 2 ? passed : atLeast(position, range.low());
-      if (range.high() != PositionRange.UNBOUNDED) {
+      if (range.isBounded()) {
         kept = kept.and(position.compare(Relation.LESS_OR_EQUAL, Amounts.of(range.high())));
       }
     }
@@ -128,10 +165,12 @@ final class Positions {
     if (range.high() == 1) {
       return first;
     }
-    boolean unbounded = range.high() == PositionRange.UNBOUNDED;
-    if (reach == Reach.PRECEDING
-        || (unbounded ? onward == null || range.low() > MAX_HOPS + 1 : range.high() > MAX_HOPS)) {
+    boolean unbounded = !range.isBounded();
+    if ((unbounded ? range.low() - 1 : range.high()) > MAX_HOPS) {
       return null;
+    }
+    if (reach == Reach.PRECEDING) {
+      return onPreceding(kept, range, fromLast);
     }
     Route rest =
         Route.move(onward != null ? onward : fromLast ? Reach.BEFORE : Reach.AFTER).keep(kept);
@@ -141,7 +180,8 @@ final class Positions {
       hops.add(hops.getLast().then(hop));
     }
     if (unbounded) {
-      return hops.getLast().then(rest);
+      Route beyond = hops.getLast().then(rest);
+      return onward == null ? Walks.combine(SetOperator.INTERSECT, all, beyond) : beyond;
     }
     // Hops among descendants would run out of the subtree if it had too few.
     Amounts size = all.backward(Gathers.SUM, Amounts.ONE);

@@ -1,7 +1,9 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.compile.Value.Table;
 import io.spinecut.query.syntax.Expr;
@@ -56,7 +58,8 @@ final class Predicates {
             + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
             + " any position. Other steps take [last()] and constants up to "
             + Positions.MAX_HOPS
-            + ", as in ancestor::a[2] or [position() < 4], and 'preceding' takes [1] and [last()]");
+            + ", as in ancestor::a[2] or [position() < 4], and a path in brackets takes the first"
+            + " two and the last two");
   }
 
   /** The items in a range of positions. */
@@ -98,6 +101,10 @@ final class Predicates {
       }
       case Words words when range.isSingle() -> words.at(context, range);
       case Table table -> Tables.window(context, table, range);
+      case Members members when Sequences.isAtMostOne(members.body()) ->
+          GroupMembers.select(context, members, range);
+      case Arranged arranged ->
+          Tables.reverse(select(context, arranged.unordered(true), range.mirrored(), false));
       default ->
           Sequences.map(
               context,

@@ -19,14 +19,14 @@ final class Refusal extends RuntimeException {
     return new Refusal("NOT_LINEAR", message);
   }
 
-  /** No rewriting is known that makes a path reach each node in one way. */
+  /** A path can be neither rewritten nor walked so that it reaches each node in one way. */
   static Refusal ambiguousPath() {
     return new Refusal(
         "AMBIGUOUS_PATH",
-        "this path can reach one node in several ways, so adding along it could count the node"
-            + " twice. End it with one step and put the rest in a predicate, as in"
-            + " descendant::*[b] for descendant::b/.., or go on from one node, as in"
-            + " ancestor::a[1]/b//c. min, max and exists take any path");
+        "this path can reach one node in several ways, and is too long to tell them apart, or goes on"
+            + " from 'intersect', 'except' or a position in brackets. End it with one step and put the"
+            + " rest in a predicate, as in descendant::*[b] for descendant::b/.., or go on from one"
+            + " node, as in ancestor::a[1]/b//c. min, max and exists take any path");
   }
 
   static Refusal unsupported(String message) {

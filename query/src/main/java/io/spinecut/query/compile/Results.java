@@ -4,7 +4,6 @@ import io.spinecut.query.compile.Tables.Flat;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Output;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Turns a query's value into the scalar or the table that the engine shows. */
@@ -24,21 +23,24 @@ final class Results {
         || (form == Form.EITHER && Sequences.isAtMostOne(value) && Sequences.isAtoms(value))) {
       return new Output.Scalar(Fields.shown(context, value));
     }
-    List<Flat> flats = Tables.flatten(context, value);
+    List<List<Flat>> runs = Tables.flatten(context, value);
+    List<Flat> flats = runs.stream().flatMap(List::stream).toList();
     List<String> columns = flats.isEmpty() ? List.of("value") : headings(flats.getFirst().item());
-    List<Output.Part> parts = new ArrayList<>();
     for (Flat flat : flats) {
       if (headings(flat.item()).size() != columns.size() || columns.isEmpty()) {
         throw Refusal.unsupported("a table's rows need the same number of cells, and at least one");
       }
-      if (flat.item() instanceof Value.Nodes self && self.attribute() != null) {
-        context.compilation().requireExpandedView();
-      }
-      List<Value> cells = flat.item() instanceof Row row ? row.members() : List.of(flat.item());
-      List<Field> fields = cells.stream().map(cell -> Fields.shown(flat.rows(), cell)).toList();
-      parts.add(flat.part(fields));
     }
-    return new Output.Table(columns, List.copyOf(parts));
+    return new Output.Table(
+        columns, runs.stream().map(run -> Tables.parts(run, Results::cells)).toList());
+  }
+
+  private static List<Field> cells(Flat flat) {
+    if (flat.item() instanceof Value.Nodes self && self.attribute() != null) {
+      flat.rows().compilation().requireExpandedView();
+    }
+    List<Value> cells = flat.item() instanceof Row row ? row.members() : List.of(flat.item());
+    return cells.stream().map(cell -> Fields.shown(flat.rows(), cell)).toList();
   }
 
   private static List<String> headings(Value item) {
@@ -50,7 +52,7 @@ final class Results {
   /** A table has the same columns for every document. */
   static Output.Result withColumnsOf(Output.Result model, Output.Result result) {
     return model instanceof Output.Table first && result instanceof Output.Table table
-        ? new Output.Table(first.columns(), table.parts())
+        ? new Output.Table(first.columns(), table.runs())
         : result;
   }
 }

@@ -58,9 +58,13 @@ record Route(List<Link> links) {
 
   Route then(Link next) {
     Link last = links.isEmpty() ? null : links.getLast();
-    if (last instanceof Jump(Mask rows, boolean single)) {
+    if (last instanceof Jump(Mask rows, boolean single, boolean apart)) {
       boolean stillSingle = isFunctional(next) && (single || next instanceof Jump);
-      return start().append(new Jump(forward(next, rows), stillSingle));
+      boolean stillApart =
+          next instanceof Jump jump
+              ? jump.apart()
+              : stillSingle || (apart && (next instanceof Keep || next.is(Reach.CHILD)));
+      return start().append(new Jump(forward(next, rows), stillSingle, stillApart));
     }
     return switch (next) {
       case Keep(Mask rows) when rows.isAll() -> this;
@@ -69,7 +73,7 @@ record Route(List<Link> links) {
       case Jump jump when !links.isEmpty() -> {
         Mask alive = backward(Gathers.ANY, Mask.ALL);
         yield alive.isConstant() || jump.rows().isNone()
-            ? jump(jump.rows().and(alive), jump.single())
+            ? new Route(List.of(new Jump(jump.rows().and(alive), jump.single(), jump.apart())))
             : new Route(List.of(new Keep(alive), jump));
       }
       case Move move
@@ -140,6 +144,7 @@ record Route(List<Link> links) {
       case Keep _, Pick _ -> true;
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
+      case Link.Walk walk -> walk.single();
       case Fork _, Descend _ -> false;
     };
   }
@@ -147,6 +152,19 @@ record Route(List<Link> links) {
   /** Whether it only goes to children, so that each target has one start, a fixed way above it. */
   boolean isDownByLevels() {
     return moves().stream().allMatch(link -> link.is(Reach.CHILD));
+  }
+
+  /** Whether every target is the start or lies below it. */
+  boolean staysInside() {
+    return !anyLink(link -> !staysInside(link));
+  }
+
+  private static boolean staysInside(Link link) {
+    return link instanceof Pick pick
+        ? pick.among().staysInside()
+        : link instanceof Keep
+            || link instanceof Descend
+            || link.is(Reach.CHILD, Reach.DESCENDANT, Reach.DESCENDANT_OR_SELF);
   }
 
   /** Whether any link, here or inside another, passes the test. */
@@ -172,7 +190,7 @@ record Route(List<Link> links) {
                 fork.branches().stream()
                     .map(branch -> branch.labelsFrom(before))
                     .reduce(Labels.NONE, Labels::or);
-            case Move _, Descend _ -> Labels.ROWS;
+            case Move _, Descend _, Link.Walk _ -> Labels.ROWS;
           };
     }
     return labels;
@@ -229,9 +247,8 @@ record Route(List<Link> links) {
               .map(branch -> branch.spread(gather, values))
               .reduce(gather::join)
               .orElseThrow();
-      // A route that was already rewritten to count each node once can't be rewritten again.
-      case Descend _ -> throw Refusal.ambiguousPath();
-      case Pick _ -> throw new IllegalStateException("can't spread over " + link);
+      case Link.Walk walk -> gather.walked(walk.reversed(), values);
+      case Pick _, Descend _ -> throw new IllegalStateException("can't spread over " + link);
     };
   }
 
@@ -253,6 +270,7 @@ record Route(List<Link> links) {
       case Move move -> move.reach().gather(gather, values);
       case Jump jump -> gather.whole(gather.keep(jump.rows(), values));
       case Pick pick -> gather.picked(pick, values);
+      case Link.Walk walk -> gather.walked(walk, values);
       case Descend(Mask barriers, boolean orSelf) ->
           orSelf
               ? gather.join(values, gather.descend(barriers, gather.keep(barriers.not(), values)))

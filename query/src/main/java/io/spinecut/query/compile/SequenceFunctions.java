@@ -29,6 +29,7 @@ final class SequenceFunctions {
     library.add("head", (context, value) -> slice(context, value, 1, 1));
     library.add("tail", (context, value) -> slice(context, value, 2, PositionRange.UNBOUNDED));
     library.add("subsequence", 2, 3, SequenceFunctions::subsequence);
+    library.add("reverse", (_, value) -> Tables.reverse(value));
     library.add("unordered", (_, value) -> value);
     library.add("zero-or-one", (context, value) -> counted(context, value, false, true));
     library.add("one-or-more", (context, value) -> counted(context, value, true, false));
@@ -84,9 +85,7 @@ final class SequenceFunctions {
     Value atoms = Sequences.atomize(context, value);
     Atom sample = Sequences.sample(atoms);
     if (sample instanceof Truth || (sample instanceof Textual text && !text.untyped())) {
-      return Sequences.isAtMostOne(atoms)
-          ? atoms
-          : Tables.extreme(context, atoms, (greatest ? "max" : "min") + " of strings", greatest);
+      return Sequences.isAtMostOne(atoms) ? atoms : Tables.extremeOfAll(context, atoms, greatest);
     }
     return total(
         context, numbers(context, atoms, true), greatest ? Gathers.MAXIMUM : Gathers.MINIMUM);

@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Members;
@@ -58,14 +59,31 @@ final class Sequences {
       case Atom atom -> mapOne(context, atom, atom.present(), mapper, first);
       case Row row -> mapOne(context, row, row.present(), mapper, first);
       case Items items -> mapItems(context, items, mapper, alone);
-      case Table(Context rows, List<SortKey> order, Value body) ->
-          new Table(rows, order, map(context.enter(rows), body, mapper, false));
-      case Members(Groups groups, Value body, Mask kept, boolean overlapping) ->
-          new Members(
-              groups,
-              map(context.where(kept).enter(groups.members()), body, mapper, false),
-              kept,
-              overlapping);
+      case Table table -> {
+        Context rows = context.enter(table.rows());
+        Mapper placed =
+            (inner, item, _) ->
+                mapper.map(
+                    inner,
+                    item,
+                    fromLast -> inner.adopt(Tables.place(context, table, fromLast), rows));
+        boolean numbered = alone && isAtMostOne(table.body());
+        yield new Table(
+            table.rows(),
+            table.order(),
+            map(rows, table.body(), numbered ? placed : mapper, false));
+      }
+      case Members members ->
+          members.with(map(members.enter(context), members.body(), mapper, false));
+      case Arranged arranged ->
+          new Arranged(
+              map(
+                  context,
+                  arranged.unordered(true),
+                  (inner, item, place) ->
+                      mapper.map(inner, item, fromLast -> place.apply(!fromLast)),
+                  alone),
+              arranged.kind());
       case Words _ -> throw Words.refuse();
     };
   }
@@ -98,15 +116,15 @@ final class Sequences {
    * The results for each item bound to a variable. At most one node stays where it is, so that the
    * body can still see the row in hand.
    */
-  static Value bind(Context context, Value value, BiFunction<Context, Value, Value> body) {
+  static Value bind(Context context, Value value, Mapper body) {
     if (value instanceof Nodes nodes
         && nodes.route().isFunctional()
         && !nodes.isConstant()
         && !nodes.route().isDownByLevels()) {
       Mask present = nodes.route().exists();
-      return body.apply(context.where(present), nodes).where(present);
+      return mapOne(context, nodes, present, body, _ -> Amounts.ONE);
     }
-    return map(context, value, (inner, item, _) -> body.apply(inner, item));
+    return map(context, value, body);
   }
 
   /** One value on the rows of the mask, and another elsewhere. */
@@ -125,7 +143,7 @@ final class Sequences {
 
   /** Nodes become their values, and arrays their members. */
   static Value atomize(Context context, Value value) {
-    return value instanceof Atom || value instanceof Words
+    return isAtoms(value)
         ? value
         : map(
             context,
@@ -156,22 +174,25 @@ final class Sequences {
       case Table(Context rows, _, Value body) ->
           gather.whole(gather.keep(rows.wanted(), total(context.enter(rows), body, gather, share)));
       case Words _ -> throw Words.refuse();
+      case Arranged arranged -> total(context, arranged.unordered(gather.counts()), gather, share);
       case Members members when members.overlapping() && gather.counts() ->
           throw new Refusal(
               "AMBIGUOUS_PATH",
               "two members of a group could share the nodes of this path, and add them twice. If"
                   + " each member is to count them, bind the value before 'group by', as in"
                   + " let $n := count($p//a), and take sum($n). min, max and exists take any path");
-      case Members(Groups groups, Value body, Mask kept, _) ->
+      case Members members ->
           gather.keep(
-              kept,
+              members.groups(),
               gather.grouped(
-                  groups, total(context.where(kept).enter(groups.members()), body, gather, share)));
+                  members.grouping(),
+                  total(members.enter(context), members.body(), gather, share)));
     };
   }
 
   private static <T> T along(Nodes nodes, Gather<T> gather, T values) {
     Route route = gather.counts() ? Counting.once(nodes.route()) : nodes.route();
+    route = route == null ? Walks.once(nodes.route()) : route;
     if (route == null) {
       throw Refusal.ambiguousPath();
     }
@@ -191,6 +212,10 @@ final class Sequences {
     if (value instanceof Words words) {
       return words.count(context);
     }
+    if (value instanceof Arranged(Value atoms, Arranged.Kind kind)
+        && kind == Arranged.Kind.DISTINCT) {
+      return Tables.countDistinct(context, atoms);
+    }
     return total(context, value, Gathers.SUM, (_, item) -> presence(item).indicator()).orZero();
   }
 
@@ -208,6 +233,7 @@ final class Sequences {
       case Each each -> isNodes(each.body());
       case Table table -> isNodes(table.body());
       case Members members -> isNodes(members.body());
+      case Arranged arranged -> isNodes(arranged.items());
       case Items items -> items.items().stream().allMatch(Sequences::isNodes);
       case Atom _, Row _, Words _ -> false;
     };
@@ -220,6 +246,7 @@ final class Sequences {
       case Each each -> isAtoms(each.body());
       case Table table -> isAtoms(table.body());
       case Members members -> isAtoms(members.body());
+      case Arranged arranged -> isAtoms(arranged.items());
       case Items items -> items.items().stream().allMatch(Sequences::isAtoms);
       case Nodes _, Row _ -> false;
     };
@@ -233,6 +260,7 @@ final class Sequences {
       case Each each -> sample(each.body());
       case Table table -> sample(table.body());
       case Members members -> sample(members.body());
+      case Arranged arranged -> sample(arranged.items());
       case Items items ->
           items.items().stream()
               .map(Sequences::sample)
@@ -241,6 +269,24 @@ final class Sequences {
               .orElse(Atoms.ABSENT);
       case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
     };
+  }
+
+  /** A typical item of an atomized sequence whose items all have to be of one type. */
+  static Atom oneType(Context context, Value atoms) {
+    Atom model = sample(atoms);
+    var _ =
+        total(
+            context,
+            atoms,
+            Gathers.ANY,
+            (_, item) -> {
+              Atom atom = ((Atom) item).here();
+              if (!atom.present().isNone()) {
+                Comparisons.requireSameType(atom, model);
+              }
+              return Mask.NONE;
+            });
+    return model;
   }
 
   /**
@@ -299,6 +345,7 @@ final class Sequences {
         }
         yield all;
       }
+      case Arranged arranged -> nodes(context, arranged.items());
       case Table _, Members _ ->
           throw Refusal.unsupported(
               "a group's nodes can be counted, or followed along child and attribute steps");
@@ -319,9 +366,8 @@ final class Sequences {
     Route route = SetOperations.combine(operator, left.route(), right.route());
     if (route == null) {
       throw Refusal.join(
-          "this set operation matches the nodes of two paths from each node, which is a join. It is"
-              + " accepted between single steps, or with a path from the root on the right. Try a"
-              + " predicate, as in .//a[not(ancestor::b)]");
+          "these paths are too long for a set operation, or go on from 'intersect', 'except' or a"
+              + " position in brackets. Try a predicate, as in .//a[not(ancestor::b)]");
     }
     return view.along(route);
   }
@@ -362,7 +408,8 @@ final class Sequences {
       case Each each -> isAtMostOne(each.over()) && isAtMostOne(each.body());
       case Items(List<Value> items, boolean exclusive) ->
           (exclusive || items.size() <= 1) && items.stream().allMatch(Sequences::isAtMostOne);
-      case Table _, Members _, Words _ -> false;
+      case Members members -> members.single() && isAtMostOne(members.body());
+      case Table _, Arranged _, Words _ -> false;
     };
   }
 
@@ -403,7 +450,8 @@ final class Sequences {
               .orElse(Atoms.ABSENT);
       case Table(Context rows, _, Value body) ->
           Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
-      case Members(Groups groups, Value body, Mask kept, _) ->
+      case Arranged arranged -> anyOne(context, arranged.items());
+      case Members(Groups groups, Value body, Mask kept, _, _, _) ->
           switch (anyOne(context.where(kept).enter(groups.members()), body).here()) {
             case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
                 new Numeric(
@@ -414,10 +462,7 @@ final class Sequences {
             case Truth(Mask truth, Mask present) ->
                 new Truth(Gathers.ANY.grouped(groups, truth), Gathers.ANY.grouped(groups, present))
                     .where(kept);
-            case Textual _, Remote _ ->
-                throw Refusal.unsupported(
-                    "after 'group by' this stands for all of a group's items: aggregate it, or make"
-                        + " it a key");
+            case Atom text -> ItemSets.extreme(context, ((Members) atoms).with(text), false);
           };
       case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
     };

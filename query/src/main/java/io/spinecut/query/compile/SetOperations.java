@@ -77,7 +77,9 @@ final class SetOperations {
       return operator == SetOperator.UNION ? fork(List.of(rest, right), true) : rest;
     }
     if (first != null) {
-      return operator == SetOperator.EXCEPT ? null : combine(operator, right, left);
+      return operator == SetOperator.EXCEPT
+          ? Walks.combine(operator, left, right)
+          : combine(operator, right, left);
     }
     int shared = sharedPrefix(left, right);
     Route merged = merge(operator, left.from(shared), right.from(shared));
@@ -85,11 +87,14 @@ final class SetOperations {
       return left.upTo(shared).then(merged);
     }
     boolean disjoint = areDisjoint(left, right);
-    return switch (operator) {
-      case UNION -> fork(List.of(left, right), disjoint);
-      case INTERSECT -> disjoint ? Route.NOWHERE : null;
-      case EXCEPT -> disjoint ? left : null;
-    };
+    if (operator == SetOperator.UNION) {
+      return fork(List.of(left, right), disjoint);
+    }
+    if (disjoint) {
+      return operator == SetOperator.EXCEPT ? left : Route.NOWHERE;
+    }
+    Route walk = Walks.combine(operator, left.from(shared), right.from(shared));
+    return walk == null ? null : left.upTo(shared).then(walk);
   }
 
   static Route fork(List<Route> branches, boolean disjoint) {

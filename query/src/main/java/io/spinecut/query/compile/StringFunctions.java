@@ -8,6 +8,7 @@ import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.Listing;
+import io.spinecut.query.operator.Abridging;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Operator;
@@ -65,7 +66,7 @@ final class StringFunctions {
     addPart(library, "translate", 3, with -> TextChanges.translate(with.apply(1), with.apply(2)));
     library.addOfAtoms("substring", 2, 3, StringFunctions::substring);
     add(library, "concat", 2, Integer.MAX_VALUE, StringFunctions::concatenate);
-    library.add("string-join", 1, 2, StringFunctions::join);
+    library.add("string-join", 1, 2, Joins::join);
     library.addOfAtoms(
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
@@ -236,31 +237,7 @@ final class StringFunctions {
     return join(context, texts.stream().<Atom>map(Textual::of).toList(), Text.of(""));
   }
 
-  private static Value join(Context context, List<Value> arguments) {
-    Text separator =
-        arguments.size() == 1
-            ? Text.of("")
-            : Atoms.text(Sequences.single(context, arguments.getLast()));
-    Value atoms = Sequences.atomize(context, arguments.getFirst());
-    List<Value> items = atoms instanceof Value.Items all ? all.items() : List.of(atoms);
-    if (items.stream().allMatch(Sequences::isAtMostOne)) {
-      return Textual.of(
-          join(
-              context,
-              items.stream().map(item -> Sequences.anyOne(context, item)).toList(),
-              separator));
-    }
-    Tables.Flat part = Tables.onePart(context, atoms, "string-join");
-    if (!separator.isConstant()) {
-      throw Refusal.join("string-join of a path takes one separator for the whole document");
-    }
-    Atom item = Atoms.string(Sequences.anyOne(part.rows(), part.item()));
-    var joined =
-        Listing.joined(part.part(List.of(Fields.key(part.rows(), item))), separator.whole(context));
-    return Textual.of(Text.of(joined));
-  }
-
-  private static Text join(Context context, List<Atom> atoms, Text separator) {
+  static Text join(Context context, List<Atom> atoms, Text separator) {
     List<Operator<?>> arguments = new ArrayList<>(List.of(separator.whole(context)));
     long growth =
         "".equals(separator.literal()) ? 0 : (atoms.size() - 1) * separator.column().growth();

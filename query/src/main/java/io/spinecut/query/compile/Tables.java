@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Members;
@@ -11,11 +12,13 @@ import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
 import io.spinecut.query.operator.Listing;
+import io.spinecut.query.operator.Ordering;
 import io.spinecut.query.operator.Rankings;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Document-wide sequences as sinks see them: one item on each of some rows. */
 final class Tables {
@@ -28,33 +31,73 @@ final class Tables {
 
   private Tables() {}
 
-  /** The parts of a sequence in a context of one row, in order. */
-  static List<Flat> flatten(Context context, Value value) {
-    List<Flat> parts = new ArrayList<>();
-    flatten(context, List.of(), value, parts);
-    return parts;
+  /** The parts of a sequence in a context of one row, as runs that follow one another. */
+  static List<List<Flat>> flatten(Context context, Value value) {
+    return Flattening.runs(context, value, false);
+  }
+
+  /**
+   * The parts of a run for a sink. Their keys agree as far as the one that tells them apart. After
+   * it they may differ in direction, so there is a key for each direction that any has at each
+   * place.
+   */
+  static List<Output.Part> parts(List<Flat> run, Function<Flat, List<Field>> fields) {
+    List<Flat> open = run.stream().filter(flat -> !flat.rows.wanted().isNone()).toList();
+    if (open.size() <= 1) {
+      Flat only = open.isEmpty() ? run.getFirst() : open.getFirst();
+      return List.of(only.part(fields.apply(only)));
+    }
+    List<Output.Part> parts = new ArrayList<>();
+    int most = open.stream().mapToInt(flat -> flat.order.size()).max().orElseThrow();
+    for (Flat flat : open) {
+      List<SortKey> keys = new ArrayList<>();
+      for (int at = 0; at < most; at++) {
+        for (Ordering.Direction direction : directionsAt(open, at)) {
+          boolean own = at < flat.order.size() && flat.order.get(at).direction().equals(direction);
+          keys.add(
+              own
+                  ? flat.order.get(at)
+                  : new SortKey(Atoms.ABSENT, direction.descending(), direction.emptyGreatest()));
+        }
+      }
+      parts.add(new Flat(flat.rows, keys, flat.item).part(fields.apply(flat)));
+    }
+    return List.copyOf(parts);
+  }
+
+  private static List<Ordering.Direction> directionsAt(List<Flat> run, int at) {
+    return run.stream()
+        .filter(flat -> at < flat.order.size())
+        .map(flat -> flat.order.get(at).direction())
+        .distinct()
+        .toList();
   }
 
   /** The one part of a sequence that doesn't depend on the rows in hand. */
   static Flat onePart(Context context, Value value, String function) {
-    List<Flat> parts = flatten(detach(context, value, function), value);
-    return only(context, parts, function);
+    List<List<Flat>> runs = flatten(detach(context, value, function), value);
+    return only(context, runs.stream().flatMap(List::stream).toList(), function);
+  }
+
+  static Value reverse(Value value) {
+    if (Sequences.isAtMostOne(value)) {
+      return value;
+    }
+    return value instanceof Arranged(Value items, Arranged.Kind kind)
+            && kind == Arranged.Kind.REVERSED
+        ? items
+        : new Arranged(value, Arranged.Kind.REVERSED);
+  }
+
+  /** The keys that put sorted rows in the opposite order. */
+  static List<SortKey> reversed(Context rows, List<SortKey> order) {
+    return SortKey.reversed(SortKey.then(order, rows.naturalOrder()));
   }
 
   private static Context detach(Context context, Value value, String function) {
-    if (value instanceof Members) {
-      throw Refusal.unsupported(
-          function
-              + " doesn't take a group's items. To count distinct values, group twice, as in"
-              + " group by $key, $value group by $key return [$key, count($value)]. For the latest"
-              + " date, write max($p/xs:date(@date))");
-    }
     if (!value.isConstant()) {
       throw Refusal.join(
-          function
-              + " takes a path from the root, and not each node's own sequence. Give each item a"
-              + " row, as in for $p in //book, $a in $p/author return [$p/title, $a], or use"
-              + " 'group by'");
+          function + " takes a path from the root, and not each node's or group's own sequence");
     }
     return context.detach();
   }
@@ -68,55 +111,6 @@ final class Tables {
         : parts.getFirst();
   }
 
-  private static void flatten(Context context, List<SortKey> order, Value value, List<Flat> parts) {
-    boolean single = context.focus().isSingle();
-    switch (value) {
-      case Atom _, Row _ ->
-          parts.add(new Flat(context.where(Sequences.presence(value)), order, value));
-      case Nodes nodes when !single && nodes.route().moves().isEmpty() ->
-          parts.add(new Flat(context.where(nodes.route().exists()), order, nodes.each()));
-      case Nodes nodes -> flatten(context, order, new Each(nodes, nodes.each()), parts);
-      case Each(Nodes over, Value body) when single || over.route().isDownByLevels() -> {
-        Context inner = context.enter(over);
-        List<SortKey> keys = new ArrayList<>(order);
-        if (!single && !over.route().moves().isEmpty()) {
-          keys.add(SortKey.ascending(Numeric.of(Amounts.RANK)));
-        }
-        keys.replaceAll(key ->
-            new SortKey(
-                (Atom) inner.adopt(key.value(), context.focus()),
-                key.descending(),
-                key.emptyGreatest()));
-        flatten(inner, keys, body, parts);
-      }
-      case Table(Context rows, List<SortKey> keys, Value body) when single ->
-          flatten(context.enter(rows), keys, body, parts);
-      case Items(List<Value> items, _) when single ->
-          items.forEach(item -> flatten(context, order, item, parts));
-      case Items(List<Value> items, _)
-          when items.stream().filter(item -> !isEmpty(item)).count() <= 1 ->
-          items.forEach(item -> flatten(context, order, item, parts));
-      case Words _ -> throw Words.refuse();
-      case Items(_, boolean exclusive) when !exclusive ->
-          throw Refusal.unsupported(
-              "each node or group gives one row: for several columns write [$a, $b] in place of"
-                  + " ($a, $b)");
-      case Each _, Items _, Table _, Members _ -> {
-        if (!Sequences.isAtMostOne(value) || !Sequences.isAtoms(value)) {
-          throw Refusal.unsupported(
-              "each node or group of a table can give one value, one array such as [$a, count($b)],"
-                  + " or the nodes of child and attribute steps. For other nodes write one path from"
-                  + " the root");
-        }
-        parts.add(new Flat(context.where(Sequences.exists(context, value)), order, value));
-      }
-    }
-  }
-
-  private static boolean isEmpty(Value value) {
-    return value instanceof Items items && items.items().isEmpty();
-  }
-
   /** Rows that between them have every atom of a constant sequence, in any order, at least once. */
   static List<Flat> distinctRows(Context context, Value atoms) {
     return switch (atoms) {
@@ -126,6 +120,7 @@ final class Tables {
       case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
       case Items items ->
           items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
+      case Arranged arranged -> distinctRows(context, arranged.items());
       case Words _ -> throw Words.refuse();
       case Members _ -> throw Refusal.unsupported("aggregate a group's items first");
       case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
@@ -135,19 +130,44 @@ final class Tables {
   /** The distinct values, in ascending order. */
   static Value distinct(Context context, Value value) {
     Value atoms = Sequences.atomize(context, value);
-    if (Sequences.isAtMostOne(atoms) && !atoms.isConstant()) {
-      return atoms;
+    if (!atoms.isConstant()) {
+      return Sequences.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
     }
-    Context detached = detach(context, atoms, "distinct-values");
+    Context detached = context.detach();
     Flat part = only(context, distinctRows(detached, atoms), "distinct-values");
     Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
     return new Table(detached.enter(groups), List.of(), groups.key(0));
   }
 
-  /** The least or greatest atom of a sequence that doesn't depend on the rows in hand. */
-  static Atom extreme(Context context, Value atoms, String function, boolean greatest) {
-    Flat part = only(context, distinctRows(detach(context, atoms, function), atoms), function);
-    return extreme(part.rows(), ((Atom) part.item()).here(), greatest);
+  /** How many distinct values each row's own sequence has. */
+  static Amounts countDistinct(Context context, Value atoms) {
+    var _ = Sequences.oneType(context, atoms);
+    Amounts ofGroups =
+        atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
+    return ofGroups != null
+        ? ofGroups
+        : ItemSets.of(context, ItemSets.DISTINCT, atoms)
+            .checked(context, "distinct-values", "go through the nodes and use 'group by'")
+            .size();
+  }
+
+  /** The least or greatest of some strings or Booleans. */
+  static Atom extremeOfAll(Context context, Value atoms, boolean greatest) {
+    List<Flat> parts = atoms.isConstant() ? distinctRows(context.detach(), atoms) : List.of();
+    return parts.size() == 1
+        ? extreme(parts.getFirst().rows(), ((Atom) parts.getFirst().item()).here(), greatest)
+        : ItemSets.extreme(context, atoms, greatest);
+  }
+
+  /** The position of each row of a table whose rows give at most one item. */
+  static Amounts place(Context context, Table table, boolean fromLast) {
+    Context rows = context.detach().enter(table.rows());
+    Flat flat =
+        new Flat(
+            rows.where(Sequences.exists(rows, table.body())),
+            fromLast ? reversed(rows, table.order()) : table.order(),
+            table.body());
+    return Amounts.of(Listing.positions(flat.part(List.of())));
   }
 
   /** The least or greatest of an atom over the live rows, as a constant. NaN wins. */
@@ -181,15 +201,14 @@ final class Tables {
 
   /** The items of a sorted or grouped sequence in a range of positions. */
   static Value window(Context context, Table table, PositionRange range) {
-    boolean unbounded = range.high() == PositionRange.UNBOUNDED;
-    if (range.fromEnd() || (unbounded ? range.low() : range.high()) > Listing.MAX_ROWS) {
+    boolean unbounded = !range.isBounded();
+    if ((unbounded ? range.low() : range.high()) > Listing.MAX_ROWS) {
       throw Refusal.unsupported(
-          "a sorted sequence takes positions from its start, up to "
-              + Listing.MAX_ROWS
-              + ": sort the other way");
+          "a sorted sequence takes positions up to " + Listing.MAX_ROWS + " from either end");
     }
     Flat flat = onePart(context, table, "a position");
-    Output.Part part = flat.part(List.of());
+    List<SortKey> order = range.fromEnd() ? reversed(flat.rows(), flat.order()) : flat.order();
+    Output.Part part = new Flat(flat.rows(), order, flat.item()).part(List.of());
     Mask upTo = unbounded ? Mask.ALL : Mask.of(Rankings.leading(part, range.high()));
     Mask before = range.low() == 1 ? Mask.NONE : Mask.of(Rankings.leading(part, range.low() - 1));
     Context rows = flat.rows().where(upTo.and(before.not()));

@@ -45,6 +45,7 @@ final class Translator {
           case Value.Each each -> List.of(each.body());
           case Value.Table table -> List.of(table.body());
           case Value.Members members -> List.of(members.body());
+          case Value.Arranged arranged -> List.of(arranged.items());
           case Atom _, Value.Nodes _, Words _ -> List.of();
         };
     int left = parts - 1;
@@ -149,7 +150,7 @@ final class Translator {
         Sequences.bind(
             context,
             translate(context, quantified.source()),
-            (inner, item) -> {
+            (inner, item, _) -> {
               Mask holds = test(inner.with(quantified.variable(), item), quantified.condition());
               return Truth.of(Mask.ALL).where(quantified.every() ? holds.not() : holds);
             });

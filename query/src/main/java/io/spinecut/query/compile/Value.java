@@ -12,6 +12,7 @@ sealed interface Value
         Value.Row,
         Value.Table,
         Value.Members,
+        Value.Arranged,
         Words {
 
   /** The same on the rows of the mask, and empty elsewhere. */
@@ -141,11 +142,30 @@ sealed interface Value
    * For each group, what the body is on the rows of its members.
    *
    * @param overlapping whether several members may give an item that the sequence has only once
+   * @param inDocumentOrder whether a path has put the nodes that the body starts with in that
+   *     order, rather than in the order of the members
+   * @param single whether the body is empty on all of a group's members but one
    */
-  record Members(Groups grouping, Value body, Mask groups, boolean overlapping) implements Value {
+  record Members(
+      Groups grouping,
+      Value body,
+      Mask groups,
+      boolean overlapping,
+      boolean inDocumentOrder,
+      boolean single)
+      implements Value {
+    Members with(Value other) {
+      return new Members(grouping, other, groups, overlapping, inDocumentOrder, single);
+    }
+
+    /** The context of the members, given that of the groups. */
+    Context enter(Context context) {
+      return context.where(groups).enter(grouping.members());
+    }
+
     @Override
     public Value where(Mask rows) {
-      return new Members(grouping, body, groups.and(rows), overlapping);
+      return new Members(grouping, body, groups.and(rows), overlapping, inDocumentOrder, single);
     }
 
     @Override
@@ -156,6 +176,43 @@ sealed interface Value
     @Override
     public Value via(Route route) {
       throw Refusal.join("a group's variable can't be used in a predicate on the document");
+    }
+  }
+
+  /** A sequence in another order, or with its values once each and ascending. */
+  record Arranged(Value items, Kind kind) implements Value {
+    enum Kind {
+      REVERSED,
+      DISTINCT
+    }
+
+    /** The items, for what neither their order nor their number matters to. */
+    Value unordered(boolean counting) {
+      if (counting && kind == Kind.DISTINCT) {
+        throw refuseDistinct();
+      }
+      return items;
+    }
+
+    static Refusal refuseDistinct() {
+      return Refusal.unsupported(
+          "the distinct values of each node or group can be counted, compared and joined. To go"
+              + " through them, add them to the keys of a 'group by'");
+    }
+
+    @Override
+    public Value where(Mask rows) {
+      return new Arranged(items.where(rows), kind);
+    }
+
+    @Override
+    public boolean isConstant() {
+      return items.isConstant();
+    }
+
+    @Override
+    public Value via(Route route) {
+      return new Arranged(items.via(route), kind);
     }
   }
 }

@@ -3,7 +3,9 @@ package io.spinecut.query.engine;
 import io.spinecut.query.Answer;
 import io.spinecut.query.Page;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.operator.Datum;
+import io.spinecut.query.operator.Interleaving;
 import io.spinecut.query.operator.Listing;
 import io.spinecut.query.operator.Logic;
 import io.spinecut.query.operator.Scans;
@@ -12,14 +14,15 @@ import io.spinecut.query.operator.Totals;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
 public final class Plan {
-  /** A part's first rows, how many it has in all, and how many before the first were left out. */
-  private record Listed(Listing listing, Operator<Numbers> total, long omitted) {}
+  /** A run's first rows, how many it has in all, and how many before the first were left out. */
+  private record Listed(Sink<Shortlist> listing, Operator<Numbers> total, long omitted) {}
 
   private final Output output;
   private final Page page;
@@ -37,9 +40,9 @@ public final class Plan {
     }
     switch (output.result()) {
       case Output.Scalar scalar ->
-          list(new Output.Part(Logic.TRUE, List.of(scalar.value()), List.of()), 1);
+          list(List.of(new Output.Part(Logic.TRUE, List.of(scalar.value()), List.of())), 1);
       case Output.Table table ->
-          table.parts().forEach(part -> listPage(part, table.parts().size() == 1));
+          table.runs().forEach(run -> listPage(run, table.runs().size() == 1));
     }
     List<Operator<?>> roots = new ArrayList<>(checks);
     for (Listed part : parts) {
@@ -50,17 +53,18 @@ public final class Plan {
     passes = Schedule.of(graph);
   }
 
-  private void listPage(Output.Part part, boolean alone) {
+  private void listPage(List<Output.Part> run, boolean alone) {
+    Output.Part part = run.getFirst();
     long end = page.offset() + Math.min(page.limit(), Long.MAX_VALUE - page.offset());
     if (part.rows().scope() != Operator.Scope.DOCUMENT) {
-      list(part, Math.clamp(end, 0, Integer.MAX_VALUE));
+      list(run, Math.clamp(end, 0, Integer.MAX_VALUE));
     } else if (alone && part.order().isEmpty()) {
       Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);
       Listing listing =
           new Listing(new Output.Part(window, part.fields(), List.of()), page.limit());
       parts.add(new Listed(listing, Totals.count(part.rows()), page.offset()));
     } else if (end <= Listing.MAX_ROWS) {
-      list(part, (int) end);
+      list(run, (int) end);
     } else {
       throw SpinecutException.invalid(
           "PAGE_TOO_FAR",
@@ -71,8 +75,10 @@ public final class Plan {
     }
   }
 
-  private void list(Output.Part part, int keep) {
-    parts.add(new Listed(new Listing(part, keep), Totals.count(part.rows()), 0));
+  private void list(List<Output.Part> run, int keep) {
+    Operator<Numbers> total =
+        run.stream().map(part -> Totals.count(part.rows())).reduce(Arithmetic::add).orElseThrow();
+    parts.add(new Listed(Interleaving.of(run, keep), total, 0));
   }
 
   Graph graph() {

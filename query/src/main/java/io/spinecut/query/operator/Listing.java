@@ -21,7 +21,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -45,9 +47,9 @@ public final class Listing extends Sink<Shortlist> {
     this.keep = keep;
   }
 
-  /** The strings of a part's one field in its order, joined by a separator, as a constant. */
-  public static Operator<Texts> joined(Output.Part part, Operator<Texts> separator) {
-    Listing listing = new Listing(part, MAX_ROWS + 1);
+  /** The strings of some parts' one field in their order, joined by a separator, as a constant. */
+  public static Operator<Texts> joined(List<Output.Part> parts, Operator<Texts> separator) {
+    Sink<Shortlist> listing = Interleaving.of(parts, MAX_ROWS + 1);
     return Operator.local(
         "string-join",
         List.of(),
@@ -70,6 +72,36 @@ public final class Listing extends Sink<Shortlist> {
                   .map(entry -> entry.values().getFirst().text())
                   .collect(Collectors.joining(between));
           return Texts.constant(frame.scratch(), text.getBytes(StandardCharsets.UTF_8));
+        });
+  }
+
+  /** Each row's position in a part's order. The query fails if the part has too many rows. */
+  public static Operator<Numbers> positions(Output.Part part) {
+    Listing listing = new Listing(part, MAX_ROWS + 1);
+    boolean inDocument = listing.scope() == Scope.DOCUMENT;
+    return Operator.local(
+        "position in order",
+        List.of(),
+        inDocument ? List.of(listing, part.rows(), Nodes.POSITION) : List.of(listing, part.rows()),
+        frame -> {
+          var entries = frame.get(listing).whole();
+          if (entries.size() > MAX_ROWS) {
+            throw SpinecutException.invalid(
+                "TOO_MANY_ITEMS",
+                "a sorted sequence can be numbered if it has at most "
+                    + MAX_ROWS
+                    + " items: take the first ones, as in (...)[position() <= 100]");
+          }
+          long[] rows = frame.among(frame.real(), part.rows());
+          Map<Long, BigDecimal> places = new HashMap<>();
+          if (!frame.scratch().isEmpty(rows)) {
+            entries.forEach(
+                it -> places.put(it.position(), BigDecimal.valueOf(places.size() + 1L)));
+          }
+          return NumberMath.compute(
+              frame.scratch(),
+              rows,
+              row -> places.get(inDocument ? Nodes.positionOf(frame, row) : row));
         });
   }
 

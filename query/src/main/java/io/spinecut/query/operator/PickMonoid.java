@@ -49,7 +49,12 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     }
     return NumberTotals.extreme(picks.positions().get().where(valid), sign)
         .map(position -> picks.lookup().apply(position.longValue()))
-        .map(it -> new Picked(it.position(), Utf8.view(Utf8.copy(it.text())), it.number()));
+        .map(PickMonoid::copy);
+  }
+
+  /** The same node with a text that outlasts the tile. */
+  static Picked copy(Picked picked) {
+    return new Picked(picked.position(), Utf8.view(Utf8.copy(picked.text())), picked.number());
   }
 
   @Override

@@ -82,6 +82,11 @@ public final class Totals {
         });
   }
 
+  static <C, V> Operator<C> of(
+      Monoid<C, V> monoid, Operator<C> input, BiFunction<Scratch, V, C> column) {
+    return result(new Total<>(monoid, input), column);
+  }
+
   private static <R, C> Operator<C> result(Sink<R> sink, BiFunction<Scratch, R, C> column) {
     return Operator.local(
         "result",

@@ -19,8 +19,11 @@ public record Output(Result result, List<Check> checks, boolean expanded, List<S
   /** At most one atomic value, made of constants. */
   public record Scalar(Field value) implements Result {}
 
-  /** The rows of each part in turn. Every part has one field for each column. */
-  public record Table(List<String> columns, List<Part> parts) implements Result {}
+  /**
+   * The rows of each run in turn. The parts of a run are interleaved by their keys, and every part
+   * has one field for each column.
+   */
+  public record Table(List<String> columns, List<List<Part>> runs) implements Result {}
 
   /**
    * A result row for each row of a mask: of the document, of the groups, or the single row if all

@@ -1,12 +1,15 @@
 package io.spinecut.query.syntax;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A clause of a FLWOR expression. Variables' names have no dollar sign. */
 public sealed interface Clause {
   int position();
 
-  record For(int position, String variable, Expr source) implements Clause {}
+  /** The counter is the variable after {@code at}, if there is one. */
+  record For(int position, String variable, @Nullable String counter, Expr source)
+      implements Clause {}
 
   record Let(int position, String variable, Expr value) implements Clause {}
 

@@ -192,7 +192,7 @@ public final class Parser {
     while (!tokens.accept("return")) {
       int position = tokens.position();
       if (tokens.accept("for")) {
-        clauses.addAll(commaSeparated(this::forBinding));
+        clauses.addAll(commaSeparated(() -> forBinding(true)));
       } else if (tokens.accept("let")) {
         clauses.addAll(commaSeparated(() -> letBinding(tokens.position(), typedVariable())));
       } else if (tokens.accept("where")) {
@@ -209,14 +209,12 @@ public final class Parser {
     return new Expr.Flwor(start, List.copyOf(clauses), single());
   }
 
-  private Clause.For forBinding() {
+  private Clause.For forBinding(boolean counts) {
     int position = tokens.position();
     String variable = typedVariable();
-    if (tokens.at("at")) {
-      throw tokens.unsupported("'at' isn't supported: use position() in a predicate");
-    }
+    String counter = counts && tokens.accept("at") ? tokens.variable() : null;
     tokens.expect("in");
-    return new Clause.For(position, variable, single());
+    return new Clause.For(position, variable, counter, single());
   }
 
   private Clause.Let letBinding(int position, String variable) {
@@ -242,7 +240,7 @@ public final class Parser {
 
   private Expr quantified() {
     Token keyword = tokens.take();
-    List<Clause.For> bindings = commaSeparated(this::forBinding);
+    List<Clause.For> bindings = commaSeparated(() -> forBinding(false));
     tokens.expect("satisfies");
     Expr expr = single();
     for (Clause.For binding : bindings.reversed()) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.compile.Text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,8 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Answer;
 import io.spinecut.query.Query;
+import io.spinecut.query.operator.ItemSet;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -143,8 +146,8 @@ class PlansTest {
           $.a[*].b ~ /json/a/_/b
           .a[0].b ~ /json/a/_/b
           count(//Task Info) ~ *[name() = 'a key']
-          for $a in //a return ($a/b, $a/c) ~ [$a, $b]
-          for $a in //a group by $k := $a/@k return distinct-values($a/b) ~ group twice
+          for $a in //a, $b in $a//b return [$a/@k, $b] ~ outermost(
+          for $a in //a group by $k := $a/@k return distinct-values($a/b) ~ keys of a 'group by'
           """)
   void aHabitFromAnotherLanguageIsToldWhatToWrite(String query, String advice) {
     assertThatThrownBy(() -> Query.parse(query)).hasMessageContaining(advice);
@@ -165,8 +168,8 @@ class PlansTest {
 
   @Test
   void aRefusalSaysWhyAndWhatToWrite() {
-    assertThatThrownBy(() -> Query.parse("//a[@id = ancestor::a/@id]"))
-        .hasMessageContainingAll("quadratic", "ancestor::a[1]/@id", "column 9");
+    assertThatThrownBy(() -> Query.parse("//a[.//@id = ancestor::a/@id]"))
+        .hasMessageContainingAll("quadratic", "@id = ancestor::a/@id", "column 12");
     assertThatThrownBy(() -> Query.parse("cuont(//a)")).hasMessageContaining("did you mean count?");
   }
 
@@ -180,6 +183,21 @@ class PlansTest {
                 document))
         .isEqualTo("true; 1");
     assertThat(Answers.of("lower-case(/r)", document)).isEqualTo("error STRING_TOO_LONG");
+  }
+
+  @Test
+  void aNodesOwnSetOfValuesHasALimit() {
+    String items =
+        IntStream.rangeClosed(1, ItemSet.MAX_ITEMS)
+            .mapToObj("<i k='%d'/>"::formatted)
+            .collect(Collectors.joining());
+    LocalDocument document = xml("<r k='7'><fits k='7'>" + items + "</fits><i k='0'/></r>");
+    assertThat(Answers.of("//*[self::fits]/(@k = .//i/@k, count(distinct-values(i/@k)))", document))
+        .isEqualTo("true; " + ItemSet.MAX_ITEMS);
+    for (String use :
+        List.of("@k = .//i/@k", "count(distinct-values(.//@k))", "string-join(.//@k)")) {
+      assertThat(Answers.of("//*/(" + use + ")", document)).isEqualTo("error TOO_MANY_ITEMS");
+    }
   }
 
   @Test

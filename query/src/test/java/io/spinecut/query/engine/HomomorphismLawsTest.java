@@ -1,5 +1,12 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.engine.Graph;
+import io.spinecut.query.engine.Guesses;
+import io.spinecut.query.engine.Messages;
+import io.spinecut.query.engine.Pass;
+import io.spinecut.query.engine.Plan;
+import io.spinecut.query.engine.Solver;
+import io.spinecut.query.engine.TileFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Format;
@@ -38,6 +45,9 @@ class HomomorphismLawsTest {
           "sum((//a)[3]/@w)",
           "sum((//a)[last() - 2]/@w)",
           "max(//*/count(.//a//b))",
+          "max(//*/sum(following::a/preceding-sibling::b/@w))",
+          "count(//*[@w = preceding::a[2]/@w][../* except .//b/ancestor::*])",
+          "count(//*[@w = ancestor::*/@w][max(.//*/name()) = 'b'])",
           "count(//*[contains(., 'xyx')])",
           "count(//*[starts-with(., 'xy')])",
           "count(//*[matches(., '^x.*y x|yx$')])",

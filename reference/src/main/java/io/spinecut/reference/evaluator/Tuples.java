@@ -2,6 +2,7 @@ package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The stream of variable bindings that passes through the clauses of a FLWOR expression. */
@@ -46,8 +48,14 @@ final class Tuples {
   }
 
   private Stream<Scope> expand(Clause.For each, Scope tuple) {
-    return evaluator.value(each.source(), tuple).stream()
-        .map(item -> bind(tuple, each.variable(), List.of(item)));
+    List<Object> items = evaluator.value(each.source(), tuple);
+    return IntStream.range(0, items.size())
+        .mapToObj(at -> {
+          Scope next = bind(tuple, each.variable(), List.of(items.get(at)));
+          return each.counter() == null
+              ? next
+              : bind(next, each.counter(), List.of(BigDecimal.valueOf(at + 1L)));
+        });
   }
 
   private Scope bind(Scope tuple, String name, List<Object> value) {

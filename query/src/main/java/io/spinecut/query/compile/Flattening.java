@@ -1,0 +1,125 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Tables.Flat;
+import io.spinecut.query.compile.Value.Arranged;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Row;
+import io.spinecut.query.compile.Value.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the rows that stand for a document-wide sequence's items, and keys that put them in its
+ * order. Where a row gives several items, each is a part of its own, and the keys interleave them.
+ */
+final class Flattening {
+  private final List<Flat> parts = new ArrayList<>();
+
+  private Flattening() {}
+
+  /** The parts of a sequence in a context of one row: runs that follow one another. */
+  static List<List<Flat>> runs(Context context, Value value, boolean backward) {
+    if (value instanceof Arranged(Value items, Arranged.Kind kind)
+        && kind == Arranged.Kind.REVERSED) {
+      return runs(context, items, !backward);
+    }
+    if (value instanceof Items(List<Value> items, _)) {
+      return (backward ? items.reversed() : items)
+          .stream().flatMap(item -> runs(context, item, backward).stream()).toList();
+    }
+    Flattening run = new Flattening();
+    run.add(context, List.of(), value, backward);
+    if (run.parts.stream().map(part -> part.rows().grouping()).distinct().count() > 1) {
+      throw Refusal.unsupported(
+          "a table lists either groups or their members: for several columns write [$a, $b]");
+    }
+    return run.parts.isEmpty() ? List.of() : List.of(List.copyOf(run.parts));
+  }
+
+  /** The keys order the rows in hand. Rows that they leave equal are in their natural order. */
+  private void add(Context context, List<SortKey> order, Value value, boolean backward) {
+    boolean single = context.focus().isSingle();
+    switch (value) {
+      case Atom _, Row _ ->
+          parts.add(new Flat(context.where(Sequences.presence(value)), order, value));
+      case Nodes nodes when !single && nodes.route().moves().isEmpty() ->
+          parts.add(new Flat(context.where(nodes.route().exists()), order, nodes.each()));
+      case Nodes nodes -> add(context, order, new Each(nodes, nodes.each()), backward);
+      case Each each when single || context.focus().leadsBack(each.over().route()) -> {
+        // What lies below rows that are apart is in their order already.
+        boolean settled =
+            single
+                || each.over().route().moves().isEmpty()
+                || (context.focus().isApart() && !backward);
+        addEach(
+            context, settled ? order : SortKey.then(order, context.naturalOrder()), each, backward);
+      }
+      case Table(Context rows, List<SortKey> keys, Value body) when single ->
+          add(context.enter(rows), backward ? Tables.reversed(rows, keys) : keys, body, backward);
+      case Arranged(Value items, Arranged.Kind kind) when kind == Arranged.Kind.REVERSED ->
+          add(context, order, items, !backward);
+      case Arranged _ -> throw Arranged.refuseDistinct();
+      case Words _ -> throw Words.refuse();
+      case Items(List<Value> items, _)
+          when items.stream().filter(item -> !isEmpty(item)).count() <= 1 ->
+          items.forEach(item -> add(context, order, item, backward));
+      case Value one when Sequences.isAtMostOne(one) && Sequences.isAtoms(one) ->
+          parts.add(new Flat(context.where(Sequences.exists(context, one)), order, one));
+      case Items(List<Value> items, _) -> {
+        List<SortKey> byRow = SortKey.then(order, context.naturalOrder());
+        for (int at = 0; at < items.size(); at++) {
+          SortKey index = SortKey.ascending(Numeric.of(Amounts.of(backward ? -at : at)));
+          add(context, SortKey.then(byRow, List.of(index)), items.get(at), backward);
+        }
+      }
+      case Members members when !members.overlapping() ->
+          addMembers(context, order, members, backward);
+      case Each _, Table _, Members _ ->
+          throw Refusal.unsupported(
+              "a table can't list a node once for each node that leads to it. Return one value, as in"
+                  + " string($p/../@id), an array such as [$a, count($b)], or nodes below $p where"
+                  + " no $p is inside another, as in for $p in outermost(//a). For the nodes"
+                  + " alone write one path from the root");
+    }
+  }
+
+  private void addEach(Context context, List<SortKey> order, Each each, boolean backward) {
+    Context inner = context.enter(each.over());
+    List<SortKey> keys = SortKey.adopted(inner, order, context.focus());
+    boolean turns = backward && !each.over().route().moves().isEmpty();
+    add(
+        inner,
+        turns ? SortKey.then(keys, Tables.reversed(inner, List.of())) : keys,
+        each.body(),
+        backward);
+  }
+
+  private void addMembers(Context context, List<SortKey> order, Members members, boolean backward) {
+    Groups groups = members.grouping();
+    Context inner = members.enter(context).where(groups.membersOf(context.where(members.groups())));
+    List<SortKey> byGroup =
+        SortKey.then(
+            SortKey.adopted(inner, order, context.focus()),
+            groups.memberKeys().stream().map(SortKey::ascending).toList());
+    Value body =
+        members.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : members.body();
+    if (members.inDocumentOrder() && body instanceof Each each) {
+      Route route = each.over().route();
+      List<SortKey> own = List.of(SortKey.DOCUMENT_ORDER);
+      boolean turns = backward && route.moves().isEmpty();
+      addEach(
+          inner, turns ? SortKey.then(byGroup, SortKey.reversed(own)) : byGroup, each, backward);
+    } else {
+      List<SortKey> own = groups.memberOrder();
+      add(inner, SortKey.then(byGroup, backward ? SortKey.reversed(own) : own), body, backward);
+    }
+  }
+
+  private static boolean isEmpty(Value value) {
+    return value instanceof Items items && items.items().isEmpty();
+  }
+}

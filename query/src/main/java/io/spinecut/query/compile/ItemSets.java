@@ -1,0 +1,123 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.compile.Atom.Numeric;
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Datum;
+import io.spinecut.query.operator.ItemSet;
+import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A set of items for each row, gathered along any path. It gives what needs more than one number of
+ * a row's own sequence: the least string, the distinct values, or all items in order.
+ */
+record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
+  static final ItemSet.Union DISTINCT = new ItemSet.Union(Ordering.ASCENDING, 1, 0);
+
+  /** The set of one item, made of some values, on the wanted rows. */
+  static ItemSets singletons(Context context, ItemSet.Union union, List<Atom> values) {
+    List<Field> fields = values.stream().map(value -> Fields.key(context, value)).toList();
+    return new ItemSets(union, union.singletons(context.wanted().operator(), fields));
+  }
+
+  /** The values of an atomized sequence. */
+  static ItemSets of(Context context, ItemSet.Union union, Value atoms) {
+    return new ItemSets(
+        union,
+        Sequences.total(
+            context,
+            atoms,
+            new Carried<>(union),
+            (inner, item) -> singleton(inner, union, ((Atom) item).here())));
+  }
+
+  private static Operator<Cells<ItemSet>> singleton(
+      Context context, ItemSet.Union union, Atom atom) {
+    // Unlike the wanted rows, those with the right labels take no pass to find.
+    Mask rows = (atom.isConstant() ? Mask.ALL : context.candidates()).and(atom.present());
+    return union.singletons(rows.operator(), List.of(Fields.key(context, atom)));
+  }
+
+  /** The least or greatest of an atomized sequence. NaN is the least. */
+  static Atom extreme(Context context, Value atoms, boolean greatest) {
+    Ordering order = new Ordering(List.of(new Ordering.Direction(greatest, false)));
+    return of(context, new ItemSet.Union(order, 1, 1), atoms)
+        .first(Sequences.oneType(context, atoms));
+  }
+
+  /** Each start's union of the sets on its targets. */
+  ItemSets along(Route route) {
+    return new ItemSets(union, route.backward(new Carried<>(union), cells));
+  }
+
+  Mask present() {
+    return Mask.of(Carrying.valid(cells));
+  }
+
+  /** Fails the query on the live rows whose set is past the limits. */
+  ItemSets checked(Context context, String use, String advice) {
+    context.check(
+        Mask.of(Carrying.test("too many", cells, ItemSet::tooLarge)),
+        "TOO_MANY_ITEMS",
+        "%s takes at most %d values and %d characters for each node or group: %s"
+            .formatted(use, ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS, advice));
+    return this;
+  }
+
+  Amounts size() {
+    return Amounts.of(
+            Carrying.numbers("size", cells, set -> BigDecimal.valueOf(set.items().size())))
+        .orZero();
+  }
+
+  Mask meets(ItemSets other) {
+    return Mask.of(ItemSet.meet(cells, other.cells));
+  }
+
+  /** The last value of each set's first item, which is of the same type as the model. */
+  Atom first(Atom model) {
+    Mask present = present();
+    return switch (model.here()) {
+      case Numeric number -> {
+        Amounts amounts = Amounts.of(Carrying.numbers("first", cells, set -> first(set).number()));
+        yield new Numeric(amounts, present.and(amounts.valid().not()), number.unit());
+      }
+      case Textual text ->
+          new Textual(
+              new Text.Column(
+                  Carrying.texts("first", cells, set -> first(set).text()),
+                  Mask.NONE,
+                  text.text().column().growth(),
+                  null),
+              present,
+              text.untyped());
+      default ->
+          new Truth(
+              Mask.of(Carrying.test("true", cells, set -> first(set).text().equals("true"))),
+              present);
+    };
+  }
+
+  private static Datum first(ItemSet set) {
+    return set.items().first().getLast();
+  }
+
+  /** The last values of each set's items, one after another. */
+  Text concatenated() {
+    return Text.of(
+        Carrying.texts(
+            "concat",
+            cells,
+            set ->
+                set.items().stream()
+                    .map(item -> item.getLast().text())
+                    .collect(Collectors.joining())));
+  }
+}

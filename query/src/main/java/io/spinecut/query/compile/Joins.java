@@ -1,0 +1,147 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Tables.Flat;
+import io.spinecut.query.compile.Value.Arranged;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.operator.ItemSet;
+import io.spinecut.query.operator.Listing;
+import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.plan.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * {@code string-join}. A document-wide sequence is listed in its order. A row's own is gathered as
+ * a set of strings with their places, so that any path will do.
+ */
+final class Joins {
+  private final Text separator;
+
+  private Joins(Text separator) {
+    this.separator = separator;
+  }
+
+  static Value join(Context context, List<Value> arguments) {
+    Text separator =
+        arguments.size() == 1
+            ? Text.of("")
+            : Atoms.text(Sequences.single(context, arguments.getLast()));
+    Value atoms = Sequences.atomize(context, arguments.getFirst());
+    return Textual.of(Atoms.text(new Joins(separator).join(context, atoms, false)));
+  }
+
+  /** Absent where the sequence is empty. */
+  private Atom join(Context context, Value atoms, boolean backward) {
+    if (Sequences.isAtMostOne(atoms)) {
+      return Atoms.string(Sequences.anyOne(context, atoms).here());
+    }
+    if (atoms instanceof Arranged(Value items, Arranged.Kind kind)
+        && kind == Arranged.Kind.REVERSED) {
+      return join(context, items, !backward);
+    }
+    if (atoms instanceof Items(List<Value> items, _)) {
+      List<Atom> parts = items.stream().map(item -> join(context, item, backward)).toList();
+      return new Textual(
+          StringFunctions.join(context, backward ? parts.reversed() : parts, separator),
+          parts.stream().map(Atom::present).reduce(Mask.NONE, Mask::or),
+          false);
+    }
+    if (!separator.isConstant()) {
+      throw Refusal.join("string-join of a path takes one separator for the whole document");
+    }
+    return atoms.isConstant() && !(atoms instanceof Arranged)
+        ? listed(context, backward ? Tables.reverse(atoms) : atoms)
+        : gathered(context, atoms, backward);
+  }
+
+  private Atom listed(Context context, Value atoms) {
+    List<List<Flat>> runs = Tables.flatten(context.detach(), atoms);
+    if (runs.isEmpty()) {
+      return Atoms.ABSENT;
+    }
+    List<Output.Part> parts =
+        Tables.parts(
+            runs.getFirst(),
+            flat -> {
+              Atom item = Atoms.string(Sequences.anyOne(flat.rows(), flat.item()).here());
+              return List.of(Fields.key(flat.rows(), item));
+            });
+    return new Textual(
+        Text.of(Listing.joined(parts, separator.whole(context))),
+        Sequences.exists(context, atoms),
+        false);
+  }
+
+  private Atom gathered(Context context, Value atoms, boolean backward) {
+    ItemSets sets =
+        switch (atoms) {
+          case Each each -> inDocumentOrder(context, each, backward);
+          case Members members -> ofMembers(context, members, backward);
+          case Arranged(Value values, _) -> distinct(context, values, backward);
+          default -> throw Words.refuse();
+        };
+    sets.checked(
+        context, "string-join", "take fewer, with [position() <= 10], or give each item a row");
+    // Every item starts with the separator, which so counts toward the limit.
+    var joined =
+        RowFunctions.text(
+            "drop the first separator",
+            List.of(sets.concatenated().whole(context), separator.whole(context)),
+            row -> {
+              String text = row.text(0);
+              return text.substring(Math.min(text.length(), row.text(1).length()));
+            });
+    return new Textual(Text.of(joined), sets.present(), false);
+  }
+
+  private ItemSets inDocumentOrder(Context context, Each each, boolean backward) {
+    Context inner = context.enter(each.over());
+    return placed(
+            inner, List.of(SortKey.DOCUMENT_ORDER), join(inner, each.body(), backward), backward)
+        .along(each.over().route());
+  }
+
+  private ItemSets ofMembers(Context context, Members members, boolean backward) {
+    Groups groups = members.grouping();
+    Context inner = members.enter(context);
+    ItemSets sets =
+        members.inDocumentOrder() && members.body() instanceof Each each
+            ? inDocumentOrder(inner, each, backward)
+            : placed(inner, groups.memberOrder(), join(inner, members.body(), backward), backward);
+    Carried<ItemSet> gather = new Carried<>(sets.union());
+    return new ItemSets(
+        sets.union(), gather.keep(members.groups(), gather.grouped(groups, sets.cells())));
+  }
+
+  private ItemSets distinct(Context context, Value atoms, boolean backward) {
+    var _ = Sequences.oneType(context, atoms);
+    ItemSet.Union union = union(List.of(SortKey.DOCUMENT_ORDER), backward);
+    return new ItemSets(
+        union,
+        Sequences.total(
+            context,
+            atoms,
+            new Carried<>(union),
+            (inner, item) -> {
+              Atom atom = ((Atom) item).here();
+              return placed(inner, List.of(SortKey.ascending(atom)), atom, backward).cells();
+            }));
+  }
+
+  /** On each row that has a string, the set of it after its keys. */
+  private ItemSets placed(Context context, List<SortKey> order, Atom string, boolean backward) {
+    Context present = context.where(string.present());
+    List<Atom> values = new ArrayList<>(order.stream().map(SortKey::value).toList());
+    List<Atom> parts = List.of(Textual.of(separator), string);
+    values.add(Textual.of(StringFunctions.join(present, parts, Text.of(""))));
+    return ItemSets.singletons(present, union(order, backward), values);
+  }
+
+  private static ItemSet.Union union(List<SortKey> order, boolean backward) {
+    return new ItemSet.Union(
+        SortKey.ordering(backward ? SortKey.reversed(order) : order), order.size() + 1, 0);
+  }
+}

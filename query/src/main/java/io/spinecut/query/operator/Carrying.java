@@ -1,0 +1,180 @@
+package io.spinecut.query.operator;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries objects from some rows to others, totalling them with a {@link Combiner}. It costs an
+ * object for each row, so masks and numbers have kernels of their own for all that is common.
+ */
+public final class Carrying {
+  private Carrying() {}
+
+  /** The rows of a mask on which to read values: the hole is one only if all rows are alike. */
+  static long[] rows(Frame frame, Operator<long[]> mask) {
+    return mask.scope() == Operator.Scope.CONSTANT
+        ? frame.get(mask)
+        : frame.among(frame.real(), mask);
+  }
+
+  public static <V> Operator<Cells<V>> none() {
+    return Operator.local(
+        "none",
+        List.of("cells"),
+        List.of(),
+        frame -> new Cells.Builder<V>(frame.scratch()).build());
+  }
+
+  public static <V> Operator<Cells<V>> where(Operator<long[]> mask, Operator<Cells<V>> input) {
+    return mask == Logic.TRUE
+        ? input
+        : Operator.local(
+            "where",
+            List.of("cells"),
+            List.of(mask, input),
+            frame -> {
+              Cells<V> cells = frame.get(input);
+              return new Cells<>(frame.among(cells.valid(), mask), cells.values());
+            });
+  }
+
+  public static <V> Operator<Cells<V>> join(
+      Combiner<V> combiner, Operator<Cells<V>> left, Operator<Cells<V>> right) {
+    return Operator.local(
+        combiner.title(),
+        List.of(combiner),
+        List.of(left, right),
+        frame -> {
+          Cells<V> first = frame.get(left);
+          Cells<V> second = frame.get(right);
+          return new Cells<>(
+              frame.scratch().or(first.valid(), second.valid()),
+              row -> Objects.requireNonNull(combiner.merge(first.get(row), second.get(row))));
+        });
+  }
+
+  /** Each row's total over the rows that it sees on an axis. */
+  public static <V> Operator<Cells<V>> scan(
+      Combiner<V> combiner, Axis axis, Operator<Cells<V>> input) {
+    return new AxisScan<>(axis, new CellMonoid<>(combiner), input);
+  }
+
+  /** The total over all rows, as a constant. */
+  public static <V> Operator<Cells<V>> whole(Combiner<V> combiner, Operator<Cells<V>> input) {
+    return Totals.of(
+        new CellMonoid<>(combiner),
+        input,
+        (scratch, total) ->
+            new Cells<>(
+                total.isPresent() ? scratch.all() : scratch.none(), _ -> total.orElseThrow()));
+  }
+
+  public static Operator<long[]> valid(Operator<? extends Cells<?>> input) {
+    return Operator.local(
+        "present", List.of("cells"), List.of(input), frame -> frame.get(input).valid());
+  }
+
+  /** The valid rows whose object passes a pure test, which the name has to tell from all others. */
+  public static <V> Operator<long[]> test(
+      String name, Operator<Cells<V>> input, Predicate<V> test) {
+    return new Filter(
+        name,
+        List.of("cells"),
+        List.of(input),
+        (frame, rows) -> {
+          Cells<V> cells = frame.get(input);
+          frame
+              .scratch()
+              .retain(
+                  rows,
+                  row -> Bits.get(cells.valid(), row) && test.test(cells.values().apply(row)));
+        });
+  }
+
+  public static Operator<Cells<BigDecimal>> ofNumbers(Operator<Numbers> input) {
+    return Operator.local(
+        "result",
+        List.of("cells of numbers"),
+        List.of(input),
+        frame -> {
+          Numbers numbers = frame.get(input);
+          return new Cells<>(numbers.valid(), numbers::get);
+        });
+  }
+
+  /** A number from each valid row's object, by a pure function that the name tells apart. */
+  public static <V> Operator<Numbers> numbers(
+      String name, Operator<Cells<V>> input, Function<V, @Nullable BigDecimal> body) {
+    return Operator.local(
+        name,
+        List.of("numbers of cells"),
+        List.of(input),
+        frame -> {
+          Cells<V> cells = frame.get(input);
+          return NumberMath.compute(
+              frame.scratch(), cells.valid(), row -> body.apply(cells.values().apply(row)));
+        });
+  }
+
+  /** A string from each valid row's object, and "" elsewhere. */
+  public static <V> Operator<Texts> texts(
+      String name, Operator<Cells<V>> input, Function<V, String> body) {
+    return Operator.local(
+        name,
+        List.of("texts of cells"),
+        List.of(input),
+        frame -> {
+          Cells<V> cells = frame.get(input);
+          IntFunction<byte[]> text =
+              row -> {
+                V value = cells.get(row);
+                return (value == null ? "" : body.apply(value)).getBytes(StandardCharsets.UTF_8);
+              };
+          return input.scope() == Operator.Scope.CONSTANT
+              ? Texts.constant(frame.scratch(), text.apply(0))
+              : Texts.computed(frame.scratch(), text);
+        });
+  }
+
+  /** Each row of the mask with its position, whether or not it has an object. */
+  public static <V> Operator<Cells<Combiner.Placed<V>>> placed(
+      Operator<long[]> mask, Operator<Cells<V>> input) {
+    return Operator.local(
+        "candidates",
+        List.of("cells"),
+        List.of(mask, input, Nodes.POSITION),
+        frame -> {
+          Cells<V> cells = frame.get(input);
+          return new Cells<>(
+              frame.get(mask),
+              row -> new Combiner.Placed<>(Nodes.positionOf(frame, row), cells.get(row)));
+        });
+  }
+
+  public static <V> Operator<Cells<V>> unplaced(Operator<Cells<Combiner.Placed<V>>> input) {
+    return Operator.local(
+        "result",
+        List.of("cells of candidates"),
+        List.of(input),
+        frame -> {
+          Cells<Combiner.Placed<V>> cells = frame.get(input);
+          return Cells.<V>compute(
+              frame.scratch(), cells.valid(), row -> cells.values().apply(row).value());
+        });
+  }
+}

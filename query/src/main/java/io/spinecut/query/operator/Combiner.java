@@ -1,0 +1,97 @@
+package io.spinecut.query.operator;
+
+import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.plan.Codec;
+import io.spinecut.query.plan.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commutative and associative way to make one value of two, for totals that have no kernel.
+ * Values are immutable, null stands for none, and equal combiners mean the same.
+ */
+public interface Combiner<V> extends Codec<V> {
+  V combine(V left, V right);
+
+  /** What {@code explain} calls the total. */
+  String title();
+
+  /** The same value, holding on to nothing of the tile in hand. */
+  default V detach(V value) {
+    return value;
+  }
+
+  default @Nullable V merge(@Nullable V left, @Nullable V right) {
+    return left == null ? right : right == null ? left : combine(left, right);
+  }
+
+  /** The totals of numbers. */
+  enum OfNumbers implements Combiner<BigDecimal> {
+    MIN,
+    SUM,
+    MAX;
+
+    @Override
+    public BigDecimal combine(BigDecimal left, BigDecimal right) {
+      return Objects.requireNonNull(NumberTotals.combine(ordinal() - 1, left, right));
+    }
+
+    @Override
+    public String title() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public void write(BigDecimal number, DataOutput out) throws IOException {
+      Wire.writeNumber(out, number);
+    }
+
+    @Override
+    public BigDecimal read(DataInput in) throws IOException {
+      return Wire.readNumber(in);
+    }
+  }
+
+  /** A node's position, and the value that it has, if any. */
+  record Placed<V>(long position, @Nullable V value) {}
+
+  /** Keeps the first or the last node in document order. */
+  record Outermost<V>(Combiner<V> values, boolean last) implements Combiner<Placed<V>> {
+    @Override
+    public Placed<V> combine(Placed<V> left, Placed<V> right) {
+      return left.position() > right.position() == last ? left : right;
+    }
+
+    @Override
+    public String title() {
+      return last ? "last" : "first";
+    }
+
+    @Override
+    public void write(Placed<V> placed, DataOutput out) throws IOException {
+      Wire.writeLong(out, placed.position());
+      values.writeOptional(placed.value(), out);
+    }
+
+    @Override
+    public Placed<V> read(DataInput in) throws IOException {
+      return new Placed<>(Wire.readLong(in), values.readOptional(in));
+    }
+  }
+
+  default void writeOptional(@Nullable V value, DataOutput out) throws IOException {
+    out.writeBoolean(value != null);
+    if (value != null) {
+      write(value, out);
+    }
+  }
+
+  default @Nullable V readOptional(DataInput in) throws IOException {
+    return in.readBoolean() ? read(in) : null;
+  }
+}

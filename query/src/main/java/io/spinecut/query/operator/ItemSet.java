@@ -1,0 +1,162 @@
+package io.spinecut.query.operator;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.memory.Heap;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.pcollections.TreePSet;
+
+/**
+ * An immutable sorted set of items, each a list of values. Sets that are made from one another
+ * share their structure, so every row of a chain can have its own.
+ *
+ * @param characters in all the items' values
+ * @param tooLarge whether it went past the limits, and so has let go of its items
+ */
+public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooLarge) {
+  /** The most items in a set. */
+  public static final int MAX_ITEMS = 4_096;
+
+  /** The most characters in a set's items. */
+  public static final int MAX_CHARACTERS = 256 << 10;
+
+  /** About what a set has to copy to take one more item. */
+  private static final int BYTES_PER_ADDITION = 400;
+
+  /**
+   * The union of sets whose items have so many values. An item that comes twice counts once, so it
+   * doesn't matter in how many ways a path reaches a node.
+   *
+   * @param keep how many of the first items to keep, or 0 to keep all while they are within the
+   *     limits
+   */
+  public record Union(Ordering order, int width, int keep) implements Combiner<ItemSet> {
+    /** On each row of the mask, the set of the one item that the fields make. */
+    public Operator<Cells<ItemSet>> singletons(Operator<long[]> mask, List<Field> fields) {
+      List<Operator<?>> inputs = new ArrayList<>(List.of(mask));
+      inputs.addAll(FieldReader.inputs(fields));
+      ItemSet empty = empty();
+      return Operator.local(
+          "item",
+          List.of(this, FieldReader.forms(fields)),
+          inputs,
+          frame -> {
+            long[] rows = Carrying.rows(frame, mask);
+            List<FieldReader> readers = FieldReader.all(frame, fields, rows);
+            return new Cells<>(rows, row -> add(empty, FieldReader.readAll(readers, row)));
+          });
+    }
+
+    private ItemSet empty() {
+      return new ItemSet(TreePSet.empty(order), 0, false);
+    }
+
+    private ItemSet overflow() {
+      return new ItemSet(TreePSet.empty(order), 0, true);
+    }
+
+    @Override
+    public ItemSet combine(ItemSet left, ItemSet right) {
+      if (left.tooLarge || right.tooLarge || left == right) {
+        return left.tooLarge ? left : right;
+      }
+      boolean leftIsLarger = left.items.size() >= right.items.size();
+      ItemSet union = leftIsLarger ? left : right;
+      for (List<Datum> item : (leftIsLarger ? right : left).items) {
+        if (union.tooLarge || isBeaten(union, item)) {
+          break;
+        }
+        union = add(union, item);
+      }
+      return union;
+    }
+
+    private boolean isBeaten(ItemSet set, List<Datum> item) {
+      return set.items.size() == keep && order.compare(item, set.items.last()) >= 0;
+    }
+
+    private ItemSet add(ItemSet set, List<Datum> item) {
+      if (set.items.contains(item)) {
+        return set;
+      }
+      TreePSet<List<Datum>> items = set.items.plus(item);
+      long added = characters(item);
+      long characters = set.characters + added;
+      Heap.expect(BYTES_PER_ADDITION + 2 * added);
+      if (keep == 0) {
+        boolean fits = items.size() <= MAX_ITEMS && characters <= MAX_CHARACTERS;
+        return fits ? new ItemSet(items, characters, false) : overflow();
+      }
+      return items.size() > keep
+          ? new ItemSet(items.minusLast(), characters - characters(items.last()), false)
+          : new ItemSet(items, characters, false);
+    }
+
+    /** Only the last value counts: any before it are there to order the items. */
+    private static long characters(List<Datum> item) {
+      return item.getLast().characters();
+    }
+
+    @Override
+    public String title() {
+      return (keep == 0 ? "set" : "first " + keep) + " by " + order + " of " + width;
+    }
+
+    @Override
+    public void write(ItemSet set, DataOutput out) throws IOException {
+      Wire.writeLong(out, set.tooLarge ? -1 : set.items.size());
+      for (List<Datum> item : set.items) {
+        Datum.writeAll(item, out);
+      }
+    }
+
+    @Override
+    public ItemSet read(DataInput in) throws IOException {
+      int size = Wire.readInt(in);
+      ItemSet set = size < 0 ? overflow() : empty();
+      for (int left = size; left > 0; left--) {
+        set = add(set, Datum.readAll(width, in));
+      }
+      return set;
+    }
+  }
+
+  /** The rows on which two sets have an item in common. */
+  public static Operator<long[]> meet(
+      Operator<Cells<ItemSet>> left, Operator<Cells<ItemSet>> right) {
+    return new Filter(
+        "meet",
+        List.of(),
+        List.of(left, right),
+        (frame, rows) -> {
+          Cells<ItemSet> first = frame.get(left);
+          Bits.and(rows, first.valid(), rows, frame.scratch().rows());
+          if (frame.scratch().isEmpty(rows)) {
+            return;
+          }
+          Cells<ItemSet> second = frame.get(right);
+          frame
+              .scratch()
+              .retain(
+                  rows,
+                  row ->
+                      first.get(row) instanceof ItemSet one
+                          && second.get(row) instanceof ItemSet other
+                          && one.meets(other));
+        });
+  }
+
+  private boolean meets(ItemSet other) {
+    return items.size() > other.items.size()
+        ? other.meets(this)
+        : items.stream().anyMatch(other.items::contains);
+  }
+}
