@@ -7,8 +7,6 @@ import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.operator.Abridgement;
-import io.spinecut.query.operator.Listing;
-import io.spinecut.query.operator.Abridging;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Operator;

@@ -1,6 +1,5 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.compile.Text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

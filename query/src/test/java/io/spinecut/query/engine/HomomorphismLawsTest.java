@@ -1,12 +1,5 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.engine.Graph;
-import io.spinecut.query.engine.Guesses;
-import io.spinecut.query.engine.Messages;
-import io.spinecut.query.engine.Pass;
-import io.spinecut.query.engine.Plan;
-import io.spinecut.query.engine.Solver;
-import io.spinecut.query.engine.TileFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Format;
