@@ -44,6 +44,9 @@ final class Finisher {
   private static final int CONFIRM_WIDTH = 64;
   private static final int COMMIT_TRIES = 4;
 
+  /** To pair no more levels than this is mostly to copy a draft, which each holder can do alone. */
+  private static final int FEW_LEVELS = 1_024;
+
   /** The files of one placement group, and every disk that has been given any of them. */
   private record Pile(int index, List<FileName> files, Set<Long> holders) {}
 
@@ -127,7 +130,9 @@ final class Finisher {
       Product report = services.replicator().makeOnce(disks, holding, sealer);
       return new Replicator.Stored(report, List.of());
     }
-    return services.replicator().store(disks, holding, sealer);
+    return plan.incoming().stream().mapToLong(Run::levels).sum() <= FEW_LEVELS
+        ? services.replicator().makeOnEach(disks, holding, sealer)
+        : services.replicator().store(disks, holding, sealer);
   }
 
   private SealRequest.Builder request(ChunkPlan plan, Member sealer) {

@@ -1,7 +1,10 @@
 package io.spinecut.cluster.ingest;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.BindableService;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.IngestGrpc;
@@ -9,6 +12,8 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.SliceMessage;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.rpc.Buffers;
+import io.spinecut.cluster.rpc.BulkMessages;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.FileName;
@@ -17,7 +22,9 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.tree.SpinecutException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 
@@ -25,7 +32,7 @@ import java.util.concurrent.locks.LockSupport;
  * Serves an {@link IngestWorker} over gRPC. A call waits until its memory is free, and reads no
  * payload meanwhile, so the wait reaches the uploader through flow control.
  */
-public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
+public final class IngestEndpoint implements BindableService {
   private static final int UNIT_BYTES = 256 << 10;
 
   /** What a tokenizer or a sealer needs besides its input. */
@@ -34,7 +41,6 @@ public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
   private static final long READY_POLL_NANOS = 500_000;
 
   private final IngestWorker worker;
-  private final Buffers buffers = new Buffers();
   private final int totalUnits;
   private final Semaphore memory;
 
@@ -52,11 +58,20 @@ public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
   }
 
   @Override
-  public StreamObserver<SliceMessage> tokenize(StreamObserver<Product> reply) {
-    return new IncomingSlice(reply);
+  public ServerServiceDefinition bindService() {
+    var tokenize = IngestGrpc.getTokenizeMethod();
+    return ServerServiceDefinition.builder(IngestGrpc.SERVICE_NAME)
+        .addMethod(
+            tokenize.toBuilder(BulkMessages.UNPARSED, tokenize.getResponseMarshaller()).build(),
+            ServerCalls.asyncClientStreamingCall(IncomingSlice::new))
+        .addMethod(
+            IngestGrpc.getExtractMethod(), ServerCalls.asyncServerStreamingCall(this::extract))
+        .addMethod(IngestGrpc.getSealMethod(), ServerCalls.asyncUnaryCall(this::seal))
+        .build();
   }
 
-  private final class IncomingSlice implements StreamObserver<SliceMessage> {
+  /** Takes {@link SliceMessage}s, of which it parses only the first. */
+  private final class IncomingSlice implements StreamObserver<InputStream> {
     private final StreamObserver<Product> reply;
     private TokenizeRequest request = TokenizeRequest.getDefaultInstance();
     private byte[] buffer = {};
@@ -68,16 +83,19 @@ public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
     }
 
     @Override
-    public void onNext(SliceMessage message) {
-      if (units == 0) {
-        request = message.getRequest();
-        int length =
-            Math.ceilDiv(request.getPayloadBytes() + Bytes.PADDING, UNIT_BYTES) * UNIT_BYTES;
-        units = reserve(length);
-        buffer = buffers.take(length);
+    public void onNext(InputStream message) {
+      if (units > 0) {
+        received += BulkMessages.copy(message, buffer, received);
+        return;
       }
-      message.getData().copyTo(buffer, received);
-      received += message.getData().size();
+      try {
+        request = SliceMessage.parseFrom(message).getRequest();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      int length = request.getPayloadBytes() + Bytes.PADDING;
+      units = reserve(length);
+      buffer = Buffers.SHARED.take(length);
     }
 
     @Override
@@ -103,15 +121,14 @@ public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
 
     private void release() {
       if (units > 0) {
-        buffers.give(buffer);
+        Buffers.SHARED.give(buffer);
         memory.release(units);
         units = 0;
       }
     }
   }
 
-  @Override
-  public void seal(SealRequest request, StreamObserver<Product> reply) {
+  private void seal(SealRequest request, StreamObserver<Product> reply) {
     Replies.unary(
         reply,
         () -> {
@@ -126,8 +143,7 @@ public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
   }
 
   /** It reserves nothing: sealers that hold memory wait for it, and it only streams. */
-  @Override
-  public void extract(ExtractRequest request, StreamObserver<Block> reply) {
+  private void extract(ExtractRequest request, StreamObserver<Block> reply) {
     try {
       var out =
           new BufferedOutputStream(new Blocks((ServerCallStreamObserver<Block>) reply), UNIT_BYTES);
@@ -163,7 +179,11 @@ public final class IngestEndpoint extends IngestGrpc.IngestImplBase {
         }
         LockSupport.parkNanos(READY_POLL_NANOS);
       }
-      reply.onNext(Block.newBuilder().setData(ByteString.copyFrom(bytes, offset, length)).build());
+      // The message is copied before this returns.
+      reply.onNext(
+          Block.newBuilder()
+              .setData(UnsafeByteOperations.unsafeWrap(bytes, offset, length))
+              .build());
     }
   }
 }

@@ -15,8 +15,11 @@ public interface IngestService {
   /** Tokenizes a slice, and returns once its draft is durable on the target. */
   Product tokenize(TokenizeRequest request, List<ByteBuffer> payload);
 
-  /** One run of a draft that this worker has. The run carries its own checksums. */
-  byte[] extract(ExtractRequest request);
+  /**
+   * One run of a draft that this worker has, from the start of an array that the caller may
+   * recycle. The run carries its own checksums.
+   */
+  ByteBuffer extract(ExtractRequest request);
 
   /** Gathers a chunk's runs, and returns once the sealed chunk is durable on the target. */
   Product seal(SealRequest request);

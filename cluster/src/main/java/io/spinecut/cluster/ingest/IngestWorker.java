@@ -6,6 +6,7 @@ import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
@@ -19,11 +20,13 @@ import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.ChunkPlan;
 import io.spinecut.tree.Draft;
 import io.spinecut.tree.Run;
+import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.TileLimits;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -99,24 +102,30 @@ public final class IngestWorker {
             .addAllSources(own.getSourcesList())
             .build());
     ChunkPlan plan = ChunkPlan.fromBytes(request.getPlan().toByteArray());
-    List<MemorySegment> runs = new ArrayList<>();
+    List<ByteBuffer> fetched = new ArrayList<>();
     for (Run run : plan.incoming()) {
-      runs.add(MemorySegment.ofArray(fetch(run, request.getIncoming(runs.size()))));
+      fetched.add(fetch(run, request.getIncoming(fetched.size()), drafts));
     }
+    List<MemorySegment> runs = fetched.stream().map(MemorySegment::ofBuffer).toList();
     Function<OutputStream, byte[]> sealer =
         out ->
             store.withMapped(
                 drafts,
                 FileName.parse(own.getFile()),
                 bytes -> Draft.of(bytes).seal(plan, runs, out).toBytes());
+    Product product;
     if (request.getDiscard()) {
       byte[] report = compute.run(() -> sealer.apply(OutputStream.nullOutputStream()));
-      return Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
+      product = Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
+    } else {
+      product = produce(target, FileName.Kind.CHUNK, plan.chunk(), sealer);
     }
-    return produce(target, FileName.Kind.CHUNK, plan.chunk(), sealer);
+    fetched.forEach(Buffers.SHARED::give);
+    return product;
   }
 
-  private byte[] fetch(Run run, DraftCopies draft) {
+  /** Reads a run from this worker's own copy of its draft, or else from another's. */
+  private ByteBuffer fetch(Run run, DraftCopies draft, Holding own) {
     ExtractRequest.Builder request =
         ExtractRequest.newBuilder()
             .setDraft(draft.getFile())
@@ -125,6 +134,15 @@ public final class IngestWorker {
             .setOpens(run.opens())
             .setFirst(run.first())
             .setLevels(run.levels());
+    try {
+      RunBytes local = new RunBytes();
+      extract(request.setHolding(own).build(), local);
+      return local.finish();
+    } catch (SpinecutException e) {
+      if (!e.retryable()) {
+        throw e;
+      }
+    }
     return Copies.firstOf(
         FileName.parse(draft.getFile()),
         draft.getSourcesList(),

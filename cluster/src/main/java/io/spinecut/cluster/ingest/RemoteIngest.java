@@ -1,24 +1,27 @@
 package io.spinecut.cluster.ingest;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
 import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.IngestGrpc;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.SliceMessage;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.rpc.Buffers;
+import io.spinecut.cluster.rpc.BulkMessages;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.RemoteStorage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -26,11 +29,14 @@ import java.util.Objects;
 public final class RemoteIngest implements IngestService {
   /**
    * Computing queues behind other slices and gives way to queries, so it gets this many timeouts. A
-   * worker that is paused or cut off is noticed sooner, by the channel's keep-alive.
+   * worker that is paused or cut off is noticed sooner, by the coordinator's heartbeats.
    */
   private static final int PATIENCE = 12;
 
   private static final int WRITE_AHEAD_BYTES = 1 << 20;
+
+  private static final MethodDescriptor<ExtractRequest, byte[]> EXTRACT =
+      BulkMessages.replyingBytes(IngestGrpc.getExtractMethod());
 
   private final Channel channel;
   private final Duration timeout;
@@ -66,18 +72,20 @@ public final class RemoteIngest implements IngestService {
   }
 
   @Override
-  public byte[] extract(ExtractRequest request) {
+  public ByteBuffer extract(ExtractRequest request) {
     long extraSeconds = RemoteStorage.seconds(FileName.parse(request.getDraft()).length());
-    List<ByteString> blocks = new ArrayList<>();
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.plusSeconds(extraSeconds));
+    RunBytes run = new RunBytes();
     try {
-      IngestGrpc.newBlockingStub(channel)
-          .withDeadlineAfter(timeout.plusSeconds(extraSeconds))
-          .extract(request)
-          .forEachRemaining(block -> blocks.add(block.getData()));
+      ClientCalls.blockingServerStreamingCall(channel, EXTRACT, options, request)
+          .forEachRemaining(block -> {
+            run.write(block, 0, block.length);
+            Buffers.SHARED.give(block);
+          });
     } catch (StatusRuntimeException e) {
       throw RpcErrors.fromStatus(e);
     }
-    return ByteString.copyFrom(blocks).toByteArray();
+    return run.finish();
   }
 
   @Override

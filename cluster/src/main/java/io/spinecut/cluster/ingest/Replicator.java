@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -58,6 +59,47 @@ final class Replicator {
         throw e;
       }
     });
+  }
+
+  /**
+   * As {@link #store}, for a file that is cheaper to make than to copy: all three workers make it.
+   * One that fails, or makes other bytes, gets a copy after all.
+   */
+  Stored makeOnEach(List<Long> preferred, Holding holding, Maker maker) {
+    List<Member> team = persist(() -> roster.team(preferred));
+    List<Optional<Product>> products =
+        peers.concurrency().map(team, Catalog.COPIES, worker -> tryToMake(worker, holding, maker));
+    Optional<Product> first = products.stream().flatMap(Optional::stream).findFirst();
+    if (first.isPresent()) {
+      List<Long> synced =
+          IntStream.range(0, team.size())
+              .filter(i -> products.get(i).equals(first))
+              .mapToObj(i -> team.get(i).getDiskId())
+              .toList();
+      try {
+        List<String> file = List.of(first.get().getFile());
+        return new Stored(
+            first.get(), Roster.disks(copy(synced, preferred, holding, file, synced)));
+      } catch (SpinecutException e) {
+        requireRetryable(e);
+      }
+    }
+    return store(preferred, holding, maker);
+  }
+
+  private Optional<Product> tryToMake(Member worker, Holding holding, Maker maker) {
+    try {
+      return Optional.of(make(worker, holding, maker));
+    } catch (SpinecutException e) {
+      requireRetryable(e);
+      return Optional.empty();
+    }
+  }
+
+  private static void requireRetryable(SpinecutException failure) {
+    if (!failure.retryable()) {
+      throw failure;
+    }
   }
 
   /** Stores bytes that the coordinator has. */
@@ -147,9 +189,7 @@ final class Replicator {
       peers.storage(worker).fill(request.toBuilder().setTarget(target).build());
       return Optional.empty();
     } catch (SpinecutException e) {
-      if (!e.retryable()) {
-        throw e;
-      }
+      requireRetryable(e);
       return Optional.of(e);
     }
   }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.SpinecutException;
 import java.nio.ByteBuffer;
@@ -21,7 +22,6 @@ final class SliceMemory {
   private final Concurrency concurrency;
   private final long sliceBudget;
   private final long requestBudget;
-  private final Buffers pages = new Buffers();
   private long sliceBytes;
   private long requestBytes;
 
@@ -61,17 +61,14 @@ final class SliceMemory {
     List<ByteBuffer> copy = new ArrayList<>();
     while (source.hasRemaining()) {
       int length = Math.min(PAGE_BYTES, source.remaining());
-      byte[] page = length == PAGE_BYTES ? pages.take(length) : new byte[length];
+      byte[] page = Buffers.SHARED.takeExactly(length);
       source.get(page, 0, length);
       copy.add(ByteBuffer.wrap(page));
     }
     return new Payload(
         copy,
         () -> {
-          copy.stream()
-              .map(ByteBuffer::array)
-              .filter(page -> page.length == PAGE_BYTES)
-              .forEach(pages::give);
+          copy.forEach(Buffers.SHARED::give);
           copy.clear();
           release(0, bytes);
         });

@@ -45,6 +45,7 @@ final class Coordinator {
   private final ResultGuard guard = new ResultGuard(Heap::admits);
   private final CatalogView view;
   private final Channels channels;
+  private final Channels transfers;
   private final Dispatcher dispatcher;
   private final CoordinatorStorage storage;
   private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
@@ -57,7 +58,7 @@ final class Coordinator {
             new Dispatcher(
                 id -> ClientInterceptors.intercept(channels.get(address(id)), guard),
                 HedgePolicy.DEFAULT));
-    Channels transfers = parts.add(Channels.forTransfers(identity));
+    transfers = parts.add(Channels.forTransfers(identity));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
 
@@ -67,7 +68,7 @@ final class Coordinator {
   }
 
   private ApiServer serve(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
-    Monitor monitor = new Monitor(config.id(), catalog, view, channels, dispatcher);
+    Monitor monitor = new Monitor(config.id(), catalog, view, channels, transfers, dispatcher);
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.node;
 
 import io.grpc.Channel;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -35,6 +36,10 @@ final class Monitor {
   private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(2);
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Two pings. Uploads then go round a paused worker, for which they would wait much longer. */
+  private static final Duration STALLED_AFTER = Duration.ofSeconds(3);
+
   private static final Duration DEAD_AFTER = Duration.ofSeconds(10);
   private static final Duration LEASE = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
@@ -43,15 +48,22 @@ final class Monitor {
   private final Catalog catalog;
   private final CatalogView view;
   private final Channels channels;
+  private final Channels transfers;
   private final Dispatcher dispatcher;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
 
   Monitor(
-      String node, Catalog catalog, CatalogView view, Channels channels, Dispatcher dispatcher) {
+      String node,
+      Catalog catalog,
+      CatalogView view,
+      Channels channels,
+      Channels transfers,
+      Dispatcher dispatcher) {
     this.node = node;
     this.catalog = catalog;
     this.view = view;
     this.channels = channels;
+    this.transfers = transfers;
     this.dispatcher = dispatcher;
   }
 
@@ -184,6 +196,10 @@ final class Monitor {
       long since = Math.min(now - answeredNanos, 2 * PING_TIMEOUT.toNanos());
       answeredNanos = now;
       settle(null, failingNanos + since);
+      if (failingNanos > STALLED_AFTER.toNanos()
+          && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        transfers.abandon(member.getAddress());
+      }
     }
 
     private void settle(@Nullable Heartbeat heartbeat, long failing) {

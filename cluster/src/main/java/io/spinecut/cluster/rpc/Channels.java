@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.spinecut.cluster.security.NodeIdentity;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,10 +95,20 @@ public final class Channels implements AutoCloseable {
     }
   }
 
+  /** Fails every call to an address at once. Later calls connect afresh. */
+  public void abandon(String address) {
+    Entry entry = entries.remove(address);
+    if (entry != null) {
+      entry.channel.shutdownNow();
+    }
+  }
+
   private Entry open(String address) {
     return new Entry(
         NettyChannelBuilder.forTarget(
                 "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
+            .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RpcServer.WRITE_AHEAD)
+            .withOption(ChannelOption.RECVBUF_ALLOCATOR, RpcServer.READS)
             .executor(callbacks)
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()

@@ -7,6 +7,11 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
+import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
@@ -38,6 +43,17 @@ public final class RpcServer implements AutoCloseable {
 
   static final int MAX_METADATA_BYTES = 32 << 10;
 
+  /** By default a connection moves 64 KiB with each system call, and wakes its peer as often. */
+  static final WriteBufferWaterMark WRITE_AHEAD = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+  static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(64, 2 << 10, 256 << 10);
+
+  static {
+    // It records a stack trace for one buffer in 128.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
+
   private final String host;
   private final Server server;
   private final ExecutorService handlers;
@@ -66,6 +82,8 @@ public final class RpcServer implements AutoCloseable {
                     .trustManager(identity.trustManager())
                     .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                     .build())
+            .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_AHEAD)
+            .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
             .directExecutor()
             .callExecutor(
                 new ServerCallExecutorSupplier() {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.SpinecutException;
 import java.io.ByteArrayOutputStream;
@@ -67,6 +68,7 @@ public final class Copies {
         checksum.update(block);
         out.write(block);
         progress.accept(block.length);
+        Buffers.SHARED.give(block);
       }
       if ((int) checksum.getValue() != file.checksum()) {
         throw WorkerStore.corrupt(file);

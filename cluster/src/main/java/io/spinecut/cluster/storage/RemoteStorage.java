@@ -2,7 +2,10 @@ package io.spinecut.cluster.storage;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import io.spinecut.cluster.rpc.BulkMessages;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.proto.Done;
 import io.spinecut.cluster.storage.proto.DropRequest;
@@ -22,6 +25,9 @@ public final class RemoteStorage implements StorageService {
   /** A call may take this much longer than its timeout for each byte that it moves. */
   private static final long SLOWEST_BYTES_PER_SECOND = 2 << 20;
 
+  private static final MethodDescriptor<ReadRequest, byte[]> READ =
+      BulkMessages.replyingBytes(StorageGrpc.getReadMethod());
+
   private final Channel channel;
   private final Duration timeout;
 
@@ -33,7 +39,8 @@ public final class RemoteStorage implements StorageService {
   @Override
   public byte[] read(Holding holding, FileName file, long offset) {
     ReadRequest request = about(holding, file).setOffset(offset).build();
-    return call(0, stub -> stub.read(request)).getData().toByteArray();
+    return call(
+        0, stub -> ClientCalls.blockingUnaryCall(channel, READ, stub.getCallOptions(), request));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.storage.proto.Block;
 import io.spinecut.cluster.storage.proto.Done;
@@ -13,6 +14,7 @@ import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.ReadRequest;
 import io.spinecut.cluster.storage.proto.StorageGrpc;
 import io.spinecut.cluster.storage.proto.WriteRequest;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves a {@link StorageService} over gRPC. */
 public final class StorageEndpoint extends StorageGrpc.StorageImplBase {
@@ -24,13 +26,15 @@ public final class StorageEndpoint extends StorageGrpc.StorageImplBase {
 
   @Override
   public void read(ReadRequest request, StreamObserver<Block> reply) {
+    var block = new AtomicReference<>(new byte[0]);
     Replies.unary(
         reply,
         () -> {
           FileName file = FileName.parse(request.getFile());
-          byte[] block = service.read(request.getHolding(), file, request.getOffset());
-          return Block.newBuilder().setData(UnsafeByteOperations.unsafeWrap(block)).build();
+          block.set(service.read(request.getHolding(), file, request.getOffset()));
+          return Block.newBuilder().setData(UnsafeByteOperations.unsafeWrap(block.get())).build();
         });
+    Buffers.SHARED.give(block.get());
   }
 
   @Override

@@ -14,7 +14,10 @@ public interface StorageService {
   /** The most that one {@link #read} returns. */
   int BLOCK_BYTES = 1 << 20;
 
-  /** A block of a file. It is unchecked: read whole files through {@link Copies}. */
+  /**
+   * A block of a file, which the caller may recycle. It is unchecked: read whole files through
+   * {@link Copies}.
+   */
   byte[] read(Holding holding, FileName file, long offset);
 
   /** Has the worker check its copy, and set it aside if it is corrupt. */

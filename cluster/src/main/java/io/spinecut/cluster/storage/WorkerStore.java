@@ -3,6 +3,7 @@ package io.spinecut.cluster.storage;
 import static io.spinecut.tree.SpinecutException.Kind.CORRUPT;
 import static io.spinecut.tree.SpinecutException.Kind.UNAVAILABLE;
 
+import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.proto.DiskLabel;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
@@ -281,7 +282,7 @@ public final class WorkerStore implements AutoCloseable {
 
   /** Reads part of a file, unchecked: the reader checks the whole against the name. */
   public byte[] read(Holding holding, FileName file, long offset, int length) {
-    byte[] block = new byte[Math.clamp(file.length() - offset, 0, length)];
+    byte[] block = Buffers.SHARED.takeExactly(Math.clamp(file.length() - offset, 0, length));
     try (InputStream in = disk.read(path(holding, file), offset)) {
       if (in.readNBytes(block, 0, block.length) == block.length) {
         return block;

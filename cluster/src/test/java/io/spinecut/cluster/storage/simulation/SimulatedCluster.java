@@ -318,10 +318,10 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     @Override
-    public byte[] extract(ExtractRequest request) {
+    public ByteBuffer extract(ExtractRequest request) {
       var out = new ByteArrayOutputStream();
       worker.extract(request, out);
-      return out.toByteArray();
+      return ByteBuffer.wrap(out.toByteArray());
     }
 
     @Override
