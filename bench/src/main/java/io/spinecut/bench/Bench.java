@@ -8,6 +8,7 @@ import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
 import io.spinecut.bench.scale.FullSizeCommand;
+import io.spinecut.bench.scale.HealerCommand;
 import io.spinecut.bench.scale.ModelCommand;
 import io.spinecut.bench.tree.ChunksCommand;
 import io.spinecut.cli.Execution;
@@ -31,6 +32,7 @@ public final class Bench {
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
+            .addSubcommand("healer", new HealerCommand(terminal))
             .addSubcommand("model", new ModelCommand(terminal))
             .addSubcommand("designs", DesignsCommand.of(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))

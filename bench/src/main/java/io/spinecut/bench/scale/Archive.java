@@ -12,6 +12,7 @@ import io.spinecut.cluster.ingest.Dealer;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.tree.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,24 +31,30 @@ final class Archive {
   private final Catalog catalog = InProcessCatalog.create();
   private final CatalogView view = new CatalogView(catalog);
   private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final SplittableRandom disks;
 
   Archive(int workers) {
-    SplittableRandom disks = new SplittableRandom(workers);
+    disks = new SplittableRandom(workers);
     for (int worker = 1; worker <= workers; worker++) {
-      catalog.register(
-          Member.newBuilder()
-              .setId("w" + worker)
-              .setAddress("m" + worker + ":7410")
-              .setMachine("m" + worker)
-              .setDiskId(disks.nextLong(1, Long.MAX_VALUE))
-              .setCores(SimulatedWorker.CORES)
-              .build());
+      register(worker);
     }
     view.refresh();
   }
 
+  Member register(int worker) {
+    return catalog.register(
+        Member.newBuilder()
+            .setId("w" + worker)
+            .setAddress("m" + worker + ":7410")
+            .setMachine("m" + worker)
+            .setDiskId(disks.nextLong(1, Long.MAX_VALUE))
+            .setCores(SimulatedWorker.CORES)
+            .build());
+  }
+
   void add(Miniature miniature) {
-    Manifest manifest = Manifest.fromBytes(miniature.manifest().toBytes());
+    byte[] bytes = miniature.manifest().toBytes();
+    Manifest manifest = Manifest.fromBytes(bytes);
     Upload upload =
         catalog.beginUpload(
             "bench",
@@ -56,14 +63,18 @@ final class Archive {
             OptionalLong.empty(),
             ByteString.EMPTY,
             Duration.ofHours(1));
+    FileName file = FileName.of(FileName.Kind.MANIFEST, 0, bytes);
     Version version =
         catalog.commit(
-            upload.getId(), upload.getAttempt(), deal(upload.getId(), manifest), ByteString.EMPTY);
+            upload.getId(),
+            upload.getAttempt(),
+            deal(upload.getId(), manifest, file),
+            VersionInfo.of(file, manifest).toBytes());
     entries.put(upload.getId(), new Entry(version, manifest, miniature));
     view.refresh();
   }
 
-  private Placement deal(String upload, Manifest manifest) {
+  private Placement deal(String upload, Manifest manifest, FileName manifestFile) {
     Dealer dealer = new Dealer(upload, view.members());
     Placement.Builder placement = Placement.newBuilder().setUploadId(upload);
     List<List<FileName>> files = new ArrayList<>();
@@ -78,6 +89,9 @@ final class Archive {
     for (int turn = 0; turn < files.size(); turn++) {
       placement.addGroups(Groups.of(dealer.group(turn), files.get(turn)));
     }
+    // Beside a miniature's chunks the manifest would outweigh whole workers, so it counts no bytes.
+    files.getFirst().add(manifestFile);
+    placement.getGroupsBuilder(0).setDigest(FileName.digest(files.getFirst()));
     return placement.build();
   }
 

@@ -3,6 +3,7 @@ package io.spinecut.cli.launch;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.spinecut.cluster.catalog.state.DurableFiles;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
 import io.spinecut.tree.SpinecutException;
@@ -67,9 +68,7 @@ public final class NodeGroup {
     values.put("dir", "../data/" + id);
     Path draft = dir.resolve("config/draft");
     NodeConfig.of(values).save(draft);
-    try (FileChannel channel = FileChannel.open(draft, WRITE)) {
-      channel.force(true);
-    }
+    DurableFiles.sync(draft);
     Files.move(draft, configFile(id), StandardCopyOption.ATOMIC_MOVE);
     return node(id);
   }

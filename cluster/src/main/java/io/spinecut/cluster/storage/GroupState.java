@@ -6,6 +6,8 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** One placement group, beside what a survey found on its disks. */
@@ -41,6 +43,33 @@ record GroupState(Placement placement, int index, Survey survey) {
         .filter(this::isComplete)
         .map(disk -> survey.report(disk).orElseThrow().member())
         .toList();
+  }
+
+  /**
+   * The three holders of a group that needs no repair and has no move under way, or else none.
+   * Nearly every group is like that, so this is much quicker than the other questions.
+   */
+  List<Member> holdersAtRest() {
+    Group group = group();
+    if (group.getDisksCount() != Catalog.COPIES
+        || group.getJoinedCount() != Catalog.COPIES
+        || group.getDamagedCount() > 0
+        || group.getLeaving() != 0) {
+      return List.of();
+    }
+    List<Member> holders = new ArrayList<>(Catalog.COPIES);
+    for (int copy = 0; copy < Catalog.COPIES; copy++) {
+      long disk = group.getDisks(copy);
+      Member worker = survey.asExpected(disk, placement.getUploadId());
+      if (worker == null
+          || worker.getState() == Member.State.DRAINING
+          || !group.containsJoined(disk)
+          || Spread.sharesMachine(worker, holders)) {
+        return List.of();
+      }
+      holders.add(worker);
+    }
+    return Collections.unmodifiableList(holders);
   }
 
   long copies() {

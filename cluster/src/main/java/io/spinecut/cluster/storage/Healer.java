@@ -31,6 +31,7 @@ public final class Healer {
   private final Peers peers;
   private final Manifests manifests;
   private Map<Long, Long> absentSinceNanos = Map.of();
+  private Map<String, Assignment> assignments = Map.of();
   private boolean leads;
   private boolean busy = true;
   private long seenRevision;
@@ -55,6 +56,7 @@ public final class Healer {
     }
     if (!leads) {
       absentSinceNanos = Map.of();
+      assignments = Map.of();
     } else if (isDue(now - passedNanos)) {
       passedNanos = now;
       busy = false;
@@ -72,25 +74,36 @@ public final class Healer {
   public boolean pass() {
     peers.view().refresh();
     seenRevision = peers.view().revision();
-    List<Placement> read = peers.view().placements();
+    readAssignments();
     List<Member> members = peers.view().members();
-    Survey survey = Survey.take(members, peers.network(), peers.concurrency());
+    Survey survey = Survey.take(members, assignments, peers);
     noteAbsences(members, survey);
 
-    var planner = new PlacementPlanner(peers.view(), read, survey, this::stillExpects);
+    var planner =
+        new PlacementPlanner(peers.view(), assignments.values(), survey, this::stillExpects);
     Map<String, Placement> placements = new LinkedHashMap<>();
     Repairs repairs = new Repairs(peers, manifests);
     boolean changed = false;
-    for (Placement before : read) {
-      Placement after = change(before, planner.plan(before));
-      changed |= after.getRevision() != before.getRevision();
+    for (Assignment before : assignments.values()) {
+      PlacementPlanner.Plan plan = planner.plan(before);
+      Placement after = change(before.placement(), plan.changes());
+      changed |= after.getRevision() != before.placement().getRevision();
       placements.put(after.getUploadId(), after);
-      for (int group = 0; group < after.getGroupsCount(); group++) {
-        repairs.consider(new GroupState(after, group, survey));
-      }
+      repairs.consider(after, plan.unsettled(), survey);
     }
     new Sweeper(peers, survey, placements).run();
     return repairs.run() || changed;
+  }
+
+  private void readAssignments() {
+    Map<String, Assignment> latest = new LinkedHashMap<>();
+    for (Placement placement : peers.view().placements()) {
+      Assignment known = assignments.get(placement.getUploadId());
+      latest.put(
+          placement.getUploadId(),
+          known != null && known.placement().equals(placement) ? known : Assignment.of(placement));
+    }
+    assignments = latest;
   }
 
   private Placement change(Placement placement, List<GroupChange> changes) {

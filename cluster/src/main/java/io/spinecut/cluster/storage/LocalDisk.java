@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.spinecut.cluster.catalog.state.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -32,7 +33,7 @@ public final class LocalDisk implements Disk {
     Files.createDirectories(this.root);
     for (Path above = this.root.getParent(); above != null; above = above.getParent()) {
       if (Files.isWritable(above) && Files.isReadable(above)) {
-        sync(above);
+        DurableFiles.sync(above);
       }
     }
   }
@@ -69,13 +70,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void syncFolder(String folder) throws IOException {
-    sync(root.resolve(folder));
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.sync(root.resolve(folder));
   }
 
   @Override

@@ -7,8 +7,9 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,25 +39,41 @@ final class PlacementPlanner {
   private final Loads overall;
   private final long racks;
 
-  /** Workers that have been given a move in this pass: one each keeps rebalancing gentle. */
-  private final Set<Long> moving = new HashSet<>();
+  /** Those that have not been given a move in this pass: one each keeps rebalancing gentle. */
+  private final Set<Member> idle;
 
-  PlacementPlanner(CatalogView view, List<Placement> placements, Survey survey, Patience patience) {
+  /**
+   * The next step for one placement.
+   *
+   * @param unsettled the groups that may need copying
+   */
+  record Plan(List<GroupChange> changes, List<Integer> unsettled) {}
+
+  PlacementPlanner(
+      CatalogView view, Collection<Assignment> assignments, Survey survey, Patience patience) {
     this.view = view;
     this.survey = survey;
     this.patience = patience;
-    this.overall = new Loads(placements);
+    this.overall = new Loads(assignments);
     this.racks = racks(survey.receivers());
+    this.idle = new LinkedHashSet<>(survey.receivers());
   }
 
-  List<GroupChange> plan(Placement placement) {
-    Version version = new Version(placement);
-    List<GroupChange> changes = new ArrayList<>();
+  Plan plan(Assignment assignment) {
+    Placement placement = assignment.placement();
+    Version version = new Version(assignment);
+    Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
     for (int index = 0; index < placement.getGroupsCount(); index++) {
-      Group before = placement.getGroups(index);
-      Group.Builder after = version.next(new GroupState(placement, index, survey));
+      GroupState state = new GroupState(placement, index, survey);
+      Group before = state.group();
+      List<Member> atRest = state.holdersAtRest();
+      if (!atRest.isEmpty() && !version.mayMove(atRest, before.getBytes())) {
+        continue;
+      }
+      plan.unsettled.add(index);
+      Group.Builder after = version.next(state);
       if (!after.build().equals(before)) {
-        changes.add(
+        plan.changes.add(
             GroupChange.newBuilder()
                 .setGroup(index)
                 .setExpected(before)
@@ -64,7 +81,7 @@ final class PlacementPlanner {
                 .build());
       }
     }
-    return changes;
+    return plan;
   }
 
   private static long racks(List<Member> workers) {
@@ -74,12 +91,32 @@ final class PlacementPlanner {
   /** Each version is balanced on its own, since a query waits for the worker with most of it. */
   private final class Version {
     private final Loads loads;
-    private final long leastLoad;
-    private final long leastOverall = overall.least(survey.receivers());
+    private long leastLoad;
+    private long leastOverall;
 
-    Version(Placement placement) {
-      loads = new Loads(List.of(placement));
-      leastLoad = loads.least(survey.receivers());
+    Version(Assignment assignment) {
+      loads = new Loads(List.of(assignment));
+      findLeast();
+    }
+
+    private void findLeast() {
+      leastLoad = loads.least(idle);
+      leastOverall = overall.least(idle);
+    }
+
+    /** False if no worker could be worth a move, which saves a search through all of them. */
+    boolean mayMove(List<Member> holders, long bytes) {
+      for (Member from : holders) {
+        if (mayGiveUp(from, holders, bytes)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean mayGiveUp(Member from, List<Member> holders, long bytes) {
+      boolean crowded = Spread.rackMates(from, holders) > 0 && racks(holders) < racks;
+      return !idle.isEmpty() && (crowded || evensLoad(from, leastLoad, leastOverall, bytes));
     }
 
     Group.Builder next(GroupState state) {
@@ -137,7 +174,8 @@ final class PlacementPlanner {
       }
       boolean hasSource = !survey.sources(state.placement().getUploadId(), state.index()).isEmpty();
       while (hasSource && Spread.machines(expected) < Catalog.COPIES) {
-        Optional<Member> recruit = Spread.next(expected, unassigned(next), this::load);
+        Optional<Member> recruit =
+            Spread.next(expected, unassigned(survey.receivers(), next), this::load);
         if (recruit.isEmpty()) {
           next.clearLeaving();
           return;
@@ -154,10 +192,8 @@ final class PlacementPlanner {
           .orElseGet(() -> patience.stillExpects(disk, state.copies()));
     }
 
-    private List<Member> unassigned(Group.Builder group) {
-      return survey.receivers().stream()
-          .filter(worker -> !group.containsJoined(worker.getDiskId()))
-          .toList();
+    private List<Member> unassigned(Collection<Member> workers, Group.Builder group) {
+      return workers.stream().filter(worker -> !group.containsJoined(worker.getDiskId())).toList();
     }
 
     private void assign(Member worker, Group.Builder group) {
@@ -181,27 +217,26 @@ final class PlacementPlanner {
 
     /** Starts a move that gains a rack, or evens the load without losing one. */
     private void rebalance(List<Member> holders, Group.Builder next) {
-      boolean crowded =
-          racks(holders) < racks
-              && holders.stream().anyMatch(w -> Spread.rackMates(w, holders) > 0);
       List<Member> heaviestFirst =
           holders.stream().sorted(Comparator.comparingDouble(this::load).reversed()).toList();
       for (Member from : heaviestFirst) {
-        if (!crowded && !evensLoad(from, leastLoad, leastOverall, next.getBytes())) {
+        if (!mayGiveUp(from, holders, next.getBytes())) {
           continue;
         }
         List<Member> others = holders.stream().filter(worker -> !worker.equals(from)).toList();
-        Member to = Spread.next(others, unassigned(next), this::load).orElse(null);
+        Member to = Spread.next(others, unassigned(idle, next), this::load).orElse(null);
         if (to == null) {
           continue;
         }
         int gain = Spread.rackMates(from, others) - Spread.rackMates(to, others);
         boolean better =
             gain > 0 || gain == 0 && evensLoad(from, loads.of(to), overall.of(to), next.getBytes());
-        if (better && moving.add(to.getDiskId())) {
+        if (better) {
+          idle.remove(to);
           assign(to, next);
           next.setLeaving(from.getDiskId());
           account(from, -next.getBytes());
+          findLeast();
           return;
         }
       }

@@ -7,11 +7,11 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import io.spinecut.cluster.rpc.BulkMessages;
 import io.spinecut.cluster.rpc.RpcErrors;
-import io.spinecut.cluster.storage.proto.Done;
 import io.spinecut.cluster.storage.proto.DropRequest;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.ReadRequest;
 import io.spinecut.cluster.storage.proto.StorageGrpc;
 import io.spinecut.cluster.storage.proto.Target;
@@ -80,8 +80,8 @@ public final class RemoteStorage implements StorageService {
   }
 
   @Override
-  public Inventory inventory() {
-    return call(0, stub -> stub.takeInventory(Done.getDefaultInstance()));
+  public Inventory inventory(InventoryRequest request) {
+    return call(0, stub -> stub.takeInventory(request));
   }
 
   @Override

@@ -11,10 +11,10 @@ import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,26 +29,61 @@ final class Repairs {
   /** A worker starts no more groups after this long, so that a new failure is soon seen. */
   private static final long PASS_NANOS = 10_000_000_000L;
 
-  private record Repair(GroupState state, Member worker, long copies) {}
+  private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {}
 
   private final Peers peers;
   private final Manifests manifests;
   private final Map<Long, List<Repair>> queues = new LinkedHashMap<>();
-  private final Map<String, Version> versions = new ConcurrentHashMap<>();
 
   Repairs(Peers peers, Manifests manifests) {
     this.peers = peers;
     this.manifests = manifests;
   }
 
-  void consider(GroupState state) {
-    for (long disk : state.assigned()) {
-      Survey.Report report = state.survey().report(disk).orElse(null);
-      if (report != null
-          && (state.isComplete(disk) ? state.hasLeftovers(disk) : report.acceptsData())) {
-        queues
-            .computeIfAbsent(disk, _ -> new ArrayList<>())
-            .add(new Repair(state, report.member(), state.copies()));
+  /**
+   * Queues the copying that these groups need. It keeps their lists of files and not the manifest,
+   * so a loss that touches every version has one manifest in memory at a time.
+   */
+  void consider(Placement placement, List<Integer> groups, Survey survey) {
+    List<Repair> needed = new ArrayList<>();
+    Map<Integer, List<FileName>> files = new HashMap<>();
+    for (int group : groups) {
+      GroupState state = new GroupState(placement, group, survey);
+      for (long disk : state.assigned()) {
+        Survey.Report report = survey.report(disk).orElse(null);
+        if (report != null
+            && (state.isComplete(disk) ? state.hasLeftovers(disk) : report.acceptsData())) {
+          List<FileName> ofGroup = files.computeIfAbsent(group, _ -> new ArrayList<>());
+          needed.add(new Repair(state, report.member(), state.copies(), ofGroup));
+        }
+      }
+    }
+    if (needed.isEmpty()) {
+      return;
+    }
+    try {
+      listFiles(placement, survey, files);
+    } catch (SpinecutException e) {
+      LOG.warn("Upload {} cannot be repaired yet: {}", placement.getUploadId(), e.getMessage());
+      return;
+    }
+    for (Repair repair : needed) {
+      queues.computeIfAbsent(repair.worker.getDiskId(), _ -> new ArrayList<>()).add(repair);
+    }
+  }
+
+  private void listFiles(Placement placement, Survey survey, Map<Integer, List<FileName>> byGroup) {
+    String upload = placement.getUploadId();
+    Version version = peers.catalog().upload(upload).orElseThrow().getVersion();
+    Manifest manifest = manifests.load(version, survey.sources(upload, 0));
+    List<FileName> first = byGroup.get(0);
+    if (first != null) {
+      first.add(VersionInfo.of(version).manifestFile());
+    }
+    for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
+      List<FileName> files = byGroup.get(placement.getChunkGroups(chunk));
+      if (files != null) {
+        files.add(Manifests.chunkFile(manifest, chunk));
       }
     }
   }
@@ -86,9 +121,13 @@ final class Repairs {
 
   private void fill(Repair repair) {
     GroupState state = repair.state;
+    // The fill deletes whatever is not on this list, so the list is checked first.
+    if (FileName.digest(repair.files) != state.group().getDigest()) {
+      throw new SpinecutException(
+          SpinecutException.Kind.INTERNAL, "INTERNAL", "the manifest and the placement disagree");
+    }
     long disk = repair.worker.getDiskId();
-    List<Source> sources =
-        new ArrayList<>(state.survey().sources(state.placement().getUploadId(), state.index()));
+    List<Source> sources = state.survey().sources(state.placement().getUploadId(), state.index());
     sources.remove(Holdings.source(repair.worker.getAddress(), state.holding(disk)));
     Collections.rotate(sources, state.index());
     long rate = peers.settings().repairBytesPerSecond();
@@ -97,36 +136,10 @@ final class Repairs {
         .fill(
             FillRequest.newBuilder()
                 .setTarget(Holdings.target(disk, state.holding(disk)))
-                .addAllFiles(files(state).stream().map(FileName::toString).toList())
+                .addAllFiles(repair.files.stream().map(FileName::toString).toList())
                 .addAllSources(sources)
                 .setExact(true)
                 .setBytesPerSecond(repair.copies < Catalog.COPIES ? rate : (rate + 1) / 2)
                 .build());
-  }
-
-  private List<FileName> files(GroupState state) {
-    Placement placement = state.placement();
-    String upload = placement.getUploadId();
-    Version version = versions.get(upload);
-    if (version == null) {
-      version = peers.catalog().upload(upload).orElseThrow().getVersion();
-      versions.put(upload, version);
-    }
-    Manifest manifest = manifests.load(version, state.survey().sources(upload, 0));
-    List<FileName> files = new ArrayList<>();
-    if (state.index() == 0) {
-      files.add(VersionInfo.of(version).manifestFile());
-    }
-    for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
-      if (placement.getChunkGroups(chunk) == state.index()) {
-        files.add(Manifests.chunkFile(manifest, chunk));
-      }
-    }
-    // The fill deletes whatever is not on this list, so the list is checked first.
-    if (FileName.digest(files) != state.group().getDigest()) {
-      throw new SpinecutException(
-          SpinecutException.Kind.INTERNAL, "INTERNAL", "the manifest and the placement disagree");
-    }
-    return files;
   }
 }

@@ -34,7 +34,7 @@ public final class Spread {
         .map(Choice::member);
   }
 
-  private static boolean sharesMachine(Member candidate, Collection<Member> group) {
+  static boolean sharesMachine(Member candidate, Collection<Member> group) {
     for (Member member : group) {
       if (member.getMachine().equals(candidate.getMachine())) {
         return true;

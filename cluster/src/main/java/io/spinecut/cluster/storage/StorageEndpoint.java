@@ -11,6 +11,7 @@ import io.spinecut.cluster.storage.proto.FileNames;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.ReadRequest;
 import io.spinecut.cluster.storage.proto.StorageGrpc;
 import io.spinecut.cluster.storage.proto.WriteRequest;
@@ -66,8 +67,8 @@ public final class StorageEndpoint extends StorageGrpc.StorageImplBase {
   }
 
   @Override
-  public void takeInventory(Done request, StreamObserver<Inventory> reply) {
-    Replies.unary(reply, service::inventory);
+  public void takeInventory(InventoryRequest request, StreamObserver<Inventory> reply) {
+    Replies.unary(reply, () -> service.inventory(request));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Target;
 import java.util.List;
 
@@ -34,8 +35,8 @@ public interface StorageService {
 
   List<FileName> list(Holding holding);
 
-  /** What is on the disk now. */
-  Inventory inventory();
+  /** What is on the disk now, less the uploads that are just as the request expects. */
+  Inventory inventory(InventoryRequest request);
 
   /** Deletes holdings that the catalog has given up for good. */
   void drop(List<Target> targets);

@@ -3,6 +3,7 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.SpinecutException;
 import java.util.List;
@@ -73,8 +74,8 @@ public final class StorageWorker implements StorageService {
   }
 
   @Override
-  public Inventory inventory() {
-    return store.inventory();
+  public Inventory inventory(InventoryRequest request) {
+    return Fingerprints.abridge(store.inventory(), request);
   }
 
   @Override

@@ -1,54 +1,94 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the workers that answered have on their disks. */
 final class Survey {
   private static final int WIDTH = 64;
 
-  /** One worker's answer. */
-  record Report(Member member, boolean acceptsData, Map<Holding, Inventory.Entry> entries) {}
+  /**
+   * One worker's answer.
+   *
+   * @param asExpected the uploads of which it has just what their placements give it, all complete
+   * @param entries its holdings of any other upload
+   */
+  record Report(
+      Member member,
+      boolean acceptsData,
+      Set<String> asExpected,
+      Map<Holding, Inventory.Entry> entries) {}
 
+  private final Map<String, Assignment> assignments;
   private final Map<Long, Report> reports = new LinkedHashMap<>();
   private final Map<Holding, List<Source>> sourcesByGroup = new HashMap<>();
   private final List<Member> receivers = new ArrayList<>();
 
-  static Survey take(
-      List<Member> members, StorageService.Network network, Concurrency concurrency) {
+  private Survey(Map<String, Assignment> assignments) {
+    this.assignments = assignments;
+  }
+
+  static Survey take(List<Member> members, Map<String, Assignment> assignments, Peers peers) {
     List<Member> workers =
         members.stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
             .filter(member -> member.getState() != Member.State.DEAD)
             .toList();
-    Survey survey = new Survey();
-    concurrency.map(workers, WIDTH, worker -> ask(worker, network)).stream()
+    Map<Long, InventoryRequest.Builder> requests = new HashMap<>();
+    workers.forEach(worker -> requests.put(worker.getDiskId(), InventoryRequest.newBuilder()));
+    for (Assignment assignment : assignments.values()) {
+      assignment
+          .fingerprints()
+          .forEach((disk, fingerprint) ->
+              requests.computeIfPresent(
+                  disk, (_, request) -> request.putExpected(assignment.upload(), fingerprint)));
+    }
+    Survey survey = new Survey(assignments);
+    peers
+        .concurrency()
+        .map(
+            workers,
+            WIDTH,
+            worker ->
+                ask(
+                    worker,
+                    Objects.requireNonNull(requests.get(worker.getDiskId())).build(),
+                    peers))
+        .stream()
         .flatMap(Optional::stream)
         .forEach(survey::add);
     return survey;
   }
 
-  private static Optional<Report> ask(Member worker, StorageService.Network network) {
+  private static Optional<Report> ask(Member worker, InventoryRequest request, Peers peers) {
     Inventory inventory;
     try {
-      inventory = network.storage(worker.getAddress()).inventory();
+      inventory = peers.storage(worker).inventory(request);
     } catch (SpinecutException unreachable) {
       return Optional.empty();
     }
     Map<Holding, Inventory.Entry> entries = new LinkedHashMap<>();
     inventory.getEntriesList().forEach(entry -> entries.put(entry.getHolding(), entry));
+    Set<String> asExpected = new HashSet<>(inventory.getAsExpectedList());
     return inventory.getDisk() == worker.getDiskId()
-        ? Optional.of(new Report(worker, inventory.getAcceptsData(), entries))
+        ? Optional.of(new Report(worker, inventory.getAcceptsData(), asExpected, entries))
         : Optional.empty();
   }
 
@@ -72,8 +112,29 @@ final class Survey {
     return Optional.ofNullable(reports.get(disk));
   }
 
+  /** The worker with this disk, if it has just what the upload's placement gave it. */
+  @Nullable Member asExpected(long disk, String upload) {
+    Report report = reports.get(disk);
+    return report != null && report.asExpected.contains(upload) ? report.member : null;
+  }
+
   Optional<Inventory.Entry> entry(long disk, Holding holding) {
-    return report(disk).map(report -> report.entries.get(holding));
+    if (asExpected(disk, holding.getUpload()) == null) {
+      return report(disk).map(report -> report.entries.get(holding));
+    }
+    Group expected = expected(holding.getUpload(), holding.getGroup());
+    return expected.getJoinedOrDefault(disk, -1) == holding.getSince()
+        ? Optional.of(
+            Inventory.Entry.newBuilder()
+                .setHolding(holding)
+                .setDigest(expected.getDigest())
+                .build())
+        : Optional.empty();
+  }
+
+  /** The group as it was when the workers were asked. It may have changed since. */
+  private Group expected(String upload, int group) {
+    return Objects.requireNonNull(assignments.get(upload)).placement().getGroups(group);
   }
 
   /** The workers that can take new copies. */
@@ -85,6 +146,15 @@ final class Survey {
    * Every holding of a group, even those that have left its placement: they may be all there is.
    */
   List<Source> sources(String upload, int group) {
-    return sourcesByGroup.getOrDefault(Holdings.of(upload, group, 0), List.of());
+    List<Source> sources = new ArrayList<>();
+    new TreeMap<>(expected(upload, group).getJoinedMap())
+        .forEach((disk, since) -> {
+          Member worker = asExpected(disk, upload);
+          if (worker != null) {
+            sources.add(Holdings.source(worker.getAddress(), Holdings.of(upload, group, since)));
+          }
+        });
+    sources.addAll(sourcesByGroup.getOrDefault(Holdings.of(upload, group, 0), List.of()));
+    return sources;
   }
 }
