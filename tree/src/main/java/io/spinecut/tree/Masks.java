@@ -3,7 +3,7 @@ package io.spinecut.tree;
 import java.util.Arrays;
 
 /** Operations on masks of rows, laid out as {@link Tile} describes. */
-final class Masks {
+public final class Masks {
   private Masks() {}
 
   static int words(int rows) {
@@ -74,7 +74,7 @@ final class Masks {
   }
 
   /** Gives the n-th row of {@code places} the n-th dense bit. Needs two spare dense words. */
-  static void deposit(long[] dense, long[] places, int rows, long[] into) {
+  public static void deposit(long[] dense, long[] places, int rows, long[] into) {
     int at = 0;
     for (int word = 0, words = words(rows); word < words; word++) {
       long bits = dense[at >>> 6] >>> at | dense[(at >>> 6) + 1] << 1 << ~at;
@@ -85,7 +85,7 @@ final class Masks {
   }
 
   /** The inverse of {@link #deposit}. */
-  static void extract(long[] mask, long[] places, int rows, long[] dense) {
+  public static void extract(long[] mask, long[] places, int rows, long[] dense) {
     int at = 0;
     long pending = 0;
     for (int word = 0, words = words(rows); word < words; word++) {
@@ -98,5 +98,15 @@ final class Masks {
       at = next;
     }
     dense[at >>> 6] = pending;
+  }
+
+  /** Gives the n-th row of a mask the n-th dense value, and other rows 0. */
+  public static void spread(long[] dense, long[] mask, int rows, long[] into) {
+    PlaneKernels.BEST.spread(dense, mask, words(rows), into);
+  }
+
+  /** The inverse of {@link #spread}. It may write 64 values too many. */
+  public static void gather(long[] values, long[] mask, int rows, long[] dense) {
+    PlaneKernels.BEST.pack(values, mask, words(rows), dense);
   }
 }

@@ -26,4 +26,7 @@ interface PlaneKernels {
    * for 64 more.
    */
   void spread(long[] dense, long[] mask, int words, long[] into);
+
+  /** The inverse of {@link #spread}. */
+  void pack(long[] values, long[] mask, int words, long[] dense);
 }

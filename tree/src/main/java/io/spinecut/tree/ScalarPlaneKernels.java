@@ -86,4 +86,14 @@ final class ScalarPlaneKernels implements PlaneKernels {
       }
     }
   }
+
+  @Override
+  public void pack(long[] values, long[] mask, int words, long[] dense) {
+    int next = 0;
+    for (int word = 0; word < words; word++) {
+      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+        dense[next++] = values[word << 6 | Long.numberOfTrailingZeros(bits)];
+      }
+    }
+  }
 }

@@ -141,6 +141,16 @@ final class StoredColumn implements ValueColumn {
   }
 
   @Override
+  public boolean unscaledPacked(long[] into, long[] present) {
+    if (slots == rows || header.numbers() < slots) {
+      return ValueColumn.super.unscaledPacked(into, present);
+    }
+    numbers.unpack(minimum(), into);
+    present(present);
+    return true;
+  }
+
+  @Override
   public long sum(long[] chosen) {
     int mark = temporary.mark();
     long[] byRow = temporary.mask(rows);

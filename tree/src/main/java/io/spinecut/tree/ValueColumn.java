@@ -16,7 +16,8 @@ public interface ValueColumn {
 
   /**
    * Whether every number is {@code unscaled / 10^scale()} with an unscaled magnitude below 2^62. If
-   * not, numbers have to be parsed from {@link #read}, and the six methods below may not be called.
+   * not, numbers have to be parsed from {@link #read}, and the methods on unscaled numbers may not
+   * be called.
    */
   boolean isNarrow();
 
@@ -34,6 +35,15 @@ public interface ValueColumn {
 
   /** Writes each row's unscaled number, and 0 for a row without one. */
   void unscaled(long[] into);
+
+  /**
+   * Like {@link #unscaled}, but if it is cheaper it leaves out the rows that have no value, writes
+   * the mask of the others, and returns true.
+   */
+  default boolean unscaledPacked(long[] into, long[] present) {
+    unscaled(into);
+    return false;
+  }
 
   /** The sum of the unscaled numbers on the given rows. The caller knows that it fits. */
   long sum(long[] rows);

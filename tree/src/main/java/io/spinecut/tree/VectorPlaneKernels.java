@@ -179,4 +179,16 @@ final class VectorPlaneKernels implements PlaneKernels {
       next += Long.bitCount(bits);
     }
   }
+
+  @Override
+  public void pack(long[] values, long[] mask, int words, long[] dense) {
+    int next = 0;
+    for (int row = 0; row < 64 * words; row += LONGS.length()) {
+      long bits = mask[row >>> 6] >>> row & ((1 << LONGS.length()) - 1);
+      LongVector.fromArray(LONGS, values, row)
+          .compress(VectorMask.fromLong(LONGS, bits))
+          .intoArray(dense, next);
+      next += Long.bitCount(bits);
+    }
+  }
 }

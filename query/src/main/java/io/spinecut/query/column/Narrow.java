@@ -3,15 +3,16 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.ValueColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers as longs over a power of ten, with a bound on their magnitude. A stored column or a
- * constant is spread into an array only if an operation can't do without.
+ * Numbers as longs over a power of ten, with a bound on their magnitude. They are put into an array
+ * only if an operation can't do without, and then only for the rows that it needs.
  */
 public final class Narrow extends Numbers {
   /** Magnitudes stay below this, so that two of them always add up safely. */
@@ -24,10 +25,9 @@ public final class Narrow extends Numbers {
   private final Store store;
   private long bound;
 
-  /** Whether the valid rows are known to be among the store's cheap ones. */
-  private boolean covered;
+  private long @Nullable [] byRow;
 
-  private Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
+  Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
     super(scratch, valid);
     this.scale = scale;
     this.bound = bound;
@@ -36,41 +36,33 @@ public final class Narrow extends Numbers {
 
   /** Wraps an array whose valid rows have a magnitude of at most {@code bound}. */
   public static Narrow of(Scratch scratch, long[] valid, long[] values, int scale, long bound) {
-    Store store = new Store(null, 0, false);
-    store.values = values;
-    return new Narrow(scratch, valid, scale, bound, store);
+    return new Narrow(scratch, valid, scale, bound, Store.byRow(scratch, values));
   }
 
-  /**
-   * Numbers that are computed on first use, and cost less if they are wanted only on the rows of
-   * {@code cheap}. The source is told whether other rows are wanted too.
-   */
-  static Narrow deferred(
-      Scratch scratch,
+  /** Numbers that are computed row by row from others, on first use. */
+  static Narrow derived(
       long[] valid,
       int scale,
       long bound,
-      long @Nullable [] cheap,
-      Source source) {
-    Store store = new Store(null, 0, false);
-    store.cheap = cheap;
-    store.source = source;
+      Narrow left,
+      Narrow right,
+      Function<Selection, long[]> source) {
+    Scratch scratch = left.scratch;
+    Store store = Store.deferred(scratch, () -> scratch.or(left.needed(), right.needed()), source);
     return new Narrow(scratch, valid, scale, bound, store);
   }
 
-  /** Computes unscaled numbers. */
-  interface Source {
-    long[] values(boolean everywhere);
-  }
-
-  /** The same numbers, known to be 0 on every row outside the mask. */
-  Narrow zeroOutside(long[] rows) {
-    store.nonZero = rows;
-    return this;
+  /** The same numbers, and 0 on the rows that aren't valid. */
+  Narrow orZero() {
+    Store padded = Store.deferred(scratch, this::needed, rows -> filled(rows, 0, scratch.all()));
+    padded.zeroOutside(this::nonZero);
+    padded.summer = rows -> where(rows).sum();
+    return new Narrow(scratch, scratch.all(), scale, bound, padded);
   }
 
   boolean isZeroWhereInvalid() {
-    return store.nonZero != null && scratch.isEmpty(scratch.andNot(store.nonZero, valid));
+    long[] nonZero = store.nonZero();
+    return nonZero != null && scratch.isWithin(nonZero, valid);
   }
 
   /** The same store on more rows, whose numbers the caller knows. */
@@ -83,35 +75,29 @@ public final class Narrow extends Numbers {
     if (store.isConstant && store.constant == 0) {
       return scratch.none();
     }
-    return store.nonZero == null ? valid : scratch.and(valid, store.nonZero);
+    long[] nonZero = store.nonZero();
+    return nonZero == null ? valid : scratch.and(valid, nonZero);
   }
 
   /** {@code this + sign * other}, valid where this is. The caller knows that it fits. */
   Narrow plus(int sign, Narrow other) {
-    return deferred(
-        scratch,
+    return derived(
         valid,
         scale,
         bound + other.bound,
-        store.cheap != null ? store.cheap : other.store.cheap,
-        everywhere ->
-            Lanes.add(
-                values(everywhere),
-                sign,
-                other.values(everywhere),
-                scratch.longs(),
-                scratch.rows()));
+        this,
+        other,
+        rows -> Lanes.add(values(rows), sign, other.values(rows), scratch.longs(), rows.count()));
   }
 
   static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
-    return new Narrow(scratch, valid, scale, Math.abs(unscaled), new Store(null, unscaled, true));
+    return new Narrow(scratch, valid, scale, Math.abs(unscaled), Store.constant(scratch, unscaled));
   }
 
   static Narrow stored(Scratch scratch, long[] numeric, ValueColumn column) {
     long bound = Math.max(Math.abs(column.minimum()), Math.abs(column.maximum()));
-    Store store = new Store(column, 0, false);
-    store.nonZero = numeric;
-    return new Narrow(scratch, numeric, column.scale(), bound, store);
+    return new Narrow(
+        scratch, numeric, column.scale(), bound, Store.stored(scratch, column, numeric));
   }
 
   /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
@@ -160,42 +146,38 @@ public final class Narrow extends Numbers {
 
   /** The unscaled numbers. Rows that aren't valid hold anything. */
   public long[] values() {
-    if (store.cheap != null && !covered) {
-      covered = scratch.isEmpty(scratch.andNot(valid, store.cheap));
+    if (byRow == null) {
+      Selection rows = selection();
+      byRow = rows.isEveryRow() ? values(rows) : store.spread(rows);
     }
-    return values(!covered);
+    return byRow;
   }
 
-  private long[] values(boolean everywhere) {
-    if (everywhere && store.cheap != null) {
-      store.cheap = null;
-      store.values = null;
-    }
-    long[] values = store.values;
-    if (values == null) {
-      if (store.source != null) {
-        values = store.source.values(store.cheap == null);
-      } else if (store.column != null) {
-        values = scratch.longs();
-        store.column.unscaled(values);
-      } else {
-        values = scratch.longs();
-        Arrays.fill(values, 0, scratch.rows(), store.constant);
-      }
-      store.values = values;
-    }
-    return values;
+  /** The cheapest selection that has the valid rows. */
+  public Selection selection() {
+    return store.selectionFor(valid);
   }
 
-  /** The unscaled numbers, with {@code filler} on the rows that aren't valid, bar the hole. */
-  public long[] filled(long filler, long[] real) {
+  /** The rows that it is no cheaper to leave out of a selection. */
+  public long[] needed() {
+    return store.needed();
+  }
+
+  /** The unscaled numbers, packed. Rows that aren't valid hold anything. */
+  public long[] values(Selection rows) {
+    return store.values(rows);
+  }
+
+  /** The same with {@code filler} on the rows that aren't valid, of those in {@code real}. */
+  public long[] filled(Selection rows, long filler, long[] real) {
     if (store.isConstant) {
-      return Lanes.choose(valid, store.constant, filler, scratch.longs(), scratch.rows());
+      return Lanes.choose(rows.pack(valid), store.constant, filler, scratch.longs(), rows.count());
     }
-    long[] suspect = filler == 0 && store.nonZero != null ? store.nonZero : real;
-    return scratch.isEmpty(scratch.andNot(suspect, valid))
-        ? values()
-        : Lanes.choose(valid, values(), filler, scratch.longs(), scratch.rows());
+    long[] nonZero = filler == 0 ? store.nonZero() : null;
+    long[] suspect = scratch.and(nonZero != null ? nonZero : real, rows.mask());
+    return scratch.isWithin(suspect, valid)
+        ? values(rows)
+        : Lanes.choose(rows.pack(valid), values(rows), filler, scratch.longs(), rows.count());
   }
 
   /**
@@ -227,14 +209,16 @@ public final class Narrow extends Numbers {
     if (store.isConstant) {
       return constant(scratch, valid, store.constant * factor + offset, newScale);
     }
-    return deferred(
-        scratch,
+    if (factor == 1 && offset == 0) {
+      return new Narrow(scratch, valid, newScale, bound, store);
+    }
+    return derived(
         valid,
         newScale,
         bound * Math.abs(factor) + Math.abs(offset),
-        store.cheap,
-        everywhere ->
-            Lanes.affine(values(everywhere), factor, offset, scratch.longs(), scratch.rows()));
+        this,
+        this,
+        rows -> Lanes.affine(values(rows), factor, offset, scratch.longs(), rows.count()));
   }
 
   /** The valid rows whose unscaled number lies in the closed range. */
@@ -245,17 +229,27 @@ public final class Narrow extends Numbers {
     if (low > high || low > bound || high < -bound) {
       return scratch.none();
     }
+    if (low <= -bound && bound <= high) {
+      return valid;
+    }
     long[] into = scratch.mask();
-    if (store.values == null && store.column != null) {
+    if (store.column != null) {
       store.column.between(low, high, into);
       if (low <= 0 && 0 <= high) {
         // The column knows nothing of the rows that were made valid with the number 0.
         Bits.or(into, scratch.andNot(valid, nonZero()), into, scratch.rows());
       }
     } else {
-      Lanes.between(values(), low, high, into, scratch.rows());
+      Selection rows = selection();
+      into = rows.unpack(Lanes.between(values(rows), low, high, into, rows.count()));
     }
     return Bits.and(into, valid, into, scratch.rows());
+  }
+
+  /** The valid rows whose number is less than the other's, which is valid on the same rows. */
+  long[] less(Narrow other) {
+    Selection rows = scratch.atLeast(scratch.or(valid, scratch.or(needed(), other.needed())));
+    return rows.unpack(Lanes.less(values(rows), other.values(rows), scratch.mask(), rows.count()));
   }
 
   /** The sum of the valid unscaled numbers. The caller knows that it fits. */
@@ -263,35 +257,24 @@ public final class Narrow extends Numbers {
     if (store.isConstant) {
       return store.constant * scratch.count(valid);
     }
-    return store.values == null && store.column != null
-        ? store.column.sum(valid)
-        : Lanes.sum(values(), valid, scratch.rows());
+    if (store.summer != null && (store.column != null || !store.isComputed())) {
+      return store.summer.applyAsLong(valid);
+    }
+    Selection rows = selection();
+    return Lanes.sum(values(rows), rows.pack(valid), rows.count());
   }
 
   long maximum() {
-    return store.isConstant ? store.constant : Lanes.maximum(values(), valid, scratch.rows());
+    Selection rows = selection();
+    return store.isConstant
+        ? store.constant
+        : Lanes.maximum(values(rows), rows.pack(valid), rows.count());
   }
 
   long minimum() {
-    return store.isConstant ? store.constant : Lanes.minimum(values(), valid, scratch.rows());
-  }
-
-  /** Where the numbers are, shared by every restriction of one column. */
-  private static final class Store {
-    final @Nullable ValueColumn column;
-    final long constant;
-    final boolean isConstant;
-    long @Nullable [] values;
-    long @Nullable [] nonZero;
-    @Nullable Source source;
-
-    /** While this isn't null, the values hold only on these rows: in a tile, its parents. */
-    long @Nullable [] cheap;
-
-    Store(@Nullable ValueColumn column, long constant, boolean isConstant) {
-      this.column = column;
-      this.constant = constant;
-      this.isConstant = isConstant;
-    }
+    Selection rows = selection();
+    return store.isConstant
+        ? store.constant
+        : Lanes.minimum(values(rows), rows.pack(valid), rows.count());
   }
 }

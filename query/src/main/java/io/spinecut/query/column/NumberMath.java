@@ -4,6 +4,7 @@ import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
@@ -60,8 +61,13 @@ public final class NumberMath {
       if (a.isConstant()) {
         return b.where(valid).affine(a.constantValue(), 0, scale);
       }
-      long[] products = Lanes.multiply(a.values(), b.values(), scratch.longs(), scratch.rows());
-      return Narrow.of(scratch, valid, products, scale, a.bound() * b.bound());
+      return Narrow.derived(
+          valid,
+          scale,
+          a.bound() * b.bound(),
+          a,
+          b,
+          rows -> Lanes.multiply(a.values(rows), b.values(rows), scratch.longs(), rows.count()));
     }
     return new Wide(scratch, valid, row -> limited(left.get(row).multiply(right.get(row))));
   }
@@ -129,13 +135,22 @@ public final class NumberMath {
       if (b.isConstant() && b.constantValue() == 0 && a.isZeroWhereInvalid()) {
         return a.validOn(valid);
       }
-      long[] values =
-          b.isConstant()
-              ? Lanes.choose(mask, a.values(), b.constantValue(), scratch.longs(), scratch.rows())
-              : Lanes.choose(mask, a.values(), b.values(), scratch.longs(), scratch.rows());
-      return Narrow.of(scratch, valid, values, a.scale(), Math.max(a.bound(), b.bound()));
+      return Narrow.derived(
+          valid,
+          a.scale(),
+          Math.max(a.bound(), b.bound()),
+          a,
+          b,
+          rows -> choose(rows.pack(first.valid), a, b, rows));
     }
     return new Wide(scratch, valid, row -> (Bits.get(mask, row) ? chosen : others).get(row));
+  }
+
+  private static long[] choose(long[] places, Narrow chosen, Narrow others, Selection rows) {
+    long[] into = chosen.scratch.longs();
+    return others.isConstant()
+        ? Lanes.choose(places, chosen.values(rows), others.constantValue(), into, rows.count())
+        : Lanes.choose(places, chosen.values(rows), others.values(rows), into, rows.count());
   }
 
   /** Clears from the mask each row where an operand isn't valid or the relation doesn't hold. */
@@ -154,11 +169,10 @@ public final class NumberMath {
       boolean ifEqual = relation.holds(0);
       long[] differing = scratch.none();
       if (relation.holds(-1) != ifEqual) {
-        differing = Lanes.less(a.values(), b.values(), scratch.mask(), scratch.rows());
+        differing = a.less(b);
       }
       if (relation.holds(1) != ifEqual) {
-        long[] greater = Lanes.less(b.values(), a.values(), scratch.mask(), scratch.rows());
-        differing = scratch.or(differing, greater);
+        differing = scratch.or(differing, b.less(a));
       }
       keep(scratch, rows, differing, !ifEqual);
     } else {

@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.LongScans;
 import io.spinecut.query.kernel.Scratch;
@@ -66,31 +67,21 @@ public final class NumberTotals {
       int scale = Math.max(narrow.scale(), Math.max(outside.scale(), inside.scale()));
       long around = Narrow.unscale(outside.abs().add(inside.abs()), scale);
       Narrow scaled = narrow.atScale(scale);
-      long terms = axis == Axis.PARENT ? 1 : axis == Axis.ANCESTOR ? shape.height() : rows;
+      long terms = axis == Axis.PARENT ? 1 : rows;
       if (scaled != null && around != Narrow.TOO_LARGE && scaled.hasRoomFor(2 * terms)) {
-        long unscaledOutside = Narrow.unscale(outside, scale);
-        long unscaledInside = Narrow.unscale(inside, scale);
-        Narrow sums =
-            Narrow.deferred(
-                scratch,
-                scratch.all(),
-                scale,
-                scaled.bound() * terms + around,
-                axis == Axis.ANCESTOR ? shape.parents() : null,
-                everywhere ->
-                    LongScans.scan(
-                        shape,
-                        axis,
-                        true,
-                        axis == Axis.CHILD ? scaled.values() : scaled.filled(0, shape.real()),
-                        everywhere && axis == Axis.ANCESTOR ? scratch.all() : scaled.nonZero(),
-                        unscaledOutside,
-                        unscaledInside));
-        return axis.looksOutside() ? sums : sums.zeroOutside(shape.parents());
+        return new NarrowScan(
+                shape,
+                axis,
+                true,
+                scaled,
+                Narrow.unscale(outside, scale),
+                Narrow.unscale(inside, scale))
+            .sums(scaled.bound() * terms + around);
       }
     }
     Limbs limbs = split(numbers);
-    limbs.limbs.replaceAll(limb -> LongScans.scan(shape, axis, true, limb, scratch.all(), 0, 0));
+    Forest whole = shape.forest(scratch.everyRow());
+    limbs.limbs.replaceAll(limb -> LongScans.scan(scratch, whole, axis, true, limb, 0, 0));
     long[] seeOutside = shape.seenFromOutside(axis.inverse());
     long[] seeInside = shape.seenFromHole(axis.inverse());
     return new Wide(
@@ -138,6 +129,10 @@ public final class NumberTotals {
     if (scratch.isEmpty(numbers.valid) && outside.isEmpty() && inside.isEmpty()) {
       return Numbers.none(scratch);
     }
+    long[] valid =
+        scratch.or(
+            shape.seeing(axis, numbers.valid),
+            shape.seeingBeyond(axis, outside.isPresent(), inside.isPresent()));
     List<BigDecimal> known = new ArrayList<>();
     outside.ifPresent(known::add);
     inside.ifPresent(known::add);
@@ -150,17 +145,16 @@ public final class NumberTotals {
       long around = Narrow.unscale(widest, scale);
       Narrow scaled = narrow.atScale(scale);
       if (scaled != null && around != Narrow.TOO_LARGE) {
-        long[] maxima =
-            LongScans.scan(
-                shape,
-                axis,
-                false,
-                axis == Axis.CHILD ? scaled.values() : scaled.filled(Long.MIN_VALUE, shape.real()),
-                axis.looksOutside() ? scratch.all() : scaled.valid,
-                outside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
-                inside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE));
-        return Narrow.of(
-            scratch, found(scratch, maxima), maxima, scale, Math.max(scaled.bound(), around));
+        Store store =
+            new NarrowScan(
+                    shape,
+                    axis,
+                    false,
+                    scaled,
+                    outside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
+                    inside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE))
+                .store();
+        return new Narrow(scratch, valid, scale, Math.max(scaled.bound(), around), store);
       }
     }
     BigDecimal[] byRow = new BigDecimal[shape.rows()];
@@ -175,8 +169,14 @@ public final class NumberTotals {
     }
     long[] maxima =
         LongScans.scan(
-            shape, axis, false, ranks, scratch.all(), rank(known, outside), rank(known, inside));
-    return new Wide(scratch, found(scratch, maxima), row -> known.get((int) maxima[row]));
+            scratch,
+            shape.forest(scratch.everyRow()),
+            axis,
+            false,
+            ranks,
+            rank(known, outside),
+            rank(known, inside));
+    return new Wide(scratch, valid, row -> known.get((int) maxima[row]));
   }
 
   /**
@@ -225,10 +225,6 @@ public final class NumberTotals {
     return value.isEmpty() ? Long.MIN_VALUE : Collections.binarySearch(sorted, value.get());
   }
 
-  private static long[] found(Scratch scratch, long[] maxima) {
-    return Lanes.between(maxima, -Narrow.LIMIT, Narrow.LIMIT, scratch.mask(), scratch.rows());
-  }
-
   private static IntStream validRows(Numbers numbers) {
     return IntStream.iterate(
         numbers.scratch.next(numbers.valid, 0),
@@ -240,7 +236,7 @@ public final class NumberTotals {
     Scratch scratch = numbers.scratch;
     int rows = scratch.rows();
     if (numbers instanceof Narrow narrow) {
-      long[] values = narrow.filled(0, scratch.all());
+      long[] values = narrow.filled(scratch.everyRow(), 0, scratch.all());
       long[] high = scratch.longs();
       long[] low = scratch.longs();
       for (int row = 0; row < rows; row++) {

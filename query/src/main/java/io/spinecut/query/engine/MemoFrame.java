@@ -18,6 +18,7 @@ abstract class MemoFrame implements Frame {
   private final Scratch scratch;
   private final @Nullable Object[] columns;
   private final @Nullable Answered[] answered;
+  private final @Nullable Boolean[] ruledOut;
   int world;
 
   MemoFrame(Graph graph, Guesses guesses, Scratch scratch) {
@@ -26,6 +27,7 @@ abstract class MemoFrame implements Frame {
     this.scratch = scratch;
     this.columns = new Object[graph.size() * guesses.worlds()];
     this.answered = new Answered[columns.length];
+    this.ruledOut = new Boolean[columns.length];
   }
 
   /** Forgets everything, and moves on to this many other rows. */
@@ -33,6 +35,7 @@ abstract class MemoFrame implements Frame {
     scratch.reset(rows);
     Arrays.fill(columns, null);
     Arrays.fill(answered, null);
+    Arrays.fill(ruledOut, null);
   }
 
   @Override
@@ -58,11 +61,29 @@ abstract class MemoFrame implements Frame {
   }
 
   @Override
+  public final boolean isRuledOut(Operator<long[]> mask) {
+    return isRuledOut(graph.id(mask));
+  }
+
+  private boolean isRuledOut(int id) {
+    Boolean known = ruledOut[slot(id)];
+    if (known == null) {
+      known = graph.operator(id).isRuledOut(this);
+      ruledOut[slot(id)] = known;
+    }
+    return known;
+  }
+
+  @Override
   public final void retain(Operator<long[]> mask, long[] rows) {
     if (scratch.isEmpty(rows)) {
       return;
     }
     int id = graph.id(mask);
+    if (isRuledOut(id)) {
+      Arrays.fill(rows, 0, Bits.words(scratch.rows()), 0);
+      return;
+    }
     if (!(graph.operator(id) instanceof Filter filter)) {
       Bits.and(rows, get(mask), rows, scratch.rows());
       return;

@@ -109,7 +109,8 @@ public final class Sweep {
         kept.byScan.put(key, made);
         summaries = made;
       }
-      frame.learn(id, Solver.solve(skeleton, scan, summaries, boundary));
+      Object[] all = summaries;
+      frame.learn(id, () -> Solver.solve(skeleton, scan, all, boundary));
     }
 
     void run(Object[] partials, DataOutput out) throws IOException {

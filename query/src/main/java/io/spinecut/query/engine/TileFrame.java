@@ -13,6 +13,7 @@ import io.spinecut.tree.Tile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's frame, which visits the tiles of one piece. */
@@ -23,6 +24,7 @@ final class TileFrame extends MemoFrame {
   private final Piece piece;
   private final Origin[] origins;
   private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
+  private final Map<Integer, Supplier<List<Boundary<Object>>>> solvers = new HashMap<>();
   private int part;
   private @Nullable Tile tile;
   private @Nullable Shape shape;
@@ -42,9 +44,9 @@ final class TileFrame extends MemoFrame {
     this.origins = Solver.origins(piece.skeleton(), origin);
   }
 
-  /** Supplies a scan's boundary for each tile. */
-  void learn(int scan, List<Boundary<Object>> solved) {
-    boundaries.put(scan, solved);
+  /** Supplies a scan's boundary for each tile, to be worked out if one asks for it. */
+  void learn(int scan, Supplier<List<Boundary<Object>>> solver) {
+    solvers.put(scan, solver);
   }
 
   void open(int part) {
@@ -86,7 +88,7 @@ final class TileFrame extends MemoFrame {
     return (Boundary<S>)
         (guesses.covers(id)
             ? guesses.boundary(id, world)
-            : requireNonNull(boundaries.get(id)).get(part));
+            : boundaries.computeIfAbsent(id, _ -> requireNonNull(solvers.get(id)).get()).get(part));
   }
 
   @Override

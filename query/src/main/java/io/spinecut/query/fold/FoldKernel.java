@@ -2,7 +2,7 @@ package io.spinecut.query.fold;
 
 import java.util.List;
 
-/** The loop of a linear fold over some rows of a tile, in reverse preorder. */
+/** The loop of a linear fold over some rows of a forest, in reverse preorder. */
 interface FoldKernel {
   /**
    * The zero of max-plus. Two of them add up safely, and a finite value is nowhere near half of it.
@@ -12,14 +12,14 @@ interface FoldKernel {
   /**
    * All that decides a kernel's code. Names and values don't, so queries share kernels.
    *
-   * @param sources for each cell of a row's matrix, {@link #ZERO}, {@link #ONE}, or the first cell
-   *     that has the same column
+   * @param kinds for each kind of row and each cell of its matrix, {@link #ZERO}, {@link #ONE}, or
+   *     the first cell that has the same column
    */
-  record Form(Matrices matrices, List<Integer> sources) {
-    /** A cell that is the semiring's zero on every row of the tile. */
+  record Form(Matrices matrices, List<List<Integer>> kinds) {
+    /** A cell that is the semiring's zero on every row of a kind. */
     static final int ZERO = -1;
 
-    /** A cell that is the semiring's one on every row of the tile. */
+    /** A cell that is the semiring's one on every row of a kind. */
     static final int ONE = -2;
 
     boolean isMaxPlus() {
@@ -41,23 +41,25 @@ interface FoldKernel {
   }
 
   /**
-   * Folds {@code rows[to - 1]} down to {@code rows[from]}, and returns the new {@code spineDepth}.
+   * Folds the rows from {@code to - 1} down to {@code from}, and returns the new {@code
+   * spineDepth}.
    *
    * @param spineDepth for a summarizing kernel, the depth of the hole or of the last spine row
    *     passed, or 0 before the hole
-   * @param cells the column of each cell that is its own source
-   * @param stacks by total and depth, the terms of the rows so far whose parent is yet to come
+   * @param cells the column of each cell that is a source
+   * @param kinds the mask of the rows of each kind but the last
+   * @param stack by depth and then total, the terms of the rows so far whose parent is yet to come
    * @param totals where an applying kernel writes each row's totals
    * @param spine the matrix that a summarizing kernel carries up the spine, in place of terms
    */
   int run(
-      int[] rows,
       char[] depths,
       int from,
       int to,
       int spineDepth,
       long[][] cells,
-      long[][] stacks,
+      long[][] kinds,
+      long[] stack,
       long[][] totals,
       long[] spine);
 }

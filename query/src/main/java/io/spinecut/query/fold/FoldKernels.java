@@ -15,6 +15,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
@@ -28,13 +29,13 @@ final class FoldKernels {
       Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(FoldKernels::define);
 
   // The slots of FoldKernel.run's parameters.
-  private static final int ROWS = 1;
-  private static final int DEPTHS = 2;
-  private static final int FROM = 3;
-  private static final int INDEX = 4;
-  private static final int SPINE_DEPTH = 5;
-  private static final int CELLS = 6;
-  private static final int STACKS = 7;
+  private static final int DEPTHS = 1;
+  private static final int FROM = 2;
+  private static final int ROW = 3;
+  private static final int SPINE_DEPTH = 4;
+  private static final int CELLS = 5;
+  private static final int KINDS = 6;
+  private static final int STACK = 7;
   private static final int TOTALS = 8;
   private static final int SPINE = 9;
 
@@ -47,14 +48,18 @@ final class FoldKernels {
 
   // Slots of local variables, by cell or by total.
   private final int[] columns;
-  private final int[] coefficients;
+
   private final int[] spine;
-  private final int[] stacks;
+  private final int[] masks;
   private final int[] outputs;
   private final int[] seen;
   private final int[] lane;
-  private final int row;
+
   private final int depth;
+  private final int level;
+
+  /** Of the kind of row whose code is being generated. */
+  private List<Integer> sources = List.of();
 
   private FoldKernels(Key key, CodeBuilder code) {
     this.form = key.form;
@@ -64,14 +69,15 @@ final class FoldKernels {
     this.totals = form.matrices().totals();
     this.width = totals + 1;
     columns = locals(TypeKind.REFERENCE, totals * width);
-    coefficients = locals(TypeKind.LONG, totals * width);
+
     spine = locals(TypeKind.LONG, totals * width);
-    stacks = locals(TypeKind.REFERENCE, totals);
+    masks = locals(TypeKind.REFERENCE, form.kinds().size() - 1);
     outputs = locals(TypeKind.REFERENCE, totals);
     seen = locals(TypeKind.LONG, totals);
     lane = locals(TypeKind.LONG, totals);
-    row = code.allocateLocal(TypeKind.INT);
+
     depth = code.allocateLocal(TypeKind.INT);
+    level = code.allocateLocal(TypeKind.INT);
   }
 
   /**
@@ -118,16 +124,52 @@ final class FoldKernels {
 
   private void method() {
     forEachColumn(cell -> code.aload(CELLS).loadConstant(cell).aaload().astore(columns[cell]));
-    for (int total = 0; total < totals; total++) {
-      code.aload(STACKS).loadConstant(total).aaload().astore(stacks[total]);
+    for (int kind = 0; kind < masks.length; kind++) {
+      code.aload(KINDS).loadConstant(kind).aaload().astore(masks[kind]);
+    }
+    for (int total = 0; total < totals && !summarizing; total++) {
       code.aload(TOTALS).loadConstant(total).aaload().astore(outputs[total]);
     }
     forEachSpineCell(cell -> code.aload(SPINE).loadConstant(cell).laload().lstore(spine[cell]));
     Label done = code.newLabel();
-    Label next = code.newBoundLabel();
-    code.iinc(INDEX, -1).iload(INDEX).iload(FROM).if_icmplt(done);
-    code.aload(ROWS).iload(INDEX).iaload().istore(row);
+    Label next = code.newLabel();
+    code.iinc(ROW, -1);
+    Label test = code.newBoundLabel();
+    code.iload(ROW).iload(FROM).if_icmplt(done);
     loadRow();
+    for (int kind = 0; kind <= masks.length; kind++) {
+      Label other = code.newLabel();
+      if (kind < masks.length) {
+        code.aload(masks[kind]).iload(ROW).loadConstant(6).iushr().laload().iload(ROW).lushr();
+        code.l2i().iconst_1().iand().ifeq(other);
+      }
+      sources = form.kinds().get(kind);
+      foldRow(next);
+      code.labelBinding(other);
+    }
+    code.labelBinding(next).iinc(ROW, -1).goto_(test).labelBinding(done);
+    forEachSpineCell(cell -> code.aload(SPINE).loadConstant(cell).lload(spine[cell]).lastore());
+    code.iload(SPINE_DEPTH).ireturn();
+  }
+
+  /** Takes the row's totals off the stack. */
+  private void loadRow() {
+    code.aload(DEPTHS).iload(ROW).caload().dup().istore(depth);
+    code.loadConstant(totals).imul().istore(level);
+    for (int total = totals - 1; total >= 0; total--) {
+      stackSlot(totals + total).dup2().laload().lstore(seen[total]);
+      code.loadConstant(form.identity(total)).lastore();
+      if (!summarizing) {
+        code.aload(outputs[total]).iload(ROW).lload(seen[total]).lastore();
+      }
+    }
+  }
+
+  private CodeBuilder stackSlot(int offset) {
+    return code.aload(STACK).iload(level).loadConstant(offset).iadd();
+  }
+
+  private void foldRow(Label next) {
     if (summarizing) {
       Label offSpine = code.newLabel();
       code.iload(depth).iload(SPINE_DEPTH).if_icmpge(offSpine);
@@ -136,27 +178,15 @@ final class FoldKernels {
       code.goto_(next).labelBinding(offSpine);
     }
     for (int total = 0; total < totals; total++) {
-      code.aload(stacks[total]).iload(depth).dup2().laload();
-      term(total, seen, true, false);
-      combine(form.adds(total));
-      code.lastore();
-    }
-    code.goto_(next).labelBinding(done);
-    forEachSpineCell(cell -> code.aload(SPINE).loadConstant(cell).lload(spine[cell]).lastore());
-    code.iload(SPINE_DEPTH).ireturn();
-  }
-
-  /** Takes the row's totals off the stacks, and reads its coefficients. */
-  private void loadRow() {
-    code.aload(DEPTHS).iload(row).caload().istore(depth);
-    for (int total = 0; total < totals; total++) {
-      code.aload(stacks[total]).iload(depth).iconst_1().iadd().dup2().laload().lstore(seen[total]);
-      code.loadConstant(form.identity(total)).lastore();
-      if (!summarizing) {
-        code.aload(outputs[total]).iload(row).lload(seen[total]).lastore();
+      if (sources.subList(total * width, (total + 1) * width).stream()
+          .anyMatch(it -> it != FoldKernel.Form.ZERO)) {
+        stackSlot(total).dup2().laload();
+        term(total, seen, true, false);
+        combine(form.adds(total));
+        code.lastore();
       }
     }
-    forEachColumn(cell -> code.aload(columns[cell]).iload(row).laload().lstore(coefficients[cell]));
+    code.goto_(next);
   }
 
   /** Column by column: puts the row's other children beside the spine, then the row on top. */
@@ -187,7 +217,7 @@ final class FoldKernels {
       code.loadConstant(form.zero());
     }
     for (int column = withConstant ? 0 : 1; column < width; column++) {
-      int source = form.sources().get(total * width + column);
+      int source = sources.get(total * width + column);
       if (source != FoldKernel.Form.ZERO) {
         product(source, column == 0 ? -1 : operands[column - 1]);
         if (started) {
@@ -210,11 +240,11 @@ final class FoldKernels {
         code.lload(operand);
       }
     } else if (operand < 0) {
-      code.lload(coefficients[source]);
+      code.aload(columns[source]).iload(ROW).laload();
     } else if (form.isMaxPlus()) {
-      code.lload(coefficients[source]).lload(operand).ladd();
+      code.aload(columns[source]).iload(ROW).laload().lload(operand).ladd();
     } else {
-      code.lload(coefficients[source]).lload(operand).lmul();
+      code.aload(columns[source]).iload(ROW).laload().lload(operand).lmul();
     }
   }
 
@@ -229,7 +259,8 @@ final class FoldKernels {
 
   private void forEachColumn(IntConsumer action) {
     for (int cell = 0; cell < columns.length; cell++) {
-      if (form.sources().get(cell) == cell) {
+      int source = cell;
+      if (form.kinds().stream().anyMatch(kind -> kind.contains(source))) {
         action.accept(cell);
       }
     }

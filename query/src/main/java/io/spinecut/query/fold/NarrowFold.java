@@ -3,7 +3,7 @@ package io.spinecut.query.fold;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
-import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
@@ -21,29 +21,36 @@ final class NarrowFold {
   /** How many rows to climb with every column before looking whether they have run parallel. */
   private static final int STRETCH = 256;
 
+  private static final long[][] NO_TOTALS = {};
+
   private final Matrices matrices;
   private final Shape shape;
   private final int scale;
-  private final long[][] cells;
+  private final long bound;
   private final long[] inHole;
-  private final long[][] stacks;
-  private final long[] contributing;
-  private final List<Integer> sources = new ArrayList<>();
-
-  /** Its sources are filled in by {@link #load}. */
+  private final FoldRows rows;
   private final FoldKernel.Form form;
+  private final Forest forest;
+  private final long[] stack;
 
-  private long bound;
-
-  private NarrowFold(Matrices matrices, Shape shape, int scale) {
-    this.form = new FoldKernel.Form(matrices, sources);
+  private NarrowFold(
+      Matrices matrices, Shape shape, int scale, long bound, long[] inHole, FoldRows rows) {
     this.matrices = matrices;
     this.shape = shape;
     this.scale = scale;
-    this.cells = new long[matrices.totals() * matrices.width()][];
-    this.contributing = shape.scratch().emptyMask();
-    this.inHole = new long[matrices.totals()];
-    this.stacks = new long[matrices.totals()][];
+    this.bound = bound;
+    this.inHole = inHole;
+    this.rows = rows;
+    this.form = rows.form();
+    this.forest = shape.forest(rows.selection());
+    int length = (forest.height() + 2) * inHole.length;
+    this.stack = shape.scratch().stack(length);
+    for (int total = 0; total < inHole.length; total++) {
+      stack[total] = form.identity(total);
+    }
+    for (int filled = inHole.length; filled < length; filled *= 2) {
+      System.arraycopy(stack, 0, stack, filled, Math.min(filled, length - filled));
+    }
   }
 
   /** Null if some number is too wide. */
@@ -57,122 +64,104 @@ final class NarrowFold {
       BigDecimal given = inside.cells()[cell];
       scale = Math.max(scale, Math.max(narrow.scale(), given == null ? 0 : given.scale()));
     }
-    NarrowFold fold = new NarrowFold(matrices, shape, scale);
-    return fold.load(columns, inside) ? fold : null;
-  }
-
-  private int scaleOf(int cell) {
-    return matrices.semiring() == Semiring.MAX_PLUS || cell % matrices.width() == 0 ? scale : 0;
-  }
-
-  private boolean load(List<Numbers> columns, Matrix inside) {
-    Scratch scratch = shape.scratch();
     long terms = (long) shape.rows() * matrices.totals();
-    long largest = 0;
-    for (int cell = 0; cell < cells.length; cell++) {
+    long bound = 0;
+    List<Narrow> scaled = new ArrayList<>();
+    for (int cell = 0; cell < columns.size(); cell++) {
       Narrow column = (Narrow) columns.get(cell);
-      if (scratch.isEmpty(column.valid())) {
-        sources.add(FoldKernel.Form.ZERO);
-        continue;
-      }
-      boolean addsConstant = cell % matrices.width() == 0 && form.adds(cell / matrices.width());
-      Bits.or(
-          contributing,
-          addsConstant ? column.nonZero() : column.valid(),
-          contributing,
-          shape.rows());
+      int wanted = scaleOf(matrices, scale, cell);
       int twin = columns.indexOf(column);
-      if (twin < cell && scaleOf(twin) == scaleOf(cell)) {
-        sources.add(sources.get(twin));
-        continue;
+      if (twin < cell && scaleOf(matrices, scale, twin) == wanted) {
+        column = scaled.get(twin);
+      } else if (!shape.scratch().isEmpty(column.valid())) {
+        column = column.scale() > wanted ? null : column.atScale(wanted);
+        if (column == null || !column.hasRoomFor(HEADROOM * terms)) {
+          return null;
+        }
+        bound = Math.max(bound, column.bound() * terms);
       }
-      column = column.scale() > scaleOf(cell) ? null : column.atScale(scaleOf(cell));
-      if (column == null || !column.hasRoomFor(HEADROOM * terms)) {
-        return false;
-      }
-      largest = Math.max(largest, column.bound());
-      if (scratch.isEmpty(scratch.and(column.valid(), shape.real()))) {
-        sources.add(FoldKernel.Form.ZERO);
-      } else if (column.isConstant()
-          && column.constantValue() == matrices.semiring().one().longValue()
-          && scratch.isEmpty(scratch.andNot(shape.real(), column.valid()))) {
-        sources.add(FoldKernel.Form.ONE);
-      } else {
-        sources.add(cell);
-        cells[cell] = column.filled(form.zero(), shape.real());
-      }
+      scaled.add(column);
     }
-    bound = largest * terms;
+    long[] inHole = new long[matrices.totals()];
     for (int total = 0; total < inHole.length; total++) {
       BigDecimal given = inside.cells()[total * matrices.width()];
-      inHole[total] = given == null ? form.zero() : Narrow.unscale(given, scale);
+      inHole[total] =
+          given == null
+              ? new FoldKernel.Form(matrices, List.of()).zero()
+              : Narrow.unscale(given, scale);
       if (given != null) {
         if (inHole[total] == Narrow.TOO_LARGE
             || Math.abs(inHole[total]) >= Narrow.LIMIT / HEADROOM / inHole.length) {
-          return false;
+          return null;
         }
         bound += Math.abs(inHole[total]);
       }
-      stacks[total] = scratch.longs();
-      Arrays.fill(stacks[total], 0, shape.height() + 2, form.identity(total));
     }
-    return true;
+    return new NarrowFold(
+        matrices, shape, scale, bound, inHole, new FoldRows(matrices, shape, scaled));
+  }
+
+  private static int scaleOf(Matrices matrices, int scale, int cell) {
+    return matrices.semiring() == Semiring.MAX_PLUS || cell % matrices.width() == 0 ? scale : 0;
   }
 
   Matrix summarize() {
-    int hole = shape.hole();
+    int hole = forest.hole();
     int width = matrices.width();
-    long[] spine = new long[cells.length];
+    long[] spine = new long[inHole.length * width];
     Arrays.fill(spine, form.zero());
     for (int total = 0; total < inHole.length; total++) {
       spine[total * width + total + 1] = matrices.semiring().one().longValue();
     }
-    Shape.Visits visits = shape.visits(contributing);
-    run(1, visits, visits.hole() + 1, visits.count(), 0, stacks, spine);
+
+    run(1, hole + 1, forest.rows(), 0, NO_TOTALS, spine);
     if (hole > 0) {
-      climb(visits, spine);
+      climb(spine);
     }
     Matrix roots = matrices.blank(false);
     for (int total = 0; total < inHole.length; total++) {
-      roots.cells()[total * width] = decode(stacks[total][0], scale);
+      roots.cells()[total * width] = decode(stack[total], scale);
     }
     if (hole < 0) {
       return roots;
     }
     Matrix context = matrices.blank(true);
     for (int cell = 0; cell < spine.length; cell++) {
-      context.cells()[cell] = decode(spine[cell], scaleOf(cell));
+      context.cells()[cell] = decode(spine[cell], scaleOf(matrices, scale, cell));
     }
     return matrices.beside(roots, context);
   }
 
   private int run(
-      int spineColumns,
-      Shape.Visits visits,
-      int from,
-      int to,
-      int spineDepth,
-      long[][] totals,
-      long[] spine) {
+      int spineColumns, int from, int to, int spineDepth, long[][] totals, long[] spine) {
     return FoldKernels.get(form, spineColumns)
-        .run(visits.rows(), shape.depths(), from, to, spineDepth, cells, stacks, totals, spine);
+        .run(
+            forest.depths(),
+            from,
+            to,
+            spineDepth,
+            rows.cells(),
+            rows.kinds(),
+            stack,
+            totals,
+            spine);
   }
 
   /**
    * Folds the rows before the hole. A product of max-plus matrices soon has rank one, so that its
    * columns differ by constants; from there on one of them, and the constant column, stand for all.
    */
-  private void climb(Shape.Visits visits, long[] spine) {
+  private void climb(long[] spine) {
     int width = matrices.width();
-    int depth = shape.depths()[shape.hole()];
-    int to = visits.hole();
+    int depth = forest.depths()[forest.hole()];
+    int to = forest.hole();
     long[] offsets = null;
     for (int stretch = STRETCH; to > 0 && offsets == null; to -= stretch, stretch *= 2) {
-      depth = run(width, visits, Math.max(to - stretch, 0), to, depth, stacks, spine);
+      depth = run(width, Math.max(to - stretch, 0), to, depth, NO_TOTALS, spine);
       offsets = form.isMaxPlus() ? mergeParallelColumns(spine) : null;
     }
     if (offsets != null) {
-      run(2, visits, 0, to, depth, stacks, spine);
+      run(2, 0, to, depth, NO_TOTALS, spine);
       for (int cell = 0; cell < spine.length; cell += width) {
         long shared = spine[cell + 1];
         for (int column = 1; column < width; column++) {
@@ -224,35 +213,40 @@ final class NarrowFold {
 
   List<Numbers> apply() {
     Scratch scratch = shape.scratch();
-    int hole = shape.hole();
+    int hole = forest.hole();
     long[][] totals = new long[inHole.length][];
     for (int total = 0; total < totals.length; total++) {
       totals[total] = scratch.longs();
-      Arrays.fill(totals[total], 0, shape.rows(), form.identity(total));
     }
-    Shape.Visits visits = shape.visits(contributing);
-    run(0, visits, visits.hole() + 1, visits.count(), 0, totals, inHole);
+
+    run(0, hole + 1, forest.rows(), 0, totals, inHole);
     if (hole >= 0) {
-      int depth = shape.depths()[hole];
+      int depth = forest.depths()[hole];
       for (int total = 0; total < inHole.length; total++) {
-        long seen = stacks[total][depth];
-        stacks[total][depth] =
+        long seen = stack[depth * inHole.length + total];
+        stack[depth * inHole.length + total] =
             form.adds(total) ? seen + inHole[total] : Math.max(seen, inHole[total]);
       }
-      run(0, visits, 0, visits.hole(), 0, totals, inHole);
+      run(0, 0, hole, 0, totals, inHole);
     }
     List<Numbers> columns = new ArrayList<>();
     for (int total = 0; total < totals.length; total++) {
+      if (hole >= 0) {
+        totals[total][hole] = form.identity(total);
+      }
       long[] valid =
           form.adds(total)
               ? scratch.all()
-              : Lanes.between(
-                  totals[total],
-                  FoldKernel.MINUS_INFINITY / 2,
-                  Narrow.LIMIT,
-                  scratch.mask(),
-                  shape.rows());
-      columns.add(Narrow.of(scratch, valid, totals[total], scale, bound));
+              : rows.selection()
+                  .unpack(
+                      Lanes.between(
+                          totals[total],
+                          FoldKernel.MINUS_INFINITY / 2,
+                          Narrow.LIMIT,
+                          scratch.mask(),
+                          forest.rows()));
+      long[] byRow = scratch.everyRow().repack(totals[total], rows.selection());
+      columns.add(Narrow.of(scratch, valid, byRow, scale, bound));
     }
     return columns;
   }

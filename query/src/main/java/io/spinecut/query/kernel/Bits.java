@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** Operations on masks, which hold row r in bit {@code r & 63} of word {@code r >> 6}. */
 public final class Bits {
+  private static final long[] ZEROS = new long[1024];
+
   private Bits() {}
 
   public static int words(int rows) {
@@ -82,7 +84,14 @@ public final class Bits {
   }
 
   public static boolean isEmpty(long[] mask, int rows) {
-    return next(mask, 0, rows) < 0;
+    int words = words(rows);
+    for (int from = 0; from < words; from += ZEROS.length) {
+      int length = Math.min(ZEROS.length, words - from);
+      if (!Arrays.equals(mask, from, from + length, ZEROS, 0, length)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static int count(long[] mask, int rows) {

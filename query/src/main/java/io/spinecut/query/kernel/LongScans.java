@@ -3,7 +3,7 @@ package io.spinecut.query.kernel;
 import java.util.Arrays;
 
 /**
- * Sums and maxima over an axis, within one tile. Each is one pass in preorder or its reverse, and
+ * Sums and maxima over an axis, within one forest. Each is one pass in preorder or its reverse, and
  * no branch depends on the shape.
  */
 public final class LongScans {
@@ -12,143 +12,140 @@ public final class LongScans {
   /**
    * Gives each row the sum, or else the maximum, of the values that it sees.
    *
-   * @param values the identity (0 or {@link Long#MIN_VALUE}) on rows with nothing to add, though on
-   *     {@code CHILD} only the rows that matter are read
-   * @param matter the rows that may have something to add. On {@code ANCESTOR}, a leaf that isn't
-   *     among them may get no result.
+   * @param values the identity (0 or {@link Long#MIN_VALUE}) on rows with nothing to add
    * @param outside what rows see of the nodes around the tile
    * @param inside what they see of the nodes in its hole
    */
   public static long[] scan(
-      Shape shape,
+      Scratch scratch,
+      Forest forest,
       Axis axis,
       boolean sum,
       long[] values,
-      long[] matter,
       long outside,
       long inside) {
-    int rows = shape.rows();
-    int hole = shape.hole() < 0 ? rows + 1 : shape.hole();
-    long[] into = shape.scratch().longs();
+    int rows = forest.rows();
+    char[] depths = forest.depths();
+    int hole = forest.hole() < 0 ? rows : forest.hole();
+    long[] into = scratch.longs();
+    long[] stack = scratch.stack(forest.height() + 2);
     long identity = sum ? 0 : Long.MIN_VALUE;
+    if (axis.looksInside()) {
+      Arrays.fill(stack, 0, forest.height() + 2, identity);
+    }
+    stack[0] = axis.looksOutside() ? outside : identity;
     long displaced = values[hole];
     values[hole] = inside;
     switch (axis) {
       case BEFORE -> running(1, sum, values, outside, into, rows);
       case AFTER -> running(-1, sum, values, outside, into, rows);
-      case PARENT -> {
-        values[rows] = outside;
-        parent(shape.parentRows(), values, into, rows);
-      }
-      case CHILD -> {
-        Arrays.fill(into, 0, rows, identity);
-        long[] children = shape.scratch().copy(matter);
-        if (hole < rows) {
-          Bits.set(children, hole);
-        }
-        child(sum, shape.parentRows(), children, values, into, rows);
-      }
-      case ANCESTOR -> {
-        long[] stack = shape.scratch().longs();
-        stack[0] = outside;
-        ancestor(sum, shape.visits(matter), shape.depths(), values, stack, into);
-      }
-      case DESCENDANT -> {
-        Shape.Visits visits = shape.visits(matter);
-        if (visits.count() < rows) {
-          Arrays.fill(into, 0, rows, identity);
-        }
-        descendant(sum, visits, shape.depths(), values, stack(shape, identity, identity), into);
-      }
-      case PRECEDING_SIBLING ->
-          sibling(1, sum, shape.depths(), values, stack(shape, outside, identity), into, rows);
-      case FOLLOWING_SIBLING ->
-          sibling(-1, sum, shape.depths(), values, stack(shape, outside, identity), into, rows);
+      case PARENT -> parent(depths, values, stack, into, rows);
+      case PRECEDING_SIBLING -> sibling(1, sum, depths, values, stack, into, rows);
+      case FOLLOWING_SIBLING -> sibling(-1, sum, depths, values, stack, into, rows);
+      case CHILD -> (sum ? SUM_CHILDREN : MAX_CHILDREN).run(depths, values, stack, into, rows);
+      case ANCESTOR -> (sum ? SUM_ANCESTORS : MAX_ANCESTORS).run(depths, values, stack, into, rows);
+      case DESCENDANT ->
+          (sum ? SUM_DESCENDANTS : MAX_DESCENDANTS).run(depths, values, stack, into, rows);
     }
     values[hole] = displaced;
     return into;
   }
 
-  private static long[] stack(Shape shape, long bottom, long identity) {
-    long[] stack = shape.scratch().longs();
-    Arrays.fill(stack, 1, shape.height() + 2, identity);
-    stack[0] = bottom;
-    return stack;
+  /** The commonest scans have a loop each, which the JIT compiles apart from the others. */
+  private interface Loop {
+    void run(char[] depths, long[] values, long[] stack, long[] into, int rows);
+  }
+
+  private static final Loop SUM_ANCESTORS =
+      (depths, values, stack, into, rows) -> {
+        for (int row = 0; row < rows; row++) {
+          int depth = depths[row];
+          long seen = stack[depth];
+          stack[depth + 1] = seen + values[row];
+          into[row] = seen;
+        }
+      };
+
+  private static final Loop MAX_ANCESTORS =
+      (depths, values, stack, into, rows) -> {
+        for (int row = 0; row < rows; row++) {
+          int depth = depths[row];
+          long seen = stack[depth];
+          stack[depth + 1] = Math.max(seen, values[row]);
+          into[row] = seen;
+        }
+      };
+
+  private static final Loop SUM_DESCENDANTS =
+      (depths, values, stack, into, rows) -> {
+        for (int row = rows - 1; row >= 0; row--) {
+          int depth = depths[row];
+          long seen = stack[depth + 1];
+          stack[depth + 1] = 0;
+          stack[depth] += values[row] + seen;
+          into[row] = seen;
+        }
+      };
+
+  private static final Loop MAX_DESCENDANTS =
+      (depths, values, stack, into, rows) -> {
+        for (int row = rows - 1; row >= 0; row--) {
+          int depth = depths[row];
+          long seen = stack[depth + 1];
+          stack[depth + 1] = Long.MIN_VALUE;
+          stack[depth] = Math.max(Math.max(stack[depth], values[row]), seen);
+          into[row] = seen;
+        }
+      };
+
+  private static final Loop SUM_CHILDREN =
+      (depths, values, stack, into, rows) -> {
+        for (int row = rows - 1; row >= 0; row--) {
+          int depth = depths[row];
+          into[row] = stack[depth + 1];
+          stack[depth + 1] = 0;
+          stack[depth] += values[row];
+        }
+      };
+
+  private static final Loop MAX_CHILDREN =
+      (depths, values, stack, into, rows) -> {
+        for (int row = rows - 1; row >= 0; row--) {
+          int depth = depths[row];
+          into[row] = stack[depth + 1];
+          stack[depth + 1] = Long.MIN_VALUE;
+          stack[depth] = Math.max(stack[depth], values[row]);
+        }
+      };
+
+  /** Reorders a column that is in the forest's postorder. */
+  static long[] toPreorder(Scratch scratch, Forest forest, long[] values) {
+    long[] into = scratch.longs();
+    int[] sizes = scratch.ints();
+    Arrays.fill(sizes, 0, forest.height() + 2, 0);
+    toPreorder(forest.depths(), values, sizes, into, forest.rows());
+    return into;
+  }
+
+  private static void toPreorder(char[] depths, long[] values, int[] sizes, long[] into, int rows) {
+    for (int row = rows - 1; row >= 0; row--) {
+      int depth = depths[row];
+      int below = sizes[depth + 1];
+      sizes[depth + 1] = 0;
+      sizes[depth] += below + 1;
+      into[row] = values[row + below - depth];
+    }
   }
 
   private static long combine(boolean sum, long left, long right) {
     return sum ? left + right : Math.max(left, right);
   }
 
-  private static void parent(int[] parents, long[] values, long[] into, int rows) {
-    for (int row = 0; row < rows; row++) {
-      into[row] = values[parents[row]];
-    }
-  }
-
-  private static void child(
-      boolean sum, int[] parents, long[] children, long[] values, long[] into, int rows) {
-    for (int word = 0, words = Bits.words(rows); word < words; word++) {
-      for (long bits = children[word]; bits != 0; bits &= bits - 1) {
-        int row = word << 6 | Long.numberOfTrailingZeros(bits);
-        into[parents[row]] = combine(sum, into[parents[row]], values[row]);
-      }
-    }
-  }
-
-  private static void ancestor(
-      boolean sum, Shape.Visits visits, char[] depths, long[] values, long[] stack, long[] into) {
-    if (sum && visits.isEveryRow()) {
-      sumAncestors(depths, values, stack, into, visits.count());
-      return;
-    }
-    int[] rows = visits.rows();
-    for (int at = 0, count = visits.count(); at < count; at++) {
-      int row = rows[at];
-      int depth = depths[row];
-      long seen = stack[depth];
-      stack[depth + 1] = combine(sum, seen, values[row]);
-      into[row] = seen;
-    }
-  }
-
-  private static void descendant(
-      boolean sum, Shape.Visits visits, char[] depths, long[] values, long[] stack, long[] into) {
-    if (sum && visits.isEveryRow()) {
-      sumDescendants(depths, values, stack, into, visits.count());
-      return;
-    }
-    long identity = sum ? 0 : Long.MIN_VALUE;
-    int[] rows = visits.rows();
-    for (int at = visits.count() - 1; at >= 0; at--) {
-      int row = rows[at];
-      int depth = depths[row];
-      long seen = stack[depth + 1];
-      stack[depth + 1] = identity;
-      stack[depth] = combine(sum, combine(sum, stack[depth], values[row]), seen);
-      into[row] = seen;
-    }
-  }
-
-  /** The commonest case of {@link #ancestor}, with no list of rows and so fewer bounds to check. */
-  private static void sumAncestors(
-      char[] depths, long[] values, long[] stack, long[] into, int rows) {
+  private static void parent(char[] depths, long[] values, long[] stack, long[] into, int rows) {
     for (int row = 0; row < rows; row++) {
       int depth = depths[row];
-      long seen = stack[depth];
-      stack[depth + 1] = seen + values[row];
-      into[row] = seen;
-    }
-  }
-
-  private static void sumDescendants(
-      char[] depths, long[] values, long[] stack, long[] into, int rows) {
-    for (int row = rows - 1; row >= 0; row--) {
-      int depth = depths[row];
-      long seen = stack[depth + 1];
-      stack[depth + 1] = 0;
-      stack[depth] += values[row] + seen;
-      into[row] = seen;
+      into[row] = stack[depth];
+      stack[depth + 1] = values[row];
     }
   }
 

@@ -1,105 +1,142 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Masks;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Boolean scans within one tile: the rows that see a marked row on an axis. */
-public final class MaskScans {
-  private MaskScans() {}
+/**
+ * Boolean scans within one tile. Results are remembered by their marks, since the worlds of a pass
+ * and the kernels on numbers often ask for the same scan.
+ */
+final class MaskScans {
+  private record Known(Axis axis, long[] marks, long[] result) {}
 
-  /** The marks must not include the hole. */
-  public static long[] scan(Shape shape, Axis axis, long[] marks) {
-    Scratch scratch = shape.scratch();
+  private final Shape shape;
+  private final Scratch scratch;
+  private final List<Known> known = new ArrayList<>();
+  private final Map<Selection, long[]> selectedTokens = new HashMap<>();
+  private @Nullable TokenScans tokenScans;
+  private @Nullable Leading leading;
+
+  MaskScans(Shape shape) {
+    this.shape = shape;
+    this.scratch = shape.scratch();
+  }
+
+  /** The rows that see a marked row. */
+  long[] scan(Axis axis, long[] marks) {
     if (scratch.isEmpty(marks)) {
       return scratch.none();
     }
-    return switch (axis) {
-      case CHILD -> coversEveryChild(shape, marks) ? realParents(shape) : parentsOf(shape, marks);
-      case PARENT -> retainChildrenOf(shape, marks, scratch.copy(scratch.all()));
-      case PRECEDING_SIBLING -> siblingsOf(shape, marks, 1);
-      case FOLLOWING_SIBLING -> siblingsOf(shape, marks, -1);
-      case ANCESTOR -> descendantsOf(shape, marks);
-      case DESCENDANT -> ancestorsOf(shape, marks);
-      case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
-      case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
-    };
-  }
-
-  /** Clears from the candidates those whose parent isn't marked, in time proportional to them. */
-  public static long[] retainChildrenOf(Shape shape, long[] marks, long[] candidates) {
-    int[] parents = shape.parentRows();
-    byte[] marked = Lanes.toBytes(marks, shape.scratch().bytes(), shape.rows());
-    marked[shape.rows()] = 0;
-    for (int word = 0, words = Bits.words(shape.rows()); word < words; word++) {
-      long kept = 0;
-      for (long bits = candidates[word]; bits != 0; bits &= bits - 1) {
-        int bit = Long.numberOfTrailingZeros(bits);
-        kept |= (long) marked[parents[word << 6 | bit]] << bit;
-      }
-      candidates[word] = kept;
-    }
-    return candidates;
-  }
-
-  private static long[] parentsOf(Shape shape, long[] marks) {
-    int[] parents = shape.parentRows();
-    byte[] found = shape.scratch().bytes();
-    Arrays.fill(found, 0, shape.rows(), (byte) 0);
-    for (int word = 0, words = Bits.words(shape.rows()); word < words; word++) {
-      for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
-        found[parents[word << 6 | Long.numberOfTrailingZeros(bits)]] = 1;
+    for (Known before : known) {
+      if (before.axis == axis && scratch.isSame(before.marks, marks)) {
+        return before.result;
       }
     }
-    return Lanes.havingBit(found, 0, shape.scratch().mask(), shape.rows());
+    long[] result =
+        switch (axis) {
+          case CHILD -> parentsOf(marks);
+          case PARENT -> toRows(tokenScans().childrenOf(toTokens(marks)));
+          case ANCESTOR -> toRows(tokenScans().descendantsOf(toTokens(marks)));
+          case DESCENDANT -> toRows(tokenScans().ancestorsOf(toTokens(marks)));
+          case PRECEDING_SIBLING -> siblingsOf(marks, 1);
+          case FOLLOWING_SIBLING -> siblingsOf(marks, -1);
+          case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
+          case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
+        };
+    known.add(new Known(axis, scratch.copy(marks), result));
+    return result;
+  }
+
+  /** Clears from the rows those that see no marked row. */
+  void retainSeeing(Axis axis, long[] marks, long[] rows) {
+    if (axis == Axis.PARENT && leading != null && leading.covers(rows)) {
+      leading.retainChildrenOf(marks, rows);
+    } else {
+      Bits.and(rows, scan(axis, marks), rows, shape.rows());
+    }
+  }
+
+  private long[] parentsOf(long[] marks) {
+    if (coversEveryChild(marks)) {
+      return parentsOfAll(marks);
+    }
+    // Only leaves are at all likely to be leading, and only they are worth finding out about.
+    if (leading == null && scratch.isEmpty(scratch.and(marks, shape.parents()))) {
+      leading = new Leading(shape);
+    }
+    return leading != null && leading.covers(marks)
+        ? leading.parentsOf(marks)
+        : toRows(tokenScans().parentsOf(toTokens(marks)));
+  }
+
+  /** The opens and closes of some rows. */
+  long[] tokensOf(Selection rows) {
+    return selectedTokens.computeIfAbsent(
+        rows, _ -> tokenScans().withCloses(toTokens(rows.mask())));
+  }
+
+  /** The parentheses of some rows alone. */
+  long[] parenthesesOf(Selection rows) {
+    long[] kept = scratch.parentheses();
+    Masks.extract(shape.parentheses(), tokensOf(rows), 2 * shape.rows(), kept);
+    return kept;
+  }
+
+  private TokenScans tokenScans() {
+    if (tokenScans == null) {
+      tokenScans = new TokenScans(shape.parentheses(), 2 * shape.rows(), scratch);
+    }
+    return tokenScans;
+  }
+
+  long[] toTokens(long[] rows) {
+    long[] tokens = scratch.parentheses();
+    Masks.deposit(rows, shape.parentheses(), 2 * shape.rows(), tokens);
+    return tokens;
+  }
+
+  private long[] toRows(long[] tokens) {
+    long[] rows = scratch.mask();
+    Masks.extract(tokens, shape.parentheses(), 2 * shape.rows(), rows);
+    return rows;
+  }
+
+  /** Whether every row is marked, but perhaps for the hole and row 0, which is nobody's child. */
+  private boolean coversEveryChild(long[] marks) {
+    int hole = shape.hole();
+    int exempt = (hole > 0 && !Bits.get(marks, hole) ? 1 : 0) + (Bits.get(marks, 0) ? 0 : 1);
+    return scratch.count(marks) + exempt == shape.rows();
+  }
+
+  private long[] parentsOfAll(long[] marks) {
+    int hole = shape.hole();
+    if (hole <= 0 || Bits.get(marks, hole) || !shape.holeIsOnlyChild()) {
+      return shape.parents();
+    }
+    long[] into = scratch.copy(shape.parents());
+    Bits.clear(into, hole - 1);
+    return into;
   }
 
   /** The rows beyond a marked sibling, going forward for a step of 1 and backward for -1. */
-  private static long[] siblingsOf(Shape shape, long[] marks, int step) {
+  private long[] siblingsOf(long[] marks, int step) {
     int rows = shape.rows();
-    int[] parents = shape.parentRows();
-    byte[] flags = Lanes.toBytes(marks, shape.scratch().bytes(), rows);
-    int[] passed = shape.scratch().ints();
-    Arrays.fill(passed, 0, rows + 1, 0);
+    char[] depths = shape.depths();
+    byte[] flags = Lanes.toBytes(marks, scratch.bytes(), rows);
+    byte[] passed = scratch.bytes();
+    Arrays.fill(passed, 0, shape.height() + 2, (byte) 0);
     for (int done = 0, row = step > 0 ? 0 : rows - 1; done < rows; done++, row += step) {
-      int seen = passed[parents[row]];
-      passed[parents[row]] = seen | flags[row];
-      flags[row] = (byte) seen;
+      int depth = depths[row];
+      byte seen = passed[depth];
+      passed[depth] = (byte) (seen | flags[row]);
+      passed[depth + 1] = 0;
+      flags[row] = seen;
     }
-    return Lanes.havingBit(flags, 0, shape.scratch().mask(), rows);
-  }
-
-  /** Row 0 is nobody's child. */
-  private static boolean coversEveryChild(Shape shape, long[] marks) {
-    int exempt = (shape.hole() > 0 ? 1 : 0) + (Bits.get(marks, 0) ? 0 : 1);
-    return shape.scratch().count(marks) + exempt == shape.rows();
-  }
-
-  /** The rows with a child other than the hole. */
-  private static long[] realParents(Shape shape) {
-    int hole = shape.hole();
-    long[] into = shape.scratch().copy(shape.parents());
-    if (hole > 0 && (hole + 1 == shape.rows() || shape.depths()[hole + 1] < shape.depths()[hole])) {
-      Bits.clear(into, hole - 1);
-    }
-    return into;
-  }
-
-  /** Fills the subtree of each outermost mark. */
-  private static long[] descendantsOf(Shape shape, long[] marks) {
-    Scratch scratch = shape.scratch();
-    long[] inner = scratch.and(marks, shape.parents());
-    long[] into = scratch.emptyMask();
-    for (int row = scratch.next(inner, 0); row >= 0; ) {
-      char[] depths = shape.depths();
-      int end = Depths.nextAtMost(depths, depths[row], row + 1);
-      Bits.setRange(into, row + 1, end);
-      row = scratch.next(inner, end);
-    }
-    return into;
-  }
-
-  static long[] ancestorsOf(Shape shape, long[] marks) {
-    long[] into = shape.scratch().emptyMask();
-    Depths.ancestors(shape.depths(), marks, into, Bits.last(marks, shape.rows()));
-    return into;
+    return Lanes.havingBit(flags, 0, scratch.mask(), rows);
   }
 }

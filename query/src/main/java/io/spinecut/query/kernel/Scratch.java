@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +14,18 @@ import org.jspecify.annotations.Nullable;
  * return arrays that may be shared, and never change their arguments.
  */
 public final class Scratch {
-  private static final int SPARE_ROWS = 256;
+  private static final int SPARE_ROWS = 1024;
 
   private final Shelf<long[]> masks = new Shelf<>(capacity -> new long[capacity / 64 + 2]);
   private final Shelf<long[]> longs = new Shelf<>(long[]::new);
   private final Shelf<int[]> ints = new Shelf<>(int[]::new);
   private final Shelf<char[]> chars = new Shelf<>(char[]::new);
   private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
-  private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 2]);
+  private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 32]);
   private final List<Shelf<?>> shelves = List.of(masks, longs, ints, chars, bytes, parentheses);
-  private int[] ascending = {};
+  private final List<Selection> selections = new ArrayList<>();
+  private long[] stack = {};
+  private long[] temporary = {};
   private int capacity;
   private int rows;
   private long @Nullable [] all;
@@ -35,6 +36,7 @@ public final class Scratch {
     boolean outgrown = rows + SPARE_ROWS > capacity;
     if (outgrown) {
       capacity = rows + rows / 4 + SPARE_ROWS;
+      temporary = new long[capacity / 64 + 2];
     }
     for (Shelf<?> shelf : shelves) {
       shelf.lent = 0;
@@ -43,6 +45,7 @@ public final class Scratch {
       }
     }
     this.rows = rows;
+    selections.clear();
     all = null;
     none = null;
   }
@@ -53,7 +56,7 @@ public final class Scratch {
 
   /** About how much memory the arrays take. */
   public long footprint() {
-    return (long) capacity * (8 * longs.arrays.size() + 4 * ints.arrays.size());
+    return (long) capacity * (8 * longs.arrays.size() + 4 * ints.arrays.size()) + 8L * stack.length;
   }
 
   /** A mask with arbitrary content. */
@@ -88,12 +91,13 @@ public final class Scratch {
     return parentheses.lend();
   }
 
-  /** 0, 1, 2 and so on. */
-  int[] ascending() {
-    if (ascending.length < rows) {
-      ascending = IntStream.range(0, capacity).toArray();
+  /** An array with arbitrary content, lent only until the next call. */
+  public long[] stack(int length) {
+    if (stack.length < length) {
+      Heap.expect(10L * length);
+      stack = new long[length + length / 4];
     }
-    return ascending;
+    return stack;
   }
 
   public long[] all() {
@@ -116,6 +120,10 @@ public final class Scratch {
     return mask;
   }
 
+  public long[] only(int row) {
+    return range(row, row + 1);
+  }
+
   /** A mask that the caller may change. */
   public long[] copy(long[] mask) {
     long[] copy = mask();
@@ -124,7 +132,10 @@ public final class Scratch {
   }
 
   public long[] and(long[] left, long[] right) {
-    return left == right || right == all ? left : Bits.and(left, right, mask(), rows);
+    if (left == right || right == all || left == none) {
+      return left;
+    }
+    return right == none ? right : Bits.and(left, right, mask(), rows);
   }
 
   public long[] andNot(long[] left, long[] right) {
@@ -132,11 +143,58 @@ public final class Scratch {
   }
 
   public long[] or(long[] left, long[] right) {
-    return Bits.or(left, right, mask(), rows);
+    if (left == right || right == none || left == all) {
+      return left;
+    }
+    return left == none || right == all ? right : Bits.or(left, right, mask(), rows);
   }
 
   public boolean isEmpty(long[] mask) {
     return mask == none || Bits.isEmpty(mask, rows);
+  }
+
+  public boolean isSame(long[] left, long[] right) {
+    int words = Bits.words(rows);
+    return left == right || Arrays.equals(left, 0, words, right, 0, words);
+  }
+
+  /** Whether every row of the first mask is in the second. */
+  public boolean isWithin(long[] inner, long[] outer) {
+    return inner == outer
+        || inner == none
+        || outer == all
+        || Bits.isEmpty(Bits.andNot(inner, outer, temporary, rows), rows);
+  }
+
+  public Selection everyRow() {
+    return exactly(all());
+  }
+
+  /** The selection of a mask's rows, which is the same object for the same rows. */
+  public Selection exactly(long[] mask) {
+    for (Selection selection : selections) {
+      if (isSame(selection.mask(), mask)) {
+        return selection;
+      }
+    }
+    int count = mask == all ? rows : count(mask);
+    selections.add(new Selection(this, count == rows ? all() : copy(mask), count));
+    return selections.getLast();
+  }
+
+  /** A selection of a mask's rows, and of up to a third more if that saves packing them. */
+  public Selection atLeast(long[] mask) {
+    int count = mask == all ? rows : count(mask);
+    int most = count + count / 3;
+    if (most >= rows) {
+      return everyRow();
+    }
+    for (Selection selection : selections) {
+      if (selection.count() >= count && selection.count() <= most && selection.covers(mask)) {
+        return selection;
+      }
+    }
+    return exactly(mask);
   }
 
   public int count(long[] mask) {

@@ -1,7 +1,9 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Masks;
 import io.spinecut.tree.Tile;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The structure of one tile in the forms that kernels need, each derived on first use. */
@@ -10,21 +12,23 @@ public final class Shape {
   private final Scratch scratch;
   private final int rows;
   private final int hole;
+  private final MaskScans scans;
   private long @Nullable [] parentheses;
-  private char @Nullable [] depths;
+  private @Nullable Forest whole;
+  private @Nullable Map<Selection, Forest> forests;
   private long @Nullable [] real;
   private long @Nullable [] parents;
   private long @Nullable [] roots;
   private long @Nullable [] spine;
   private int @Nullable [] ends;
-  private int @Nullable [] parentRows;
-  private int height;
+  private int holeOpen = -1;
 
   public Shape(Tile tile, Scratch scratch) {
     this.tile = tile;
     this.scratch = scratch;
     this.rows = tile.rows();
     this.hole = tile.hole();
+    this.scans = new MaskScans(this);
   }
 
   public Scratch scratch() {
@@ -50,18 +54,67 @@ public final class Shape {
 
   /** Each row's depth, 0 for a root, and then 0 on 128 more rows. */
   public char[] depths() {
-    if (depths == null) {
-      depths = scratch.chars();
-      height = Depths.decode(parentheses(), rows, depths);
-      Arrays.fill(depths, rows, rows + 128, (char) 0);
-    }
-    return depths;
+    return whole().depths();
   }
 
   /** More than any row's depth, and at most the number of rows. */
   public int height() {
-    depths();
-    return height;
+    return whole().height();
+  }
+
+  private Forest whole() {
+    if (whole == null) {
+      whole = Forest.of(parentheses(), rows, hole, scratch);
+    }
+    return whole;
+  }
+
+  /** The forest of a selection, which must include the hole. */
+  public Forest forest(Selection selection) {
+    if (selection.isEveryRow()) {
+      return whole();
+    }
+    if (forests == null) {
+      forests = new HashMap<>();
+    }
+    return forests.computeIfAbsent(
+        selection,
+        _ ->
+            Forest.of(
+                scans.parenthesesOf(selection),
+                selection.count(),
+                hole < 0 ? -1 : selection.rank(hole),
+                scratch));
+  }
+
+  /**
+   * The rows that a forest needs for its rows to see on an axis the same of the given ones, and of
+   * the hole, as they do in the tile.
+   */
+  public long[] needed(Axis axis, long[] given) {
+    long[] seen = withHole(given);
+    return switch (axis) {
+      case ANCESTOR, DESCENDANT, BEFORE, AFTER -> seen;
+      case CHILD -> scratch.or(seen, scratch.or(seeing(axis, given), seenFromHole(Axis.PARENT)));
+      case PARENT, PRECEDING_SIBLING, FOLLOWING_SIBLING -> scratch.or(seen, parents());
+    };
+  }
+
+  /** The rows that see a marked row of this tile on an axis. */
+  public long[] seeing(Axis axis, long[] marks) {
+    return scans.scan(axis, marks);
+  }
+
+  /** Clears from the rows those that aren't {@link #seeing} a marked row. */
+  public void retainSeeing(Axis axis, long[] marks, long[] rows) {
+    scans.retainSeeing(axis, marks, rows);
+  }
+
+  /** The rows that see on an axis what is around the tile, or in its hole, whichever is marked. */
+  public long[] seeingBeyond(Axis axis, boolean outside, boolean inside) {
+    return scratch.or(
+        outside ? seenFromOutside(axis.inverse()) : scratch.none(),
+        inside ? seenFromHole(axis.inverse()) : scratch.none());
   }
 
   /** Every row but the hole. */
@@ -79,16 +132,14 @@ public final class Shape {
   public long[] parents() {
     if (parents == null) {
       long[] tokens = parentheses();
-      long[] mask = scratch.emptyMask();
-      for (int word = 0, row = 0, words = Bits.words(2 * rows); word < words; word++) {
-        long opens = tokens[word];
-        long next = opens >>> 1 | (word + 1 < words ? tokens[word + 1] << 63 : 0);
-        long bits = Long.compress(next, opens);
-        mask[row >>> 6] |= bits << row;
-        mask[(row >>> 6) + 1] = bits >>> 1 >>> ~row;
-        row += Long.bitCount(opens);
+      int words = Bits.words(2 * rows);
+      long[] next = scratch.parentheses();
+      tokens[words] = 0;
+      for (int word = 0; word < words; word++) {
+        next[word] = tokens[word] >>> 1 | tokens[word + 1] << 63;
       }
-      parents = mask;
+      parents = scratch.mask();
+      Masks.extract(next, tokens, 2 * rows, parents);
     }
     return parents;
   }
@@ -96,7 +147,7 @@ public final class Shape {
   /** The rows at the top, the hole included if it is there. */
   public long[] roots() {
     if (roots == null) {
-      roots = atMost(0, 0, rows);
+      roots = Roots.of(parentheses(), rows, scratch);
     }
     return roots;
   }
@@ -104,59 +155,9 @@ public final class Shape {
   /** The hole's ancestors. */
   public long[] spine() {
     if (spine == null) {
-      spine =
-          hole < 0 ? scratch.none() : MaskScans.ancestorsOf(this, scratch.range(hole, hole + 1));
+      spine = seeing(Axis.DESCENDANT, holeMask());
     }
     return spine;
-  }
-
-  /** Each row's parent, or for a root the number of rows. */
-  int[] parentRows() {
-    if (parentRows == null) {
-      parentRows = scratch.ints();
-      findParents(depths(), scratch.ints(), parentRows, rows);
-    }
-    return parentRows;
-  }
-
-  private static void findParents(char[] depths, int[] path, int[] into, int rows) {
-    path[0] = rows;
-    for (int row = 0; row < rows; row++) {
-      int depth = depths[row];
-      into[row] = path[depth];
-      path[depth + 1] = row;
-    }
-  }
-
-  /**
-   * The rows for a kernel with a stack indexed by depth to visit: those of the mask and every
-   * parent. A leaf that adds nothing and whose result isn't wanted can be left out, and in JSON
-   * most are such.
-   */
-  public Visits visits(long[] wanted) {
-    long[] mask = scratch.or(wanted, parents());
-    if (hole >= 0) {
-      Bits.set(mask, hole);
-    }
-    int count = scratch.count(mask);
-    if (count > rows - rows / 4) {
-      return new Visits(scratch.ascending(), rows, hole);
-    }
-    int[] listed = scratch.ints();
-    for (int word = 0, at = 0, words = Bits.words(rows); word < words; word++) {
-      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
-        listed[at++] = word << 6 | Long.numberOfTrailingZeros(bits);
-      }
-    }
-    return new Visits(listed, count, hole < 0 ? -1 : Arrays.binarySearch(listed, 0, count, hole));
-  }
-
-  /** Some rows in order, and the index among them of the hole, or -1. */
-  public record Visits(int[] rows, int count, int hole) {
-    /** Whether they are the first {@code count} rows. */
-    boolean isEveryRow() {
-      return count == 0 || rows[count - 1] == count - 1;
-    }
   }
 
   /** For each row, the row after its last descendant. */
@@ -184,9 +185,9 @@ public final class Shape {
     return switch (axis) {
       case CHILD, DESCENDANT -> scratch.none();
       case ANCESTOR -> spine();
-      case PARENT -> scratch.range(Math.max(holeParent(), 0), holeParent() + 1);
-      case PRECEDING_SIBLING -> besideHole(holeParent() + 1, hole);
-      case FOLLOWING_SIBLING -> besideHole(hole + 1, holeParentEnd());
+      case PARENT -> holeIsRoot() ? scratch.none() : scratch.only(holeParent());
+      case PRECEDING_SIBLING -> scratch.and(holeAndSiblings(), scratch.range(0, hole));
+      case FOLLOWING_SIBLING -> scratch.and(holeAndSiblings(), scratch.range(hole + 1, rows));
       case BEFORE -> scratch.range(0, hole);
       case AFTER -> scratch.range(hole + 1, rows);
     };
@@ -203,25 +204,53 @@ public final class Shape {
 
   /** Whether the hole has no parent in this tile. */
   public boolean holeIsRoot() {
-    return hole >= 0 && depths()[hole] == 0;
+    return hole >= 0 && holeOpen() == 2 * hole;
   }
 
+  boolean holeIsOnlyChild() {
+    int open = holeOpen();
+    return !holeIsRoot() && Bits.get(parentheses(), open - 1) && !Bits.get(parentheses(), open + 2);
+  }
+
+  long[] withHole(long[] rows) {
+    return scratch.or(rows, holeMask());
+  }
+
+  MaskScans scans() {
+    return scans;
+  }
+
+  private long[] holeMask() {
+    return hole < 0 ? scratch.none() : scratch.only(hole);
+  }
+
+  /** The place of the hole's open among the parentheses. */
+  int holeOpen() {
+    if (holeOpen < 0) {
+      long[] tokens = parentheses();
+      int word = 0;
+      int before = hole;
+      for (; before >= Long.bitCount(tokens[word]); word++) {
+        before -= Long.bitCount(tokens[word]);
+      }
+      holeOpen = word << 6 | Long.numberOfTrailingZeros(Long.expand(1L << before, tokens[word]));
+    }
+    return holeOpen;
+  }
+
+  /** It is nearly always a few tokens back, and otherwise the last row of the spine. */
   private int holeParent() {
-    return holeIsRoot() ? -1 : Depths.previousAtMost(depths(), depths()[hole] - 1, hole);
+    long[] tokens = parentheses();
+    int open = holeOpen();
+    for (int back = 1, row = hole; back <= Math.min(open, 32); back++) {
+      if (Bits.get(tokens, open - back) && 2 * (hole - --row) > back) {
+        return row;
+      }
+    }
+    return Bits.last(spine(), rows);
   }
 
-  /** The hole's siblings in a range of rows, none of which is above it. */
-  private long[] besideHole(int from, int to) {
-    return atMost(depths()[hole], from, to);
-  }
-
-  private int holeParentEnd() {
-    return holeIsRoot() ? rows : Depths.nextAtMost(depths(), depths()[hole] - 1, hole);
-  }
-
-  private long[] atMost(int depth, int from, int to) {
-    long[] mask = scratch.range(from, to);
-    Depths.retainAtMost(depths(), depth, mask, from, to);
-    return mask;
+  private long[] holeAndSiblings() {
+    return holeIsRoot() ? roots() : seeing(Axis.PARENT, seenFromHole(Axis.PARENT));
   }
 }

@@ -1,8 +1,7 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.MaskScans;
-import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
@@ -11,7 +10,6 @@ import io.spinecut.query.plan.Operator;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 
 /** Whether any row is marked. */
@@ -37,38 +35,27 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
   @Override
   public long[] scan(
       Frame frame, Axis axis, Operator<long[]> marks, Boolean outside, Boolean inside) {
-    Scratch scratch = frame.scratch();
-    long[] rows = outside ? frame.shape().seenFromOutside(axis.inverse()) : scratch.none();
-    return inside ? scratch.or(rows, frame.shape().seenFromHole(axis.inverse())) : rows;
+    return frame.shape().seeingBeyond(axis, outside, inside);
   }
 
   /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
   static Operator<long[]> withinTile(Axis axis, Operator<long[]> marks) {
-    if (axis != Axis.PARENT) {
-      return Operator.of(
-          Operator.Scope.DOCUMENT,
-          "within tile",
-          List.of(axis),
-          List.of(marks),
-          frame -> MaskScans.scan(frame.shape(), axis, frame.among(frame.real(), marks)));
-    }
+
     return new Filter(
+        Operator.Scope.DOCUMENT,
         "within tile",
         List.of(axis),
-        List.of(marks, Nodes.PARENTS),
+        List.of(marks),
+        frame -> frame.isRuledOut(marks),
         (frame, rows) -> {
-          // Stored marks, such as the document node's, are often absent: no need for the shape
-          // then.
-          long[] marked =
-              marks instanceof Filter
-                  ? frame.among(frame.get(Nodes.PARENTS), marks)
-                  : frame.get(marks);
-          if (frame.scratch().isEmpty(marked)) {
-            Arrays.fill(rows, 0);
-          } else {
-            MaskScans.retainChildrenOf(frame.shape(), marked, rows);
-          }
+          Shape shape = frame.shape();
+          shape.retainSeeing(axis, frame.among(shape.real(), marks), rows);
         });
+  }
+
+  @Override
+  public boolean isAbsent(Frame frame, Operator<long[]> input) {
+    return frame.isRuledOut(input);
   }
 
   @Override
@@ -86,6 +73,12 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
       implements Homomorphism.TwoValued<AxisScan.Summary<Boolean>> {
     Scan(Axis axis, Operator<long[]> marks) {
       super(axis, ANY, marks);
+    }
+
+    @Override
+    public boolean isRuledOut(Frame frame) {
+      Boundary<Summary<Boolean>> boundary = frame.boundary(this);
+      return !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
     }
 
     @Override

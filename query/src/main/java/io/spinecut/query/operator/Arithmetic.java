@@ -33,20 +33,39 @@ public final class Arithmetic {
     if (mask == Logic.TRUE || mask == Logic.FALSE || numbers == NONE) {
       return mask == Logic.TRUE ? numbers : NONE;
     }
-    return new Operator<>(Operator.Scope.CONSTANT, "where", List.of(), List.of(mask, numbers)) {
-      @Override
-      public Numbers evaluate(Frame frame) {
-        long[] rows = frame.get(mask);
-        return frame.scratch().isEmpty(rows)
-            ? Numbers.none(frame.scratch())
-            : frame.get(numbers).where(rows);
-      }
+    return new Where(mask, numbers);
+  }
 
-      @Override
-      public boolean shiftsWith(int input) {
-        return input == 1;
-      }
-    };
+  /** An operator's numbers on some rows, which aren't computed if a mask leaves none of those. */
+  static Numbers among(Frame frame, long[] rows, Operator<Numbers> numbers) {
+    if (!(numbers instanceof Where where)) {
+      return frame.get(numbers).where(rows);
+    }
+    long[] kept = frame.among(rows, where.mask);
+    return frame.scratch().isEmpty(kept)
+        ? Numbers.none(frame.scratch())
+        : among(frame, kept, where.numbers);
+  }
+
+  private static final class Where extends Operator<Numbers> {
+    private final Operator<long[]> mask;
+    private final Operator<Numbers> numbers;
+
+    Where(Operator<long[]> mask, Operator<Numbers> numbers) {
+      super(Scope.CONSTANT, "where", List.of(), List.of(mask, numbers));
+      this.mask = mask;
+      this.numbers = numbers;
+    }
+
+    @Override
+    public Numbers evaluate(Frame frame) {
+      return among(frame, frame.scratch().all(), this);
+    }
+
+    @Override
+    public boolean shiftsWith(int input) {
+      return input == 1;
+    }
   }
 
   /** The rows that have a number. */

@@ -59,6 +59,9 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     Shape shape = frame.shape();
     Hole where =
         shape.hole() < 0 ? Hole.NONE : !oneLevel || shape.holeIsRoot() ? Hole.AT_TOP : Hole.BELOW;
+    if (monoid.isAbsent(frame, input)) {
+      return new Summary<>(where, monoid.identity(), monoid.identity());
+    }
     return new Summary<>(
         where, total(frame, shape.seenFromOutside(axis)), total(frame, shape.seenFromHole(axis)));
   }

@@ -35,7 +35,7 @@ enum ExtremeMonoid implements Monoid<Numbers, Optional<BigDecimal>> {
 
   @Override
   public Optional<BigDecimal> reduce(Frame frame, Operator<Numbers> input, long[] rows) {
-    return NumberTotals.extreme(frame.get(input).where(rows), sign);
+    return NumberTotals.extreme(Arithmetic.among(frame, rows, input), sign);
   }
 
   @Override

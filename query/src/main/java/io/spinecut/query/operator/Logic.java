@@ -29,9 +29,11 @@ public final class Logic {
       return right;
     }
     return new Filter(
+        Operator.Scope.CONSTANT,
         "and",
         List.of(),
         List.of(left, right),
+        frame -> frame.isRuledOut(right) || frame.isRuledOut(left),
         (frame, rows) -> {
           frame.retain(left, rows);
           frame.retain(right, rows);
@@ -55,10 +57,16 @@ public final class Logic {
       return right;
     }
     return new Filter(
+        Operator.Scope.CONSTANT,
         "or",
         List.of(),
         List.of(left, right),
+        frame -> frame.isRuledOut(left) && frame.isRuledOut(right),
         (frame, rows) -> {
+          if (frame.isRuledOut(left) || frame.isRuledOut(right)) {
+            frame.retain(frame.isRuledOut(left) ? right : left, rows);
+            return;
+          }
           Scratch scratch = frame.scratch();
           long[] first = frame.among(rows, left);
           Bits.andNot(rows, first, rows, scratch.rows());

@@ -16,6 +16,11 @@ interface Monoid<C, V> extends Codec<V> {
 
   V combine(V left, V right);
 
+  /** Whether it is known at little cost that no row of the tile has anything to add. */
+  default boolean isAbsent(Frame frame, Operator<C> input) {
+    return false;
+  }
+
   /** The total over some rows, none of which is the hole. */
   V reduce(Frame frame, Operator<C> input, long[] rows);
 

@@ -28,9 +28,11 @@ public final class Nodes {
   private Nodes() {}
 
   public static Operator<long[]> labelled(LabelTest test) {
-    return stored(
+    return Operator.cheap(
+        Operator.Scope.DOCUMENT,
         "label",
         List.of(test),
+        List.of(),
         frame -> {
           long[] mask = frame.scratch().mask();
           frame.tile().select(test, mask);

@@ -28,7 +28,7 @@ enum SumMonoid implements Monoid<Numbers, BigDecimal> {
 
   @Override
   public BigDecimal reduce(Frame frame, Operator<Numbers> input, long[] rows) {
-    return NumberTotals.sum(frame.get(input).where(rows));
+    return NumberTotals.sum(Arithmetic.among(frame, rows, input));
   }
 
   @Override

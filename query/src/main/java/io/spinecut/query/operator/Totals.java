@@ -22,8 +22,13 @@ public final class Totals {
   private Totals() {}
 
   public static Operator<long[]> any(Operator<long[]> marks) {
-    return result(
-        new Total<>(AnyMonoid.ANY, marks), (scratch, any) -> any ? scratch.all() : scratch.none());
+    Sink<Boolean> any = new Total<>(AnyMonoid.ANY, marks);
+    return Operator.cheap(
+        Operator.Scope.CONSTANT,
+        "result",
+        List.of(),
+        List.of(any),
+        frame -> frame.get(any) ? frame.scratch().all() : frame.scratch().none());
   }
 
   public static Operator<Numbers> count(Operator<long[]> marks) {

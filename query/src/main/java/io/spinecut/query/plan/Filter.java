@@ -1,6 +1,7 @@
 package io.spinecut.query.plan;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A mask that costs less on fewer rows. It is never asked about the same row twice. */
 public final class Filter extends Operator<long[]> {
@@ -11,10 +12,28 @@ public final class Filter extends Operator<long[]> {
   }
 
   private final Body body;
+  private final Predicate<Frame> ruledOut;
 
   public Filter(String name, List<?> parameters, List<? extends Operator<?>> inputs, Body body) {
-    super(Scope.CONSTANT, name, parameters, inputs);
+    this(Scope.CONSTANT, name, parameters, inputs, _ -> false, body);
+  }
+
+  /** A filter that can tell when it {@link #isRuledOut}. */
+  public Filter(
+      Scope scope,
+      String name,
+      List<?> parameters,
+      List<? extends Operator<?>> inputs,
+      Predicate<Frame> ruledOut,
+      Body body) {
+    super(scope, name, parameters, inputs);
+    this.ruledOut = ruledOut;
     this.body = body;
+  }
+
+  @Override
+  public boolean isRuledOut(Frame frame) {
+    return ruledOut.test(frame);
   }
 
   public Body body() {
@@ -23,6 +42,8 @@ public final class Filter extends Operator<long[]> {
 
   @Override
   public long[] evaluate(Frame frame) {
-    return frame.among(frame.scratch().all(), this);
+    return frame.isRuledOut(this)
+        ? frame.scratch().none()
+        : frame.among(frame.scratch().all(), this);
   }
 }

@@ -18,6 +18,9 @@ public interface Frame {
   /** Clears from {@code rows} those that aren't in the mask, evaluating as little as it can. */
   void retain(Operator<long[]> mask, long[] rows);
 
+  /** Whether a mask is known at little cost to be empty here. */
+  boolean isRuledOut(Operator<long[]> mask);
+
   /** Those of {@code rows} that are in the mask, as a new array. */
   default long[] among(long[] rows, Operator<long[]> mask) {
     long[] kept = scratch().copy(rows);

@@ -74,6 +74,34 @@ public abstract class Operator<C> {
     return false;
   }
 
+  /**
+   * For a mask: true if it is empty on the frame's rows, and that takes no more than the tile's
+   * names and constants to tell. Call {@link Frame#isRuledOut}.
+   */
+  public boolean isRuledOut(Frame frame) {
+    return false;
+  }
+
+  /** A mask so cheap that it is worth evaluating just to see whether it is empty. */
+  public static Operator<long[]> cheap(
+      Scope scope,
+      String name,
+      List<?> parameters,
+      List<? extends Operator<?>> inputs,
+      Function<Frame, long[]> body) {
+    return new Operator<>(scope, name, parameters, inputs) {
+      @Override
+      public long[] evaluate(Frame frame) {
+        return body.apply(frame);
+      }
+
+      @Override
+      public boolean isRuledOut(Frame frame) {
+        return frame.scratch().isEmpty(frame.get(this));
+      }
+    };
+  }
+
   public final String name() {
     return name;
   }

@@ -129,7 +129,9 @@ class HomomorphismLawsTest {
           (frame.tile().hole() < 0 ? forests : contexts).add(summaries[part]);
         }
         frame.learn(
-            id, Solver.solve(skeleton, scan, summaries, new Boundary<>(scan.hole(), scan.empty())));
+            id,
+            () ->
+                Solver.solve(skeleton, scan, summaries, new Boundary<>(scan.hole(), scan.empty())));
         for (int trial = 0; trial < 100; trial++) {
           checkLaws(query, scan, forests, contexts);
         }

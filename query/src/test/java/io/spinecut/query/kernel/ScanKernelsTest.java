@@ -2,11 +2,18 @@ package io.spinecut.query.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.column.Numbers;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -16,53 +23,125 @@ class ScanKernelsTest {
     1, 2, 3, 15, 16, 17, 31, 32, 33, 63, 64, 65, 128, 129, 300, 700
   };
   private static final double[] DENSITIES = {0.01, 0.2, 0.9, 1};
+  private static final int TRIALS = 40 * SIZES.length;
 
   private final SplittableRandom random = new SplittableRandom(7);
 
   @ParameterizedTest
   @EnumSource(Axis.class)
   void masksMatchTheDefinition(Axis axis) {
-    for (int trial = 0; trial < 12 * SIZES.length; trial++) {
+    for (int trial = 0; trial < TRIALS; trial++) {
       RandomTile tile = RandomTile.of(random, SIZES[trial % SIZES.length]);
       Shape shape = tile.shape();
-      double density = DENSITIES[random.nextInt(DENSITIES.length)];
-      int[] marked = rows(tile, row -> row != tile.hole() && random.nextDouble() < density);
-      long[] marks = shape.scratch().emptyMask();
-      Arrays.stream(marked).forEach(row -> Bits.set(marks, row));
+      int[] marked = someRows(tile);
+      int[] asked = someRows(tile);
+      long[] retained = mask(shape, asked);
+      IntPredicate sees = row -> Arrays.stream(marked).anyMatch(it -> tile.sees(row, axis, it));
 
-      assertThat(rows(tile, MaskScans.scan(shape, axis, marks)))
-          .isEqualTo(
-              rows(tile, row -> Arrays.stream(marked).anyMatch(it -> tile.sees(row, axis, it))));
+      // A scan over children may leave behind what lets the next one take a short cut.
+      var _ = shape.seeing(Axis.CHILD, mask(shape, asked));
+      shape.retainSeeing(axis, mask(shape, marked), retained);
+
+      assertThat(rows(tile, retained)).isEqualTo(IntStream.of(asked).filter(sees).toArray());
+      assertThat(rows(tile, shape.seeing(axis, mask(shape, marked)))).isEqualTo(rows(tile, sees));
       assertThat(rows(tile, shape.seenFromHole(axis)))
           .isEqualTo(rows(tile, row -> tile.hole() >= 0 && tile.sees(tile.hole(), axis, row)));
+    }
+  }
+
+  @Test
+  void rootsAreTheRowsAtDepthZero() {
+    for (int trial = 0; trial < TRIALS; trial++) {
+      RandomTile tile = RandomTile.of(random, SIZES[trial % SIZES.length]);
+
+      assertThat(rows(tile, tile.shape().roots()))
+          .isEqualTo(rows(tile, row -> tile.depths()[row] == 0));
     }
   }
 
   @ParameterizedTest
   @EnumSource(Axis.class)
   void sumsAndMaximaMatchTheDefinition(Axis axis) {
-    for (int trial = 0; trial < 4 * SIZES.length; trial++) {
+    for (int trial = 0; trial < TRIALS; trial++) {
       RandomTile tile = RandomTile.of(random, SIZES[trial % SIZES.length]);
       Shape shape = tile.shape();
-      boolean sum = random.nextBoolean();
-      long identity = sum ? 0 : Long.MIN_VALUE;
-      long[] values = random.longs(tile.rows() + 128, -1000, 1000).toArray();
-      long outside = axis.looksOutside() ? random.nextLong(2000) : identity;
-      long inside = random.nextLong(2000);
-      long[] seeOutside = shape.seenFromOutside(axis.inverse());
+      Scratch scratch = shape.scratch();
+      int[] given = someRows(tile);
+      int[] wanted = someRows(tile);
+      boolean counting = random.nextInt(3) == 0;
+      long[] values =
+          random.longs(tile.rows() + 128, counting ? 1 : -1000, counting ? 2 : 1000).toArray();
+      Numbers numbers =
+          (counting
+                  ? Numbers.constant(scratch, BigDecimal.ONE)
+                  : Narrow.of(scratch, scratch.all(), values, 0, 1000))
+              .where(mask(shape, given));
+      Optional<BigDecimal> outside = beyond(axis.looksOutside());
+      Optional<BigDecimal> inside = beyond(axis.looksInside() && tile.hole() >= 0);
 
-      long[] totals =
-          LongScans.scan(shape, axis, sum, values, shape.scratch().all(), outside, inside);
+      Numbers sums =
+          NumberTotals.sums(
+                  shape,
+                  axis,
+                  numbers,
+                  outside.orElse(BigDecimal.ZERO),
+                  inside.orElse(BigDecimal.ZERO))
+              .where(mask(shape, wanted));
+      BigDecimal total = NumberTotals.sum(sums);
+      Numbers maxima =
+          NumberTotals.extremes(shape, axis, 1, numbers, outside, inside)
+              .where(mask(shape, wanted));
 
-      for (int row : rows(tile, it -> it != tile.hole())) {
-        long expected = Bits.get(seeOutside, row) ? outside : identity;
-        for (int seen : rows(tile, it -> tile.sees(row, axis, it))) {
-          long value = seen == tile.hole() ? inside : values[seen];
-          expected = sum ? expected + value : Math.max(expected, value);
-        }
-        assertThat(totals[row]).isEqualTo(expected);
+      long expectedTotal = 0;
+      for (int row : wanted) {
+        LongStream.Builder builder = LongStream.builder();
+        IntStream.of(given)
+            .filter(it -> tile.sees(row, axis, it))
+            .forEach(it -> builder.add(values[it]));
+        outside
+            .filter(_ ->
+                axis == Axis.ANCESTOR
+                    || axis == Axis.BEFORE
+                    || axis == Axis.AFTER
+                    || tile.depths()[row] == 0)
+            .ifPresent(it -> builder.add(it.longValue()));
+        inside
+            .filter(_ -> tile.sees(row, axis, tile.hole()))
+            .ifPresent(it -> builder.add(it.longValue()));
+        var seen = builder.build().summaryStatistics();
+        expectedTotal += seen.getSum();
+        assertThat(sums.get(row).longValue()).isEqualTo(seen.getSum());
+        assertThat(Bits.get(maxima.valid(), row) ? maxima.get(row).longValue() : Long.MIN_VALUE)
+            .isEqualTo(seen.getMax());
       }
+      assertThat(total.longValue()).isEqualTo(expectedTotal);
     }
+  }
+
+  private Optional<BigDecimal> beyond(boolean possible) {
+    return possible && random.nextBoolean()
+        ? Optional.of(BigDecimal.valueOf(random.nextInt(3)))
+        : Optional.empty();
+  }
+
+  /** Rows at random, or else leaves that are first children or last ones, as fields often are. */
+  private int[] someRows(RandomTile tile) {
+    double density = DENSITIES[random.nextInt(DENSITIES.length)];
+    int[] depths = Arrays.copyOf(tile.depths(), tile.rows() + 1);
+    IntPredicate placed =
+        switch (random.nextInt(4)) {
+          case 0 -> row -> depths[row + 1] <= depths[row] && tile.parents()[row] == row - 1;
+          case 1 -> row -> depths[row + 1] < depths[row];
+          default -> _ -> true;
+        };
+    return rows(
+        tile, row -> row != tile.hole() && placed.test(row) && random.nextDouble() < density);
+  }
+
+  private static long[] mask(Shape shape, int[] rows) {
+    long[] mask = shape.scratch().emptyMask();
+    Arrays.stream(rows).forEach(row -> Bits.set(mask, row));
+    return mask;
   }
 
   private static int[] rows(RandomTile tile, IntPredicate test) {

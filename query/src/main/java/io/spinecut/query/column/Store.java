@@ -1,0 +1,164 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
+import io.spinecut.tree.ValueColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the unscaled numbers of a {@link Narrow} column come from, shared by every restriction of
+ * it. Nothing is computed until it is asked for, and then only for a selection of rows.
+ */
+final class Store {
+  private record Packed(Selection rows, long[] values) {}
+
+  /** Past this many selections, every row is computed once and for all. */
+  private static final int MAX_SELECTIONS = 3;
+
+  final @Nullable ValueColumn column;
+  final boolean isConstant;
+  final long constant;
+
+  /** If not null, sums the numbers on some rows without computing each. */
+  @Nullable ToLongFunction<long[]> summer;
+
+  private final Scratch scratch;
+  private final Function<Selection, long[]> source;
+  private final List<Packed> computed = new ArrayList<>(2);
+  private final Lazy needed;
+  private @Nullable Lazy nonZero;
+  private @Nullable Packed spread;
+
+  private Store(
+      Scratch scratch,
+      @Nullable ValueColumn column,
+      @Nullable Long constant,
+      Supplier<long[]> needed,
+      Function<Selection, long[]> source) {
+    this.scratch = scratch;
+    this.column = column;
+    this.isConstant = constant != null;
+    this.constant = constant == null ? 0 : constant;
+    this.needed = new Lazy(needed);
+    this.source = source;
+  }
+
+  /** The source is only ever asked for a selection that covers the rows that it needs. */
+  static Store deferred(
+      Scratch scratch, Supplier<long[]> needed, Function<Selection, long[]> source) {
+    return new Store(scratch, null, null, needed, source);
+  }
+
+  static Store byRow(Scratch scratch, long[] values) {
+    Store store = deferred(scratch, scratch::all, _ -> values);
+    store.computed.add(new Packed(scratch.everyRow(), values));
+    return store;
+  }
+
+  static Store constant(Scratch scratch, long constant) {
+    return new Store(
+        scratch,
+        null,
+        constant,
+        scratch::none,
+        rows -> {
+          long[] values = scratch.longs();
+          Arrays.fill(values, 0, rows.count(), constant);
+          return values;
+        });
+  }
+
+  static Store stored(Scratch scratch, ValueColumn column, long[] numeric) {
+    Store store =
+        new Store(
+            scratch,
+            column,
+            null,
+            scratch::none,
+            rows -> {
+              long[] values = scratch.longs();
+              long[] present = scratch.mask();
+              boolean packed = column.unscaledPacked(values, present);
+              return rows.repack(values, packed ? scratch.exactly(present) : scratch.everyRow());
+            });
+    store.summer = column::sum;
+    store.zeroOutside(() -> numeric);
+    return store;
+  }
+
+  /** Notes that the numbers are 0 on every row outside a mask. */
+  void zeroOutside(Supplier<long[]> rows) {
+    nonZero = new Lazy(rows);
+  }
+
+  /** The mask given to {@link #zeroOutside}, if any. */
+  long @Nullable [] nonZero() {
+    return nonZero == null ? null : nonZero.get();
+  }
+
+  /** The rows that are computed whichever are asked for. */
+  long[] needed() {
+    return needed.get();
+  }
+
+  boolean isComputed() {
+    return !computed.isEmpty();
+  }
+
+  /** The cheapest selection from which to get the numbers of some rows. */
+  Selection selectionFor(long[] rows) {
+    Selection best = null;
+    for (Packed packed : computed) {
+      if ((best == null || packed.rows.count() < best.count()) && packed.rows.covers(rows)) {
+        best = packed.rows;
+      }
+    }
+    return best != null ? best : scratch.atLeast(scratch.or(rows, needed()));
+  }
+
+  /** The numbers, packed. The caller must not change them. */
+  long[] values(Selection rows) {
+    for (Packed packed : computed) {
+      if (packed.rows == rows) {
+        return packed.values;
+      }
+    }
+    Selection from = computed.size() < MAX_SELECTIONS ? rows : scratch.everyRow();
+    if (!isConstant && (isComputed() || !rows.covers(needed()))) {
+      from = from.isEveryRow() ? from : selectionFor(rows.mask());
+    }
+    long[] values = from == rows ? source.apply(rows) : rows.repack(values(from), from);
+    computed.add(new Packed(rows, values));
+    return values;
+  }
+
+  /** The numbers of a selection by row, with anything on other rows. */
+  long[] spread(Selection rows) {
+    if (spread == null || spread.rows != rows) {
+      spread = new Packed(rows, scratch.everyRow().repack(values(rows), rows));
+    }
+    return spread.values;
+  }
+
+  private static final class Lazy {
+    private final Supplier<long[]> supplier;
+    private long @Nullable [] mask;
+
+    Lazy(Supplier<long[]> supplier) {
+      this.supplier = supplier;
+    }
+
+    long[] get() {
+      if (mask == null) {
+        mask = supplier.get();
+      }
+      return mask;
+    }
+  }
+}
