@@ -66,21 +66,11 @@ final class SimulatedCoordinator implements AutoCloseable {
     var version = archive.catalog().pin(request, LEASE).getVersion();
     ClusterExecutor executor =
         dispatcher.executor(id, new VersionLocations(archive.view(), version, entry.manifest()));
-    long[] waitedNanos = {0};
     long start = System.nanoTime();
-    Answer answer =
-        Query.parse(query.text())
-            .run(
-                entry.manifest(),
-                Page.FIRST,
-                superstep -> {
-                  long before = System.nanoTime();
-                  List<byte[]> outputs = executor.run(superstep);
-                  waitedNanos[0] += System.nanoTime() - before;
-                  return outputs;
-                })
-            .answer();
-    long driverNanos = System.nanoTime() - start - waitedNanos[0];
+    Answer answer = Query.parse(query.text()).run(entry.manifest(), Page.FIRST, executor).answer();
+    long nanos = System.nanoTime() - start;
+    List<SuperstepStats> timeline = executor.timeline();
+    long driverNanos = nanos - timeline.stream().mapToLong(SuperstepStats::getNanos).sum();
     if (!(answer instanceof Answer.Scalar scalar
         && scalar.value().text().equals(query.expected()))) {
       throw new SpinecutException(
@@ -92,7 +82,7 @@ final class SimulatedCoordinator implements AutoCloseable {
     return new Timing(
         (System.nanoTime() - arrivalNanos) / 1e6,
         driverNanos / 1e6,
-        executor.timeline().stream().mapToLong(SuperstepStats::getHedgedTasks).sum());
+        timeline.stream().mapToLong(SuperstepStats::getHedgedTasks).sum());
   }
 
   @Override

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /** Outputs on their way from the network's threads to the query's own, which merges them. */
 final class Arrivals {
@@ -13,9 +12,10 @@ final class Arrivals {
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition worthTaking = lock.newCondition();
-  private final Queue<Outcome.Output> waiting = new ArrayDeque<>();
   private final long maxBytes;
+  private Queue<Outcome.Output> waiting = new ArrayDeque<>();
   private long bytes;
+  private long takenBytes;
   private boolean ended;
 
   Arrivals(long maxBytes) {
@@ -31,7 +31,7 @@ final class Arrivals {
       if (bytes >= WAKING_BYTES) {
         worthTaking.signal();
       }
-      return bytes <= maxBytes;
+      return takenBytes + bytes <= maxBytes;
     } finally {
       lock.unlock();
     }
@@ -48,16 +48,19 @@ final class Arrivals {
     }
   }
 
-  /** Waits for the next output; null after the last. */
-  Outcome.@Nullable Output take() {
+  /** Waits for more outputs; there are none after the last. They take room until the next call. */
+  Queue<Outcome.Output> take() {
     lock.lock();
     try {
+      takenBytes = 0;
       while (!ended && bytes < WAKING_BYTES) {
         worthTaking.awaitUninterruptibly();
       }
-      Outcome.Output output = waiting.poll();
-      bytes -= output == null ? 0 : output.bytes().length;
-      return output;
+      Queue<Outcome.Output> taken = waiting;
+      waiting = new ArrayDeque<>();
+      takenBytes = bytes;
+      bytes = 0;
+      return taken;
     } finally {
       lock.unlock();
     }

@@ -45,6 +45,15 @@ public final class Call {
     progressNanos = now;
   }
 
+  /** Makes this call the attempt at the task on that copy. */
+  void add(Slot slot, int copy) {
+    slots.add(slot);
+    awaited++;
+    awaitedCost += slot.cost;
+    share.load = slot.finishOn(share);
+    slot.attempts[copy] = this;
+  }
+
   public String worker() {
     return share.worker.id;
   }

@@ -43,7 +43,10 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     int waveSize = superstep.tasks().size();
     do {
       int[] wave = left.stream().limit(waveSize).toArray();
-      List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
+      List<Superstep.Task> tasks =
+          wave.length == superstep.tasks().size()
+              ? superstep.tasks()
+              : Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
       int before = left.cardinality();
       runWave(
           new Superstep(superstep.number(), superstep.shared(), tasks),
@@ -59,18 +62,19 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   private void runWave(Superstep wave, Receiver receiver) {
     job.locations().refresh();
     Arrivals arrivals = new Arrivals(maxWaitingBytes);
-    SuperstepRun run =
-        dispatcher.call(scheduler -> {
-          if (stopReason != null) {
-            throw stopReason;
-          }
-          current = scheduler.start(job, wave);
-          current.streamTo(arrivals);
-          return current;
-        });
+    SuperstepRun run = dispatcher.assign(job, wave);
+    run.streamTo(arrivals);
+    dispatcher.run(scheduler -> {
+      if (stopReason != null) {
+        throw stopReason;
+      }
+      current = scheduler.start(run);
+    });
     try {
-      for (var output = arrivals.take(); output != null; output = arrivals.take()) {
-        receiver.accept(output.slot(), output.bytes());
+      for (var outputs = arrivals.take(); !outputs.isEmpty(); outputs = arrivals.take()) {
+        for (var output = outputs.poll(); output != null; output = outputs.poll()) {
+          receiver.accept(output.slot(), output.bytes());
+        }
       }
       var _ = run.result().join();
     } catch (CompletionException e) {

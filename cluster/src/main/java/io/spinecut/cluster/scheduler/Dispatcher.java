@@ -66,6 +66,11 @@ public final class Dispatcher implements AutoCloseable {
     return call(scheduler -> scheduler.isSuspect(worker));
   }
 
+  /** Takes no lock: see {@link Scheduler#assign}. */
+  SuperstepRun assign(Job job, Superstep superstep) {
+    return scheduler.assign(job, superstep);
+  }
+
   void run(Consumer<Scheduler> event) {
     var _ =
         call(scheduler -> {

@@ -6,14 +6,12 @@ import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,17 +35,12 @@ public final class Scheduler {
 
   private static final long LONGEST_BATCH_NANOS = 400_000_000;
 
-  private static final double FIRST_SLACK = 0.03;
-
-  /** Moving a task in a later superstep also loses what the worker kept from the earlier ones. */
-  private static final double LATER_SLACK = 0.25;
-
   private final LongSupplier clock;
   private final Network network;
   private final HedgePolicy policy;
   private final HedgeBudget budget;
   private final Hedging hedging;
-  private final Map<String, WorkerState> workers = new HashMap<>();
+  private final Map<String, WorkerState> workers = new ConcurrentHashMap<>();
   private final Set<SuperstepRun> running = new LinkedHashSet<>();
   private final Map<Share, Call> unsent = new LinkedHashMap<>();
   private long tickNanos;
@@ -62,37 +55,31 @@ public final class Scheduler {
     this.tickNanos = clock.getAsLong();
   }
 
-  /** Sends each worker one call with all of its tasks. */
-  public SuperstepRun start(Job job, Superstep superstep) {
+  /** Chooses each task's worker. Unlike the other methods, any thread may call it at any time. */
+  public SuperstepRun assign(Job job, Superstep superstep) {
+    return Assignment.of(job, superstep, this::worker, clock.getAsLong());
+  }
+
+  /** Sends each worker one call with all the tasks that it was assigned. */
+  public SuperstepRun start(SuperstepRun run) {
+    if (run.result().isDone()) {
+      return run;
+    }
     long now = clock.getAsLong();
     if (running.isEmpty()) {
       budget.fade(now - tickNanos);
       tickNanos = now;
     }
-    SuperstepRun run = new SuperstepRun(job, superstep, now);
-    var copiesByHolders = new IdentityHashMap<List<Locations.Holder>, Share[]>();
-    for (int index = 0; index < run.slots.length; index++) {
-      int chunk = superstep.tasks().get(index).chunk();
-      Share[] copies =
-          copiesByHolders.computeIfAbsent(
-              job.locations().holders(chunk), holders -> shares(run, holders, now));
-      Slot slot = new Slot(index, chunk, job.locations().cost(chunk), copies);
-      slot.prefer(job.lastWorker(chunk));
-      if (slot.copies.length == 0) {
-        run.fail(outOfReach(slot), now);
-        return run;
-      }
-      run.slots[index] = slot;
-    }
     run.batchNanos = batchNanos(run);
     running.add(run);
     budget.earn(run.slots.length);
-    Balancer.balance(run.slots, run.shares.values(), job.hasResults() ? LATER_SLACK : FIRST_SLACK);
-    for (Slot slot : run.slots) {
-      SuperstepStats.Worker.Builder stats = attempt(run, slot, slot.chosen, true, now);
-      stats.setTasks(stats.getTasks() + 1);
+    for (Share share : run.shares.values()) {
+      Call call = share.firstCall;
+      if (call != null) {
+        excuse(call, now - run.startNanos, now);
+        unsent.put(share, call);
+      }
     }
-    run.firstCalls = unsent.size();
     settle(run, now);
     return run;
   }
@@ -182,7 +169,7 @@ public final class Scheduler {
 
   /** News from heartbeats. It steers new tasks only; no running task waits for it. */
   public void setReachable(String worker, boolean reachable) {
-    workers.computeIfAbsent(worker, WorkerState::new).suspect = !reachable;
+    worker(worker).suspect = !reachable;
   }
 
   public boolean isSuspect(String worker) {
@@ -202,40 +189,21 @@ public final class Scheduler {
    * At a fixed pace, a backlog of queries on many workers would bury the coordinator in batches.
    */
   private long batchNanos(SuperstepRun starting) {
-    long calls = Math.min(starting.shares.size(), starting.slots.length);
+    long calls = starting.firstCalls;
     for (SuperstepRun run : running) {
       calls += run.open.size();
     }
     return Math.clamp(calls * NANOS_PER_BATCH, TaskService.BATCH_NANOS, LONGEST_BATCH_NANOS);
   }
 
-  private Share[] shares(SuperstepRun run, List<Locations.Holder> holders, long now) {
-    Share[] copies = new Share[holders.size()];
-
-    for (int copy = 0; copy < copies.length; copy++) {
-      Locations.Holder holder = holders.get(copy);
-      Share share = run.shares.get(holder.worker());
-      if (share == null) {
-        WorkerState worker = workers.computeIfAbsent(holder.worker(), WorkerState::new);
-        worker.threads = Math.max(1, holder.threads());
-        share = new Share(worker, now);
-        run.shares.put(worker.id, share);
-      }
-      copies[copy] = share;
-    }
-    return copies;
+  private WorkerState worker(String id) {
+    return workers.computeIfAbsent(id, WorkerState::new);
   }
 
   /** Adds the task to the next call to that copy, and returns the worker's counters. */
-  private SuperstepStats.Worker.Builder attempt(
-      SuperstepRun run, Slot slot, int copy, boolean first, long now) {
+  private SuperstepStats.Worker.Builder attempt(SuperstepRun run, Slot slot, int copy, long now) {
     Share share = slot.copies[copy];
-    Call call = unsent.computeIfAbsent(share, _ -> new Call(run, share, first, now));
-    call.slots.add(slot);
-    call.awaited++;
-    call.awaitedCost += slot.cost;
-    share.load = slot.finishOn(share);
-    slot.attempts[copy] = call;
+    unsent.computeIfAbsent(share, _ -> new Call(run, share, false, now)).add(slot, copy);
     return share.stats;
   }
 
@@ -245,8 +213,7 @@ public final class Scheduler {
     call.doneCost += slot.cost;
     share.stats.setResults(share.stats.getResults() + 1);
     if (outcome instanceof Outcome.Output output) {
-      run.summaryBytes += output.bytes().length;
-      run.summaryBytes += run.superstep.tasks().get(slot.index).input().length;
+      run.summaryBytes += slot.inputBytes + output.bytes().length;
       share.measure(slot.cost, output.nanos());
     }
     for (int copy = 0; copy < slot.copies.length; copy++) {
@@ -267,7 +234,7 @@ public final class Scheduler {
   }
 
   private void broke(Call call, Slot slot, int copy, SpinecutException cause, long now) {
-    slot.failures[copy] = cause;
+    slot.fail(copy, cause);
     call.share.stats.setFailures(call.share.stats.getFailures() + 1);
     release(call, slot, now);
     if (slot.lateness() == Lateness.ON_TIME) {
@@ -275,11 +242,11 @@ public final class Scheduler {
     }
     int next = slot.bestUntried();
     if (next >= 0) {
-      SuperstepStats.Worker.Builder stats = attempt(call.run, slot, next, false, now);
+      SuperstepStats.Worker.Builder stats = attempt(call.run, slot, next, now);
       stats.setRetries(stats.getRetries() + 1);
       call.run.retried++;
     } else if (slot.lateness() == Lateness.HOPELESS) {
-      call.run.fail(outOfReach(slot), now);
+      call.run.fail(slot.outOfReach(policy.giveUp()), now);
     }
   }
 
@@ -320,11 +287,11 @@ public final class Scheduler {
     for (Slot slot : late.reversed()) {
       int next = slot.bestUntried();
       if (next < 0 && slot.lateness() == Lateness.HOPELESS) {
-        run.fail(outOfReach(slot), now);
+        run.fail(slot.outOfReach(policy.giveUp()), now);
         return;
       }
       if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, now)) {
-        SuperstepStats.Worker.Builder stats = attempt(run, slot, next, false, now);
+        SuperstepStats.Worker.Builder stats = attempt(run, slot, next, now);
         stats.setHedges(stats.getHedges() + 1);
         run.hedged++;
       }
@@ -351,34 +318,5 @@ public final class Scheduler {
       }
     }
     unsent.clear();
-  }
-
-  private SpinecutException outOfReach(Slot slot) {
-    StringJoiner causes = new StringJoiner("; ").setEmptyValue("no worker holds one");
-    boolean allBugs = slot.copies.length > 0;
-    boolean allFull = allBugs;
-    for (int copy = 0; copy < slot.copies.length; copy++) {
-      SpinecutException failure = slot.failures[copy];
-      allBugs &= failure != null && failure.kind() == Kind.INTERNAL;
-      allFull &= failure != null && failure.kind() == Kind.OVERLOADED;
-      causes.add(
-          slot.copies[copy].worker.id
-              + ": "
-              + (failure == null
-                  ? "silent for " + policy.giveUp().toMillis() + " ms"
-                  : failure.getMessage()));
-    }
-    if (allFull) {
-      return new SpinecutException(
-          Kind.OVERLOADED,
-          "WORKER_OUT_OF_MEMORY",
-          "no worker with chunk " + slot.chunk + " has the memory for its task (" + causes + ")");
-    }
-    return allBugs
-        ? new SpinecutException(
-            Kind.INTERNAL, "INTERNAL", "a task on chunk " + slot.chunk + " failed (" + causes + ")")
-        : SpinecutException.unavailable(
-            "CHUNK_UNAVAILABLE",
-            "no copy of chunk " + slot.chunk + " is in reach (" + causes + ")");
   }
 }

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import org.jspecify.annotations.Nullable;
 
 /** One worker's part in one superstep. */
 final class Share {
@@ -14,6 +15,9 @@ final class Share {
   /** The time that the tasks planned for it, or still open on it, should take. */
   double load;
 
+  /** The call with the tasks that it was assigned, if any. */
+  @Nullable Call firstCall;
+
   int measuredTasks;
   long measuredNanos;
   long longestTaskNanos;
@@ -23,9 +27,9 @@ final class Share {
   /** As of its latest batch: see {@link Batch}. */
   boolean busy;
 
-  Share(WorkerState worker, long now) {
+  Share(WorkerState worker, int threads, long now) {
     this.worker = worker;
-    this.pace = worker.slowness(now) / worker.threads;
+    this.pace = worker.slowness(now) / Math.max(1, threads);
     stats.setId(worker.id);
   }
 

@@ -1,6 +1,10 @@
 package io.spinecut.cluster.scheduler;
 
+import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.time.Duration;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +16,23 @@ final class Slot {
   final long cost;
   final Share[] copies;
   final @Nullable Call[] attempts;
-  final @Nullable SpinecutException[] failures;
+  final int inputBytes;
+
+  /** By copy; null until an attempt breaks. */
+  private @Nullable SpinecutException @Nullable [] failures;
 
   /** The copy for the first attempt. */
   int chosen;
 
   @Nullable Outcome outcome;
 
-  Slot(int index, int chunk, long cost, Share[] copies) {
+  Slot(int index, Superstep.Task task, long cost, Share[] copies) {
     this.index = index;
-    this.chunk = chunk;
+    this.chunk = task.chunk();
+    this.inputBytes = task.input().length;
     this.cost = cost;
     this.copies = copies;
     this.attempts = new Call[copies.length];
-    this.failures = new SpinecutException[copies.length];
   }
 
   /** Chooses this worker's copy, if it has one. */
@@ -39,7 +46,7 @@ final class Slot {
 
   /** The call in which this copy's attempt is still awaited, if it is. */
   @Nullable Call awaited(int copy) {
-    return outcome == null && failures[copy] == null ? attempts[copy] : null;
+    return outcome == null && failure(copy) == null ? attempts[copy] : null;
   }
 
   /** The copy on which the call's attempt is still awaited, or -1. */
@@ -78,6 +85,46 @@ final class Slot {
   /** When the worker would finish if it took this task too. */
   double finishOn(Share share) {
     return share.load + cost * share.pace;
+  }
+
+  void fail(int copy, SpinecutException cause) {
+    if (failures == null) {
+      failures = new SpinecutException[copies.length];
+    }
+    failures[copy] = cause;
+  }
+
+  /** The error for a task whose every copy has failed, or been silent for {@code patience}. */
+  SpinecutException outOfReach(Duration patience) {
+    StringJoiner causes = new StringJoiner("; ").setEmptyValue("no worker holds one");
+    boolean allBugs = copies.length > 0;
+    boolean allFull = allBugs;
+    for (int copy = 0; copy < copies.length; copy++) {
+      SpinecutException failure = failure(copy);
+      allBugs &= failure != null && failure.kind() == Kind.INTERNAL;
+      allFull &= failure != null && failure.kind() == Kind.OVERLOADED;
+      causes.add(
+          copies[copy].worker.id
+              + ": "
+              + (failure == null
+                  ? "silent for " + patience.toMillis() + " ms"
+                  : failure.getMessage()));
+    }
+    if (allFull) {
+      return new SpinecutException(
+          Kind.OVERLOADED,
+          "WORKER_OUT_OF_MEMORY",
+          "no worker with chunk " + chunk + " has the memory for its task (" + causes + ")");
+    }
+    return allBugs
+        ? new SpinecutException(
+            Kind.INTERNAL, "INTERNAL", "a task on chunk " + chunk + " failed (" + causes + ")")
+        : SpinecutException.unavailable(
+            "CHUNK_UNAVAILABLE", "no copy of chunk " + chunk + " is in reach (" + causes + ")");
+  }
+
+  private @Nullable SpinecutException failure(int copy) {
+    return failures == null ? null : failures[copy];
   }
 
   private boolean isBetter(Share one, Share other) {

@@ -1,6 +1,9 @@
 package io.spinecut.cluster.scheduler;
 
-/** What a coordinator has learned about a worker, across queries. */
+/**
+ * What a coordinator has learned about a worker, across queries. An {@link Assignment} reads the
+ * volatile fields from its own thread.
+ */
 final class WorkerState {
   private static final double LEARNING_RATE = 0.1;
 
@@ -15,14 +18,13 @@ final class WorkerState {
   private static final double GAP_FADE_NANOS = 5e9;
 
   final String id;
-  int threads = 1;
   int openCalls;
 
   /** It gets a task only when no other copy will do. Any word from it ends that. */
-  boolean suspect;
+  volatile boolean suspect;
 
-  private double logSlowness;
-  private long observedNanos;
+  private volatile double logSlowness;
+  private volatile long observedNanos;
   private long longestGapNanos;
   private long longestGapEndNanos;
 

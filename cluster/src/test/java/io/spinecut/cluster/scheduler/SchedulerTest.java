@@ -219,7 +219,7 @@ class SchedulerTest {
     Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
     Superstep superstep =
         new Superstep(1, new byte[0], List.of(new Superstep.Task(0, new byte[0])));
-    SuperstepRun run = scheduler.start(new Job("q", document, 0), superstep);
+    SuperstepRun run = scheduler.start(scheduler.assign(new Job("q", document, 0), superstep));
     for (int copy = 0; copy < 3; copy++) {
       scheduler.received(
           calls.get(copy), new Batch(List.of(new Outcome.Failed(0, Heap.full())), false, 0));
@@ -249,7 +249,8 @@ class SchedulerTest {
     List<Superstep.Task> tasks =
         List.of(new Superstep.Task(0, new byte[0]), new Superstep.Task(1, new byte[0]));
     SuperstepRun run =
-        scheduler.start(new Job("q", document, 0), new Superstep(1, new byte[0], tasks));
+        scheduler.start(
+            scheduler.assign(new Job("q", document, 0), new Superstep(1, new byte[0], tasks)));
     for (Call call : calls.reversed()) {
       for (int slot : call.tasks()) {
         var error = SpinecutException.invalid("LIMIT", "task " + slot);

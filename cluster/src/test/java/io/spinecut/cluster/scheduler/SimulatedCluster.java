@@ -181,7 +181,8 @@ final class SimulatedCluster implements Network {
               .mapToObj(chunk -> new Superstep.Task(chunk, new byte[0]))
               .toList();
       SuperstepRun run =
-          scheduler.start(job, new Superstep(2 * runs.size() + 1, new byte[0], tasks));
+          scheduler.start(
+              scheduler.assign(job, new Superstep(2 * runs.size() + 1, new byte[0], tasks)));
       runs.add(run);
       onSuperstep.accept(run);
       var _ =

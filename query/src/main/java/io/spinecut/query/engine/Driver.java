@@ -11,10 +11,8 @@ import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
-import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -65,27 +63,14 @@ public final class Driver {
   }
 
   private List<Superstep.Task> tasks(Pass pass) {
-    List<Superstep.Task> tasks = new ArrayList<>(places.chunkCount());
-    for (int chunk = 0; chunk < places.chunkCount(); chunk++) {
-      int from = places.first(chunk);
-      int to = places.first(chunk + 1);
-      if (from < to) {
-        tasks.add(
-            new Superstep.Task(chunk, Messages.encode(out -> writeInput(pass, from, to, out))));
-      }
+    if (pass.known().length == 0) {
+      return places.plainTasks();
     }
-    return tasks;
-  }
-
-  private void writeInput(Pass pass, int from, int to, DataOutput out) throws IOException {
-    Wire.writeLong(out, to - from);
-    for (int place = from; place < to; place++) {
-      int piece = places.piece(place);
-      places.write(place, out);
+    return places.tasks((piece, out) -> {
       for (int id : pass.known()) {
         Messages.writeBoundary(graph.scan(id), requireNonNull(boundaries.get(id)).get(piece), out);
       }
-    }
+    });
   }
 
   /** The driver's half of a pass. Partial results are merged as they come, and summaries kept. */

@@ -2,12 +2,15 @@ package io.spinecut.query.engine;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.spinecut.query.Superstep;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Layout;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A version's pieces in the order of their chunks, each with its slot and origin as a task's input
@@ -21,6 +24,13 @@ final class Places {
   private final int[] pieces;
   private final int[] offsets;
   private final byte[] encoded;
+  private final List<Superstep.Task> plainTasks;
+
+  /** Writes what a pass knows about a piece. */
+  @FunctionalInterface
+  interface Known {
+    void write(int piece, DataOutput out) throws IOException;
+  }
 
   private Places(Layout layout) {
     int size = layout.skeleton().size();
@@ -46,14 +56,11 @@ final class Places {
             offsets[place + 1] = out.size();
           }
         });
+    plainTasks = tasks((_, _) -> {});
   }
 
   static Places of(Layout layout) {
     return KNOWN.get(layout);
-  }
-
-  int chunkCount() {
-    return firstOfChunk.length - 1;
   }
 
   /** A chunk's places run from its first up to the next chunk's first. */
@@ -65,7 +72,29 @@ final class Places {
     return pieces[place];
   }
 
-  void write(int place, DataOutput out) throws IOException {
-    out.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
+  /** The tasks of any pass that needs no boundaries, as every first pass does. */
+  List<Superstep.Task> plainTasks() {
+    return plainTasks;
+  }
+
+  /** A task for each chunk that has pieces. */
+  List<Superstep.Task> tasks(Known known) {
+    List<Superstep.Task> tasks = new ArrayList<>(firstOfChunk.length);
+    for (int chunk = 0; chunk + 1 < firstOfChunk.length; chunk++) {
+      if (first(chunk) < first(chunk + 1)) {
+        tasks.add(new Superstep.Task(chunk, input(first(chunk), first(chunk + 1), known)));
+      }
+    }
+    return List.copyOf(tasks);
+  }
+
+  private byte[] input(int from, int to, Known known) {
+    return Messages.encode(out -> {
+      Wire.writeLong(out, to - from);
+      for (int place = from; place < to; place++) {
+        out.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
+        known.write(pieces[place], out);
+      }
+    });
   }
 }
