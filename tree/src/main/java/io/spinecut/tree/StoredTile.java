@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import java.util.Arrays;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A tile of a {@link ChunkFile}. Each section is read when it is first needed. */
 final class StoredTile implements Tile {
+  private static final LabelTest NOT_NODES =
+      LabelTest.of(NodeKind.TEXT_FRAGMENT, NodeKind.NOTE_FRAGMENT, NodeKind.HOLE);
+
   final TileSections sections;
   final TileHeader header;
   private final Scratch.Pool temporary;
@@ -107,20 +111,38 @@ final class StoredTile implements Tile {
   @Override
   public void ranks(long[] into) {
     int mark = temporary.mark();
-    int[] rowCodes = temporary.ints(rows());
-    labels(rowCodes);
-    long[] texts = textOwners(temporary);
-    TileAttributes all = attributes();
-    long rank = 0;
-    int attribute = 0;
-    for (int row = 0; row < rows(); row++) {
-      into[row] = rank;
-      rank += (labelList().kind(rowCodes[row]).isNode() ? 1 : 0) + (texts[row >>> 6] >>> row & 1);
-      for (; attribute < all.count && all.rows[attribute] == row; attribute++) {
-        rank++;
+    // First each row gets the number of nodes that it stands for: most stand for one.
+    Arrays.fill(into, 0, rows(), 1);
+    long[] some = temporary.mask(rows());
+    select(NOT_NODES, some);
+    add(-1, some, into);
+    add(1, textOwners(temporary), into);
+    if (header.pooled() > 0) {
+      TileAttributes all = attributes();
+      for (int attribute = 0; attribute < all.count; attribute++) {
+        into[all.rows[attribute]]++;
+      }
+    } else {
+      for (int column = header.valueColumns(); column < header.columns(); column++) {
+        column(column).present(some);
+        add(1, some, into);
       }
     }
+    long rank = 0;
+    for (int row = 0, rows = rows(); row < rows; row++) {
+      long nodes = into[row];
+      into[row] = rank;
+      rank += nodes;
+    }
     temporary.release(mark);
+  }
+
+  private void add(int amount, long[] mask, long[] into) {
+    for (int word = 0, words = Masks.words(rows()); word < words; word++) {
+      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+        into[word << 6 | Long.numberOfTrailingZeros(bits)] += amount;
+      }
+    }
   }
 
   @Override

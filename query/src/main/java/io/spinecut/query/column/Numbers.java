@@ -58,6 +58,6 @@ public abstract sealed class Numbers permits Narrow, Wide {
 
   /** Plain notation with no trailing zeros. */
   public static String print(BigDecimal number) {
-    return number.stripTrailingZeros().toPlainString();
+    return (number.scale() == 0 ? number : number.stripTrailingZeros()).toPlainString();
   }
 }

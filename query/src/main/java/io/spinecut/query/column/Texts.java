@@ -1,5 +1,7 @@
 package io.spinecut.query.column;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.tree.Numeral;
@@ -152,18 +154,35 @@ public abstract class Texts {
 
   /** The numbers that the strings of these rows spell. */
   public Numbers numbers(long[] rows) {
+    return parse(Numeral::parse, rows);
+  }
+
+  /** A pure function's number, or none, for each of the rows. Equal strings may be read once. */
+  public final Numbers parse(Function<Slice, @Nullable BigDecimal> parser, long[] rows) {
     Slice slice = new Slice();
+    IntFunction<@Nullable BigDecimal> ofRow =
+        row -> {
+          read(row, slice);
+          return parser.apply(slice);
+        };
     if (isConstant()) {
-      read(0, slice);
-      BigDecimal number = Numeral.parse(slice);
+      BigDecimal number = ofRow.apply(0);
       return number == null ? Numbers.none(scratch) : Numbers.constant(scratch, number).where(rows);
     }
+    int[] codes = scratch.ints();
+    int bound = scratch.isEmpty(rows) ? -1 : codes(rows, codes);
+    if (bound < 0) {
+      return NumberMath.compute(scratch, rows, ofRow);
+    }
+    @Nullable BigDecimal[] byCode = new BigDecimal[bound];
     return NumberMath.compute(
         scratch,
         rows,
         row -> {
-          read(row, slice);
-          return Numeral.parse(slice);
+          if (byCode[codes[row]] == null) {
+            byCode[codes[row]] = ofRow.apply(row);
+          }
+          return byCode[codes[row]];
         });
   }
 

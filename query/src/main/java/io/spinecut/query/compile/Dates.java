@@ -1,5 +1,7 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.operator.Strings;
+import io.spinecut.query.kernel.IsoDates;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
@@ -21,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** ISO dates and times, held as the instant when they start. A missing time zone means UTC. */
 final class Dates {
-  private static final Pattern FORM =
-      Pattern.compile(
-          "\\s*+(\\d{4}-\\d\\d-\\d\\d)(T\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?)?(Z|[+-]\\d\\d:\\d\\d)?\\s*+");
   private static final BigDecimal DAY = BigDecimal.valueOf(86_400);
   private static final int NANO_DIGITS = 9;
   private static final String MIDNIGHT = "T00:00:00Z";
@@ -67,11 +66,10 @@ final class Dates {
     Mask rows = text.isConstant() ? Mask.ALL : context.candidates();
     Amounts seconds =
         Amounts.of(
-            RowFunctions.number(
-                "parse " + units,
+            Strings.parse("parse " + units,
                 rows.and(text.present()).operator(),
-                List.of(text.text().whole(present)),
-                row -> parse(row.text(0), units)));
+                text.text().whole(present),
+ value -> IsoDates.seconds(value, units.contains(Unit.DATE), units.contains(Unit.DATE_TIME))));
     Atoms.refuseValue(
         present, text.text(), seconds.valid().not(), "NOT_A_DATE", "expected the form " + form);
     return seconds;
@@ -94,27 +92,6 @@ final class Dates {
 
   private static BigDecimal midnight(BigDecimal seconds) {
     return seconds.divide(DAY, 0, RoundingMode.FLOOR).multiply(DAY);
-  }
-
-  private static @Nullable BigDecimal parse(String text, Set<Unit> units) {
-    Matcher match = FORM.matcher(text);
-    if (!match.matches() || !units.contains(match.group(2) == null ? Unit.DATE : Unit.DATE_TIME)) {
-      return null;
-    }
-    try {
-      LocalDateTime local =
-          match.group(2) == null
-              ? LocalDate.parse(match.group(1)).atStartOfDay()
-              : LocalDateTime.parse(match.group(1) + match.group(2));
-      Instant instant =
-          local.toInstant(match.group(3) == null ? ZoneOffset.UTC : ZoneOffset.of(match.group(3)));
-      BigDecimal seconds = BigDecimal.valueOf(instant.getEpochSecond());
-      return instant.getNano() == 0
-          ? seconds
-          : seconds.add(BigDecimal.valueOf(instant.getNano(), NANO_DIGITS).stripTrailingZeros());
-    } catch (DateTimeException _) {
-      return null;
-    }
   }
 
   static Text print(Numeric date) {

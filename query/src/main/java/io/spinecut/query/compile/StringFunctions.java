@@ -1,5 +1,7 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.kernel.Utf8;
+import io.spinecut.tree.Slice;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
@@ -245,19 +247,19 @@ final class StringFunctions {
       arguments.add(string.text().whole(context.where(string.present())));
       growth += string.text().column().growth();
     }
-    var joined =
-        RowFunctions.text(
-            "concat",
-            arguments,
-            row -> {
-              StringJoiner text = new StringJoiner(row.text(0));
-              for (int at = 1; at < arguments.size(); at += 2) {
-                if (row.holds(at)) {
-                  text.add(row.text(at + 1));
-                }
-              }
-              return text.toString();
-            });
+    var joined = RowFunctions.utf8("concat", arguments, row -> join(row, atoms.size()));
     return new Text.Column(joined, Mask.NONE, Math.max(growth, 1), null);
+  }
+
+
+  /** The arguments are the separator, and then whether each part is present and the part. */
+  private static byte[] join(RowFunctions.Row row, int count) {
+    List<Slice> parts = new ArrayList<>(count);
+    for (int at = 0; at < count; at++) {
+      if (row.holds(2 * at + 1)) {
+        parts.add(row.bytes(2 * at + 2));
+      }
+    }
+    return Utf8.join(parts, row.bytes(0));
   }
 }

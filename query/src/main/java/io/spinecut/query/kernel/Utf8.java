@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import java.util.List;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
@@ -76,6 +77,25 @@ public final class Utf8 {
   public static byte[] copy(Slice text) {
     Heap.expect(text.length());
     return Arrays.copyOfRange(text.bytes(), text.start(), text.end());
+  }
+
+  public static byte[] join(List<Slice> parts, Slice separator) {
+    long length = (long) Math.max(parts.size() - 1, 0) * separator.length();
+    for (Slice part : parts) {
+      length += part.length();
+    }
+    Heap.expect(length);
+    byte[] joined = new byte[Math.toIntExact(length)];
+    for (int index = 0, at = 0; index < parts.size(); index++) {
+      at = index == 0 ? at : put(separator, joined, at);
+      at = put(parts.get(index), joined, at);
+    }
+    return joined;
+  }
+
+  private static int put(Slice text, byte[] into, int at) {
+    System.arraycopy(text.bytes(), text.start(), into, at, text.length());
+    return at + text.length();
   }
 
   public static Slice view(byte[] bytes) {

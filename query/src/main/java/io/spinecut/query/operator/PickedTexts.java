@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Texts;
@@ -14,6 +15,7 @@ final class PickedTexts extends Texts {
   private final Frame frame;
   private final Picks picks;
   private final boolean constant;
+  private @Nullable Sources sources;
 
   PickedTexts(Frame frame, Picks picks, boolean constant) {
     super(frame.scratch());
@@ -24,8 +26,18 @@ final class PickedTexts extends Texts {
 
   @Override
   public void read(int row, Slice into) {
-    Slice text = Bits.get(picks.valid(), row) ? picks.get(row).text() : into.clear();
-    into.set(text.bytes(), text.start(), text.end());
+    if (!Bits.get(picks.valid(), row)) {
+      into.clear();
+      return;
+    }
+    Sources known = sources();
+    int source = known == null ? -1 : known.of(row);
+    if (known != null && source >= 0) {
+      known.texts.read(source, into);
+    } else {
+      Slice text = picks.get(row).text();
+      into.set(text.bytes(), text.start(), text.end());
+    }
   }
 
   @Override
@@ -35,34 +47,71 @@ final class PickedTexts extends Texts {
 
   @Override
   public int codes(long[] rows, int[] into) {
-    Picks.Provenance provenance = picks.provenance();
     long[] valid = scratch.and(rows, picks.valid());
-    if (provenance == null
-        || scratch.isEmpty(valid)
-        || !(picks.positions().get() instanceof Narrow picked)) {
+    Sources known = scratch.isEmpty(valid) ? null : sources();
+    if (known == null) {
       return -1;
     }
-    long[] positions = picked.values();
-    long[] own = ((Narrow) frame.get(Nodes.POSITION)).values();
-    long[] sources = scratch.emptyMask();
-    for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
-      int visitor = provenance.visitor(positions[row]);
-      if (visitor >= 0) {
-        into[row] = ~visitor;
-      } else {
-        into[row] = Nodes.lastAtMost(own, scratch.rows(), positions[row], row);
-        Bits.set(sources, into[row]);
+    int[] listed = scratch.ints();
+    int count = Bits.list(valid, scratch.rows(), listed);
+    long[] local = scratch.emptyMask();
+    for (int at = 0; at < count; at++) {
+      int source = known.of(listed[at]);
+      into[listed[at]] = source;
+      if (source >= 0) {
+        Bits.set(local, source);
       }
     }
     int[] codes = scratch.ints();
-    int bound = provenance.texts().get().codes(sources, codes);
+    int bound = known.texts.codes(local, codes);
     if (bound < 0) {
       return -1;
     }
-    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      into[row] =
-          !Bits.get(valid, row) ? bound : into[row] < 0 ? bound - into[row] : codes[into[row]];
+    for (int at = 0; at < count; at++) {
+      int source = into[listed[at]];
+      into[listed[at]] = source < 0 ? bound - source : codes[source];
     }
-    return bound + 1 + provenance.visitors().length;
+    count = Bits.list(scratch.andNot(rows, valid), scratch.rows(), listed);
+    for (int at = 0; at < count; at++) {
+      into[listed[at]] = bound;
+    }
+    return bound + 1 + known.provenance.visitors().length;
+  }
+
+  /** Null unless the strings are known to be in one column. Some row is valid. */
+  private @Nullable Sources sources() {
+    Picks.Provenance provenance = picks.provenance();
+    if (sources == null && !constant && provenance != null && picks.positions().get().where(picks.valid()) instanceof Narrow picked) {
+      sources = new Sources(provenance, picked.values());
+    }
+    return sources;
+  }
+
+  /** Finds the rows that the strings come from. */
+  private final class Sources {
+    final Picks.Provenance provenance;
+    final Texts texts;
+    private final long[] picked;
+    private final long[] positions = ((Narrow) frame.get(Nodes.POSITION)).values();
+
+    /** A field is mostly as far from its record as the last one was. */
+    private int distance;
+
+    Sources(Picks.Provenance provenance, long[] picked) {
+      this.provenance = provenance;
+      this.texts = provenance.texts().get();
+      this.picked = picked;
+    }
+
+    /** The row that a valid row has picked, or else the complement of an index among the visitors. */
+    int of(int row) {
+      int visitor = provenance.visitor(picked[row]);
+      if (visitor >= 0) {
+        return ~visitor;
+      }
+      int guess = Math.clamp((long) row + distance, 0, scratch.rows() - 1);
+      distance = Nodes.lastAtMost(positions, scratch.rows(), picked[row], guess) - row;
+      return row + distance;
+    }
   }
 }

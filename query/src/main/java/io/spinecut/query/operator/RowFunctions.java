@@ -95,6 +95,11 @@ public final class RowFunctions {
 
   public static Operator<Texts> text(
       String name, List<? extends Operator<?>> arguments, Function<Row, String> body) {
+    return utf8(name, arguments, row -> body.apply(row).getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static Operator<Texts> utf8(
+      String name, List<? extends Operator<?>> arguments, Function<Row, byte[]> body) {
     boolean constant = arguments.stream().allMatch(it -> it.scope() == Operator.Scope.CONSTANT);
     return Operator.local(
         name,
@@ -103,9 +108,9 @@ public final class RowFunctions {
         frame -> {
           Row values = new Row(frame, arguments);
           if (constant) {
-            return Texts.constant(frame.scratch(), utf8(body.apply(values.at(0))));
+            return Texts.constant(frame.scratch(), body.apply(values.at(0)));
           }
-          return Texts.computed(frame.scratch(), row -> utf8(body.apply(values.at(row))));
+          return Texts.computed(frame.scratch(), row -> body.apply(values.at(row)));
         });
   }
 
@@ -135,7 +140,5 @@ public final class RowFunctions {
         });
   }
 
-  private static byte[] utf8(String text) {
-    return text.getBytes(StandardCharsets.UTF_8);
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.spinecut.query.operator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
@@ -165,15 +167,24 @@ public final class Strings {
    * this reads the numbers parsed at ingest, and the guard may as well be true.
    */
   public static Operator<Numbers> toNumber(Operator<long[]> guard, Operator<Texts> text) {
+    return toNumbers("to number", guard, text, Texts::numbers);
+  }
+
+  /** Any pure function from one string to a number or none, on the rows of the guard. */
+  public static Operator<Numbers> parse(
+      String name, Operator<long[]> guard, Operator<Texts> text, Function<Slice, @Nullable BigDecimal> parser) {
+    return toNumbers(name, guard, text, (texts, rows) -> texts.parse(parser, rows));
+  }
+
+  private static Operator<Numbers> toNumbers(
+      String name, Operator<long[]> guard, Operator<Texts> text, BiFunction<Texts, long[], Numbers> body) {
     return Operator.local(
-        "to number",
+        name,
         List.of(),
         List.of(guard, text),
         frame -> {
           long[] rows = frame.get(guard);
-          return frame.scratch().isEmpty(rows)
-              ? Numbers.none(frame.scratch())
-              : frame.get(text).numbers(rows);
+          return frame.scratch().isEmpty(rows) ? Numbers.none(frame.scratch()) : body.apply(frame.get(text), rows);
         });
   }
 

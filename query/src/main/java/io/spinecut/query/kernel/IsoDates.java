@@ -1,0 +1,103 @@
+package io.spinecut.query.kernel;
+
+import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads {@code 2015-01-31}, then perhaps {@code T18:30:00} with up to nine decimals, then perhaps
+ * {@code Z} or {@code +01:00}. The JDK's formatters take ten times as long.
+ */
+public final class IsoDates {
+  private static final int MAX_DECIMALS = 9;
+  private static final int MAX_OFFSET_MINUTES = 18 * 60;
+
+  private final byte[] bytes;
+  private int at;
+  private int end;
+  private boolean malformed;
+
+  private IsoDates(Slice text) {
+    bytes = text.bytes();
+    at = text.start();
+    end = text.end();
+    while (at < end && Utf8.isBlank(bytes[at])) {
+      at++;
+    }
+    while (at < end && Utf8.isBlank(bytes[end - 1])) {
+      end--;
+    }
+  }
+
+  /** The seconds since 1970, or null unless the text is a date in a form that is allowed. */
+  public static @Nullable BigDecimal seconds(Slice text, boolean withoutTime, boolean withTime) {
+    return new IsoDates(text).read(withoutTime, withTime);
+  }
+
+  private @Nullable BigDecimal read(boolean withoutTime, boolean withTime) {
+    int year = 100 * twoDigits(99) + twoDigits(99);
+    int month = twoDigitsAfter('-', 12);
+    int day = twoDigitsAfter('-', 31);
+    if (malformed || month == 0 || day == 0 || day > Month.of(month).length(Year.isLeap(year))) {
+      return null;
+    }
+    long seconds = LocalDate.of(year, month, day).toEpochDay() * 86_400;
+    BigDecimal fraction = BigDecimal.ZERO;
+    boolean hasTime = skip('T');
+    if (hasTime) {
+      seconds += 3600L * twoDigits(23) + 60L * twoDigitsAfter(':', 59) + twoDigitsAfter(':', 59);
+      fraction = skip('.') ? fraction() : fraction;
+    }
+    seconds -= skip('Z') ? 0 : 60L * offsetMinutes();
+    if (malformed || at < end || !(hasTime ? withTime : withoutTime)) {
+      return null;
+    }
+    BigDecimal whole = BigDecimal.valueOf(seconds);
+    return fraction.signum() == 0 ? whole : whole.add(fraction.stripTrailingZeros());
+  }
+
+  private BigDecimal fraction() {
+    long digits = 0;
+    int decimals = 0;
+    for (; decimals < MAX_DECIMALS && isDigit(at); decimals++) {
+      digits = 10 * digits + (bytes[at++] - '0');
+    }
+    malformed |= decimals == 0;
+    return BigDecimal.valueOf(digits, decimals);
+  }
+
+  private int offsetMinutes() {
+    int sign = skip('+') ? 1 : skip('-') ? -1 : 0;
+    int minutes = sign == 0 ? 0 : 60 * twoDigits(18) + twoDigitsAfter(':', 59);
+    malformed |= minutes > MAX_OFFSET_MINUTES;
+    return sign * minutes;
+  }
+
+  private int twoDigitsAfter(char separator, int most) {
+    malformed |= !skip(separator);
+    return twoDigits(most);
+  }
+
+  private int twoDigits(int most) {
+    if (!isDigit(at) || !isDigit(at + 1)) {
+      malformed = true;
+      return 0;
+    }
+    int number = 10 * (bytes[at++] - '0') + (bytes[at++] - '0');
+    malformed |= number > most;
+    return number;
+  }
+
+  private boolean isDigit(int index) {
+    return index < end && bytes[index] >= '0' && bytes[index] <= '9';
+  }
+
+  private boolean skip(char wanted) {
+    boolean found = at < end && bytes[at] == wanted;
+    at += found ? 1 : 0;
+    return found;
+  }
+}

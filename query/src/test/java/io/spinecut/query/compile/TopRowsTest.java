@@ -1,0 +1,53 @@
+package io.spinecut.query.compile;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The first rows of an order, in tiles that hold far more rows than are kept, and many ties. */
+class TopRowsTest {
+  private record Item(int id, int key, int other) {}
+
+  @ParameterizedTest
+  @CsvSource({"3, 200, false", "40, 5000, false", "100000, 300, false", "7, 150, true"})
+  void areThoseOfAStableSort(int keys, int tileRows, boolean nested) {
+    Random random = new Random(keys);
+    List<Item> items =
+        IntStream.range(0, 3000).mapToObj(id -> new Item(id, random.nextInt(keys), random.nextInt(50))).toList();
+    StringBuilder xml = new StringBuilder("<r>");
+    int open = 0;
+    for (Item item : items) {
+      xml.append("<a id='%d' k='%d' o='%d'>".formatted(item.id, item.key, item.other));
+      int closed = nested && (item.id < 1500 || open == 0) ? 0 : Math.min(open + 1, nested ? 2 : 1);
+      xml.append("</a>".repeat(closed));
+      open += 1 - closed;
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(
+            xml + "</a>".repeat(open) + "</r>",
+            IngestOptions.of(Format.XML).withChunkBytes(40_000).withTileRows(tileRows));
+    Comparator<Item> byNumber = Comparator.comparingInt(Item::key);
+    Comparator<Item> byString = Comparator.comparing(item -> Integer.toString(item.key));
+    Map.of(
+            "number($a/@k)", byNumber,
+            "number($a/@k) descending", byNumber.reversed(),
+            "$a/@k", byString,
+            "$a/@k descending, number($a/@o)", byString.reversed().thenComparingInt(Item::other),
+            "number($a/@k), number($a/@id) descending", byNumber.thenComparingInt(item -> -item.id))
+        .forEach((key, order) ->
+            assertThat(Answers.of("(for $a in //a order by " + key + " return string($a/@id))[position() <= 12]", document))
+                .as(key)
+                .isEqualTo(items.stream().sorted(order).limit(12).map(item -> "" + item.id).collect(joining("; "))));
+  }
+}
