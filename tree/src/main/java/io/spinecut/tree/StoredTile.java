@@ -1,8 +1,8 @@
 package io.spinecut.tree;
 
-import java.util.Arrays;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

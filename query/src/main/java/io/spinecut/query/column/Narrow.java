@@ -102,6 +102,9 @@ public final class Narrow extends Numbers {
 
   /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
   public static long unscale(BigDecimal value, int scale) {
+    if (value.scale() == scale && value.precision() <= 18) {
+      return value.scaleByPowerOfTen(scale).longValue();
+    }
     BigInteger unscaled = value.setScale(scale).unscaledValue();
     return unscaled.bitLength() < 62 ? unscaled.longValue() : TOO_LARGE;
   }
@@ -122,6 +125,7 @@ public final class Narrow extends Numbers {
   }
 
   /** Whether every valid row is known to have {@link #constantValue}. */
+  @Override
   public boolean isConstant() {
     return store.isConstant;
   }

@@ -37,11 +37,7 @@ public final class NumberMath {
       }
       return a.where(valid).plus(sign, b);
     }
-    return new Wide(
-        scratch,
-        valid,
-        row ->
-            sign > 0 ? left.get(row).add(right.get(row)) : left.get(row).subtract(right.get(row)));
+    return Wide.of(left, right, valid, sign > 0 ? BigDecimal::add : BigDecimal::subtract);
   }
 
   public static Numbers multiply(Numbers left, Numbers right) {
@@ -69,7 +65,7 @@ public final class NumberMath {
           b,
           rows -> Lanes.multiply(a.values(rows), b.values(rows), scratch.longs(), rows.count()));
     }
-    return new Wide(scratch, valid, row -> limited(left.get(row).multiply(right.get(row))));
+    return Wide.of(left, right, valid, (a, b) -> limited(a.multiply(b)));
   }
 
   /** The remainder with the dividend's sign, or with {@code quotient} the truncated quotient. */
@@ -95,10 +91,11 @@ public final class NumberMath {
 
   /** The quotient rounded half-even to 18 places. It isn't valid where the divisor is 0. */
   public static Numbers divide(Numbers left, Numbers right) {
-    return new Wide(
-        left.scratch,
+    return Wide.of(
+        left,
+        right,
         left.scratch.and(left.valid, nonZero(right)),
-        row -> limited(left.get(row).divide(right.get(row), 18, RoundingMode.HALF_EVEN)));
+        (a, b) -> limited(a.divide(b, 18, RoundingMode.HALF_EVEN)));
   }
 
   private static long[] nonZero(Numbers numbers) {
@@ -161,10 +158,10 @@ public final class NumberMath {
     if (scratch.isEmpty(rows)) {
       return;
     }
-    if (left instanceof Narrow a && right instanceof Narrow b && b.isConstant()) {
-      retainAgainstConstant(a.where(rows), relation, b.get(0), rows);
-    } else if (left instanceof Narrow a && right instanceof Narrow b && a.isConstant()) {
-      retainAgainstConstant(b.where(rows), relation.swapped(), a.get(0), rows);
+    if (left instanceof Narrow a && right.isConstant()) {
+      retainAgainstConstant(a.where(rows), relation, right.get(0), rows);
+    } else if (right instanceof Narrow b && left.isConstant()) {
+      retainAgainstConstant(b.where(rows), relation.swapped(), left.get(0), rows);
     } else if (align(left.where(rows), right.where(rows)) instanceof Aligned(Narrow a, Narrow b)) {
       boolean ifEqual = relation.holds(0);
       long[] differing = scratch.none();

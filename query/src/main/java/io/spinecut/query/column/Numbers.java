@@ -21,7 +21,7 @@ public abstract sealed class Numbers permits Narrow, Wide {
     int scale = Math.max(value.scale(), 0);
     long unscaled = Narrow.unscale(value, scale);
     return unscaled == Narrow.TOO_LARGE
-        ? new Wide(scratch, scratch.all(), _ -> value)
+        ? new Wide(scratch, scratch.all(), value)
         : Narrow.constant(scratch, scratch.all(), unscaled, scale);
   }
 
@@ -34,6 +34,9 @@ public abstract sealed class Numbers permits Narrow, Wide {
   public final long[] valid() {
     return valid;
   }
+
+  /** Whether every valid row is known to have the same number. */
+  public abstract boolean isConstant();
 
   /** The number on a valid row. */
   public abstract BigDecimal get(int row);

@@ -1,15 +1,15 @@
 package io.spinecut.query.column;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A string on every row, "" where there is nothing else to say. Strings are read or computed only

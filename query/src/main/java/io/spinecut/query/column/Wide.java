@@ -3,18 +3,41 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.memory.Heap;
 import java.math.BigDecimal;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers of any size, each computed when it is first asked for. */
 public final class Wide extends Numbers {
   private final IntFunction<BigDecimal> compute;
+  private final @Nullable BigDecimal constant;
   private int lastRow = -1;
   private @Nullable BigDecimal last;
 
   public Wide(Scratch scratch, long[] valid, IntFunction<BigDecimal> compute) {
     super(scratch, valid);
     this.compute = compute;
+    this.constant = null;
+  }
+
+  /** One number on every valid row. */
+  Wide(Scratch scratch, long[] valid, BigDecimal constant) {
+    super(scratch, valid);
+    this.compute = _ -> constant;
+    this.constant = constant;
+  }
+
+  /** A function of two columns, which is computed once if both are constant. */
+  static Numbers of(Numbers left, Numbers right, long[] valid, BinaryOperator<BigDecimal> body) {
+    int first = left.scratch.next(valid, 0);
+    return left.isConstant() && right.isConstant() && first >= 0
+        ? Numbers.constant(left.scratch, body.apply(left.get(first), right.get(first))).where(valid)
+        : new Wide(left.scratch, valid, row -> body.apply(left.get(row), right.get(row)));
+  }
+
+  @Override
+  public boolean isConstant() {
+    return constant != null;
   }
 
   @Override
@@ -30,6 +53,9 @@ public final class Wide extends Numbers {
 
   @Override
   public Numbers where(long[] rows) {
-    return new Wide(scratch, scratch.and(valid, rows), this::get);
+    long[] kept = scratch.and(valid, rows);
+    return constant != null
+        ? new Wide(scratch, kept, constant)
+        : new Wide(scratch, kept, this::get);
   }
 }

@@ -1,24 +1,18 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.operator.Strings;
-import io.spinecut.query.kernel.IsoDates;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
+import io.spinecut.query.kernel.IsoDates;
 import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.operator.Strings;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** ISO dates and times, held as the instant when they start. A missing time zone means UTC. */
@@ -66,10 +60,13 @@ final class Dates {
     Mask rows = text.isConstant() ? Mask.ALL : context.candidates();
     Amounts seconds =
         Amounts.of(
-            Strings.parse("parse " + units,
+            Strings.parse(
+                "parse " + units,
                 rows.and(text.present()).operator(),
                 text.text().whole(present),
- value -> IsoDates.seconds(value, units.contains(Unit.DATE), units.contains(Unit.DATE_TIME))));
+                value ->
+                    IsoDates.seconds(
+                        value, units.contains(Unit.DATE), units.contains(Unit.DATE_TIME))));
     Atoms.refuseValue(
         present, text.text(), seconds.valid().not(), "NOT_A_DATE", "expected the form " + form);
     return seconds;

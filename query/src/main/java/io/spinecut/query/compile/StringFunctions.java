@@ -1,24 +1,23 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.kernel.Utf8;
-import io.spinecut.tree.Slice;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -250,7 +249,6 @@ final class StringFunctions {
     var joined = RowFunctions.utf8("concat", arguments, row -> join(row, atoms.size()));
     return new Text.Column(joined, Mask.NONE, Math.max(growth, 1), null);
   }
-
 
   /** The arguments are the separator, and then whether each part is present and the part. */
   private static byte[] join(RowFunctions.Row row, int count) {

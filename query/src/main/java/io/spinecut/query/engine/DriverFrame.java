@@ -7,6 +7,7 @@ import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.tree.Extent;
 import io.spinecut.tree.Tile;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ final class DriverFrame extends MemoFrame {
 
   @Override
   public Shape shape() {
+    throw noTile();
+  }
+
+  @Override
+  public Extent extent() {
     throw noTile();
   }
 

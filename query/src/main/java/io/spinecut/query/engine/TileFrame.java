@@ -8,6 +8,7 @@ import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.tree.Extent;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Tile;
 import java.util.HashMap;
@@ -79,6 +80,11 @@ final class TileFrame extends MemoFrame {
   @Override
   public Origin origin() {
     return origins[part];
+  }
+
+  @Override
+  public Extent extent() {
+    return piece.skeleton().extent(part);
   }
 
   @Override

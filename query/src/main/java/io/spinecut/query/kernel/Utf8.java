@@ -1,9 +1,9 @@
 package io.spinecut.query.kernel;
 
-import java.util.List;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
+import java.util.List;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 

@@ -51,7 +51,8 @@ final class Contenders {
     Relation ascending = ties ? Relation.GREATER_OR_EQUAL : Relation.GREATER;
     Relation worse = order.getFirst().descending() ? ascending.swapped() : ascending;
     Datum threshold = last.keys().getFirst();
-    if (key() instanceof Field.NumberCase it && threshold instanceof Datum.Decimal(BigDecimal number)) {
+    if (key() instanceof Field.NumberCase it
+        && threshold instanceof Datum.Decimal(BigDecimal number)) {
       NumberMath.retain(frame.get(it.column()), worse, Numbers.constant(scratch, number), beaten);
     } else if (key() instanceof Field.StringCase it
         && threshold instanceof Datum.Plain(Answer.Type type, String text)
@@ -73,22 +74,28 @@ final class Contenders {
     if (scratch.isEmpty(keyed)) {
       return;
     }
-    if (key() instanceof Field.NumberCase it && frame.get(it.column()).where(keyed) instanceof Narrow numbers) {
+    if (key() instanceof Field.NumberCase it
+        && frame.get(it.column()).where(keyed) instanceof Narrow numbers) {
       long[] values = numbers.values();
-      keepBest(keep, numbers.valid(), (left, right) -> Long.compare(values[left], values[right]), rows);
+      keepBest(
+          keep, numbers.valid(), (left, right) -> Long.compare(values[left], values[right]), rows);
     } else if (key() instanceof Field.StringCase it) {
       Texts texts = frame.get(it.column());
       Slice pivot = new Slice();
       Slice other = new Slice();
       int[] pivotRow = {-1};
-      keepBest(keep, keyed, (left, right) -> {
-        if (right != pivotRow[0]) {
-          texts.read(right, pivot);
-          pivotRow[0] = right;
-        }
-        texts.read(left, other);
-        return Utf8.compare(other, pivot);
-      }, rows);
+      keepBest(
+          keep,
+          keyed,
+          (left, right) -> {
+            if (right != pivotRow[0]) {
+              texts.read(right, pivot);
+              pivotRow[0] = right;
+            }
+            texts.read(left, other);
+            return Utf8.compare(other, pivot);
+          },
+          rows);
     }
   }
 

@@ -4,8 +4,6 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.kernel.Bits;
-import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.Shortlist.Entry;
 import io.spinecut.query.plan.Field;
@@ -158,14 +156,21 @@ public final class Listing extends Sink<Shortlist> {
   @Override
   public Shortlist collect(Shortlist partial, Frame frame) {
     Scratch scratch = frame.scratch();
-    long[] rows = frame.among(frame.real(), part.rows());
-    if (partial.isFull() && keep > 0) {
-      dropBeaten(frame, partial.entries().getLast(), rows);
-    }
-    if (keep == 0 || scratch.isEmpty(rows)) {
+    boolean inDocument = scope() == Scope.DOCUMENT;
+    Entry last = partial.isFull() && keep > 0 ? partial.entries().getLast() : null;
+    boolean allLater = last != null && inDocument && frame.origin().start() > last.position();
+    if (keep == 0 || (allLater && keys.isEmpty())) {
       return partial;
     }
-    boolean inDocument = scope() == Scope.DOCUMENT;
+    long[] rows = frame.among(frame.real(), part.rows());
+    Contenders contenders = new Contenders(frame, part.order());
+    if (last != null) {
+      contenders.dropAfter(last, allLater, rows);
+    }
+    contenders.keepBest(keep, rows);
+    if (scratch.isEmpty(rows)) {
+      return partial;
+    }
     List<FieldReader> keyReaders = FieldReader.all(frame, keys, rows);
     // Values are read only for the rows whose keys are among the best of the whole tile.
     Shortlist best = start();
@@ -187,21 +192,6 @@ public final class Listing extends Sink<Shortlist> {
       }
     }
     return partial;
-  }
-
-  /** Clears, a column at a time, the rows whose first key is a number worse than the last kept. */
-  private void dropBeaten(Frame frame, Entry last, long[] rows) {
-    Scratch scratch = frame.scratch();
-    BigDecimal threshold = keys.isEmpty() ? null : last.keys().getFirst().number();
-    if (threshold != null && keys.getFirst().cases().getFirst() instanceof Field.NumberCase first) {
-      long[] beaten = frame.among(rows, first.when());
-      Relation worse = part.order().getFirst().descending() ? Relation.LESS : Relation.GREATER;
-      if (!scratch.isEmpty(beaten)) {
-        NumberMath.retain(
-            frame.get(first.column()), worse, Numbers.constant(scratch, threshold), beaten);
-        Bits.andNot(rows, beaten, rows, scratch.rows());
-      }
-    }
   }
 
   @Override

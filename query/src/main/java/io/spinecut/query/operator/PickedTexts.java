@@ -1,12 +1,12 @@
 package io.spinecut.query.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.tree.Slice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The strings that picked nodes carry. They keep the dictionary of the column that they come from.
@@ -81,7 +81,10 @@ final class PickedTexts extends Texts {
   /** Null unless the strings are known to be in one column. Some row is valid. */
   private @Nullable Sources sources() {
     Picks.Provenance provenance = picks.provenance();
-    if (sources == null && !constant && provenance != null && picks.positions().get().where(picks.valid()) instanceof Narrow picked) {
+    if (sources == null
+        && !constant
+        && provenance != null
+        && picks.positions().get().where(picks.valid()) instanceof Narrow picked) {
       sources = new Sources(provenance, picked.values());
     }
     return sources;
@@ -103,7 +106,9 @@ final class PickedTexts extends Texts {
       this.picked = picked;
     }
 
-    /** The row that a valid row has picked, or else the complement of an index among the visitors. */
+    /**
+     * The row that a valid row has picked, or else the complement of an index among the visitors.
+     */
     int of(int row) {
       int visitor = provenance.visitor(picked[row]);
       if (visitor >= 0) {

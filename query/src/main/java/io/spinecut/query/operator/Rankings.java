@@ -1,13 +1,16 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The first rows of a sorted part, for use in the rest of a query. */
 public final class Rankings {
@@ -40,20 +43,34 @@ public final class Rankings {
         List.of(),
         inputs,
         (frame, rows) -> {
-          long[] positions =
-              frame.get(listing).whole().stream()
-                  .mapToLong(Shortlist.Entry::position)
-                  .sorted()
-                  .toArray();
+          long[] first = frame.scratch().emptyMask();
+          for (long position : within(frame, frame.get(listing).positions(), inDocument)) {
+            Bits.set(first, inDocument ? Nodes.rowAt(frame, position) : (int) position);
+          }
+          Bits.and(rows, first, rows, frame.scratch().rows());
           frame.retain(part.rows(), rows);
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row ->
-                      Arrays.binarySearch(
-                              positions, inDocument ? Nodes.positionOf(frame, row) : row)
-                          >= 0);
         });
+  }
+
+  /** Of some ascending positions, those of the frame's own rows. */
+  private static long[] within(Frame frame, long[] positions, boolean inDocument) {
+    if (!inDocument) {
+      return positions;
+    }
+    long hole = frame.origin().start() + frame.extent().before();
+    long resumed = hole + frame.origin().skipped();
+    return LongStream.concat(
+            between(positions, frame.origin().start(), hole),
+            between(positions, resumed, resumed + frame.extent().after()))
+        .toArray();
+  }
+
+  private static LongStream between(long[] positions, long from, long to) {
+    return Arrays.stream(positions, countBelow(positions, from), countBelow(positions, to));
+  }
+
+  private static int countBelow(long[] positions, long limit) {
+    int found = Arrays.binarySearch(positions, limit);
+    return found < 0 ? ~found : found;
   }
 }

@@ -139,6 +139,4 @@ public final class RowFunctions {
               frame.scratch(), frame.get(guard), row -> body.apply(values.at(row)));
         });
   }
-
-  
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedCollection;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first entries in some order, up to a number and a total size. The entry that crosses the size
@@ -32,6 +33,7 @@ public final class Shortlist {
   private final int maxEntries;
   private final long maxCharacters;
   private long characters;
+  private volatile long @Nullable [] positions;
 
   Shortlist(Comparator<Entry> order, int maxEntries, long maxCharacters) {
     this.order = order;
@@ -58,6 +60,16 @@ public final class Shortlist {
               + " characters; return shorter values, with substring, or fewer rows");
     }
     return entries;
+  }
+
+  /** The positions of a finished list's {@link #whole} entries, ascending. Threads may share it. */
+  long[] positions() {
+    long[] known = positions;
+    if (known == null) {
+      known = whole().stream().mapToLong(Entry::position).sorted().toArray();
+      positions = known;
+    }
+    return known;
   }
 
   public boolean isTooLarge() {

@@ -1,7 +1,5 @@
 package io.spinecut.query.operator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiFunction;
 import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
@@ -17,10 +15,12 @@ import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * String operators on UTF-8 bytes. A test against a constant runs once for each entry of a
@@ -172,19 +172,27 @@ public final class Strings {
 
   /** Any pure function from one string to a number or none, on the rows of the guard. */
   public static Operator<Numbers> parse(
-      String name, Operator<long[]> guard, Operator<Texts> text, Function<Slice, @Nullable BigDecimal> parser) {
+      String name,
+      Operator<long[]> guard,
+      Operator<Texts> text,
+      Function<Slice, @Nullable BigDecimal> parser) {
     return toNumbers(name, guard, text, (texts, rows) -> texts.parse(parser, rows));
   }
 
   private static Operator<Numbers> toNumbers(
-      String name, Operator<long[]> guard, Operator<Texts> text, BiFunction<Texts, long[], Numbers> body) {
+      String name,
+      Operator<long[]> guard,
+      Operator<Texts> text,
+      BiFunction<Texts, long[], Numbers> body) {
     return Operator.local(
         name,
         List.of(),
         List.of(guard, text),
         frame -> {
           long[] rows = frame.get(guard);
-          return frame.scratch().isEmpty(rows) ? Numbers.none(frame.scratch()) : body.apply(frame.get(text), rows);
+          return frame.scratch().isEmpty(rows)
+              ? Numbers.none(frame.scratch())
+              : body.apply(frame.get(text), rows);
         });
   }
 

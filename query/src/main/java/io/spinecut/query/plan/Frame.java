@@ -2,6 +2,7 @@ package io.spinecut.query.plan;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.tree.Extent;
 import io.spinecut.tree.Tile;
 
 /**
@@ -36,6 +37,9 @@ public interface Frame {
   Shape shape();
 
   Origin origin();
+
+  /** How many nodes the tile has on each side of its hole. */
+  Extent extent();
 
   <S> Boundary<S> boundary(Homomorphism<S, ?> homomorphism);
 

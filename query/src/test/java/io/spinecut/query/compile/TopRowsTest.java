@@ -24,7 +24,9 @@ class TopRowsTest {
   void areThoseOfAStableSort(int keys, int tileRows, boolean nested) {
     Random random = new Random(keys);
     List<Item> items =
-        IntStream.range(0, 3000).mapToObj(id -> new Item(id, random.nextInt(keys), random.nextInt(50))).toList();
+        IntStream.range(0, 3000)
+            .mapToObj(id -> new Item(id, random.nextInt(keys), random.nextInt(50)))
+            .toList();
     StringBuilder xml = new StringBuilder("<r>");
     int open = 0;
     for (Item item : items) {
@@ -46,8 +48,18 @@ class TopRowsTest {
             "$a/@k descending, number($a/@o)", byString.reversed().thenComparingInt(Item::other),
             "number($a/@k), number($a/@id) descending", byNumber.thenComparingInt(item -> -item.id))
         .forEach((key, order) ->
-            assertThat(Answers.of("(for $a in //a order by " + key + " return string($a/@id))[position() <= 12]", document))
+            assertThat(
+                    Answers.of(
+                        "(for $a in //a order by "
+                            + key
+                            + " return string($a/@id))[position() <= 12]",
+                        document))
                 .as(key)
-                .isEqualTo(items.stream().sorted(order).limit(12).map(item -> "" + item.id).collect(joining("; "))));
+                .isEqualTo(
+                    items.stream()
+                        .sorted(order)
+                        .limit(12)
+                        .map(item -> "" + item.id)
+                        .collect(joining("; "))));
   }
 }

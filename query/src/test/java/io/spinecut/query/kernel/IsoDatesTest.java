@@ -20,7 +20,12 @@ class IsoDatesTest {
       Pattern.compile(
           " *(\\d{4}-\\d\\d-\\d\\d)(T\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?)?(Z|[+-]\\d\\d:\\d\\d)? *");
   private static final List<String> SEEDS =
-      List.of("2000-02-29", " 1900-02-28Z ", "0001-12-31-18:00", "1969-10-30T23:59:59.123456780+05:30", "9999-01-01T20:00:00.0");
+      List.of(
+          "2000-02-29",
+          " 1900-02-28Z ",
+          "0001-12-31-18:00",
+          "1969-10-30T23:59:59.123456780+05:30",
+          "9999-01-01T20:00:00.0");
 
   @Test
   void agreesWithTheJdkOnDamagedDates() {
@@ -31,14 +36,19 @@ class IsoDatesTest {
       for (int edits = random.nextInt(3); edits > 0; edits--) {
         int at = random.nextInt(text.length());
         int pick = random.nextInt(18);
-        text.replace(at, at + (random.nextInt(8) == 0 ? 0 : 1), "0123456789-:TZ+. ".substring(pick, Math.min(pick + 1, 17)));
+        text.replace(
+            at,
+            at + (random.nextInt(8) == 0 ? 0 : 1),
+            "0123456789-:TZ+. ".substring(pick, Math.min(pick + 1, 17)));
       }
       BigDecimal expected = expected(text.toString());
       Slice slice = Slice.of(text.toString());
       boolean hasTime = text.indexOf("T") >= 0;
       assertThat(IsoDates.seconds(slice, hasTime, !hasTime)).isNull();
       BigDecimal actual = IsoDates.seconds(slice, !hasTime, hasTime);
-      assertThat(actual == null ? null : actual.stripTrailingZeros()).as("%s", text).isEqualTo(expected);
+      assertThat(actual == null ? null : actual.stripTrailingZeros())
+          .as("%s", text)
+          .isEqualTo(expected);
       valid += expected == null ? 0 : 1;
     }
     assertThat(valid).isBetween(10_000, 20_000);
@@ -53,7 +63,9 @@ class IsoDatesTest {
       Instant instant =
           LocalDateTime.parse(match.group(1) + (match.group(2) == null ? "T00:00" : match.group(2)))
               .toInstant(ZoneOffset.of(match.group(3) == null ? "Z" : match.group(3)));
-      return BigDecimal.valueOf(instant.getEpochSecond()).add(BigDecimal.valueOf(instant.getNano(), 9)).stripTrailingZeros();
+      return BigDecimal.valueOf(instant.getEpochSecond())
+          .add(BigDecimal.valueOf(instant.getNano(), 9))
+          .stripTrailingZeros();
     } catch (DateTimeException _) {
       return null;
     }
