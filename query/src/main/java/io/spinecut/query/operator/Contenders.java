@@ -137,7 +137,7 @@ final class Contenders {
   private static void dropLosers(int[] open, int[] signs, int count, int ties, long[] rows) {
     for (int at = 0, tied = 0; at < count; at++) {
       tied += ~signs[at] & 1;
-      long loses = (signs[at] > 0) | ((signs[at] == 0) & (tied > ties)) ? 1 : 0;
+      long loses = signs[at] >= (tied > ties ? 0 : 1) ? 1 : 0;
       rows[open[at] >>> 6] &= ~(loses << open[at]);
     }
   }
