@@ -11,7 +11,7 @@ import javax.net.ssl.HttpsURLConnection;
 final class Endpoint {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int PROBE_TIMEOUT_MILLIS = 2_000;
-  private static final long PROBE_GAP_NANOS = 100_000_000;
+  private static final long PROBE_GAP_NANOS = 300_000_000;
 
   private final String base;
   private final ClientSettings settings;

@@ -151,11 +151,18 @@ final class BusyHour {
       double millis = (now() - arrival.time()) * 1e3;
       trace.add(
           Map.of(
-              "second", arrival.time(),
-              "document", Testbed.label(arrival.specimen()),
-              "class", arrival.query().queryClass().toString(),
-              "waitMillis", millis,
-              "stats", result.json().get("stats")));
+              "second",
+              arrival.time(),
+              "document",
+              arrival.specimen().name(),
+              "query",
+              arrival.query().text(),
+              "class",
+              arrival.query().queryClass().toString(),
+              "waitMillis",
+              millis,
+              "stats",
+              result.json().get("stats")));
       QueryResult.Stats stats = result.stats();
       return new Outcome(arrival, millis, stats.retriedTasks(), stats.hedgedTasks(), "");
     } catch (ApiException e) {

@@ -46,6 +46,9 @@ public final class QueryService implements AutoCloseable {
   /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
   private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);
 
+  /** Each is a catalog write, and a backlog of queries must not add to the load that made it. */
+  private static final int RENEWALS_A_SECOND = 4;
+
   private static final Duration RENEW_QUEUED = Duration.ofSeconds(15);
   private static final Duration UPKEEP = Duration.ofMillis(50);
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
@@ -284,8 +287,14 @@ public final class QueryService implements AutoCloseable {
   /** Enforces deadlines, renews holds, and drops failures that nobody came for. */
   private void keepUp() {
     long now = System.nanoTime();
+    Duration renewRunning =
+        Duration.ofMillis(
+            Math.clamp(
+                1_000L * admission.running() / RENEWALS_A_SECOND,
+                RENEW_RUNNING.toMillis(),
+                RENEW_QUEUED.toMillis()));
     for (Execution execution : executions.values()) {
-      Duration interval = execution.ticket.turn.isDone() ? RENEW_RUNNING : RENEW_QUEUED;
+      Duration interval = execution.ticket.turn.isDone() ? renewRunning : RENEW_QUEUED;
       if (execution.result.isDone()) {
         if (now - execution.endedNanos > LEASE.toNanos()) {
           executions.remove(execution.key, execution);

@@ -25,6 +25,10 @@ public final class Call {
 
   long sentNanos;
   long heardNanos;
+
+  /** Silence before this time was the coordinator's own. */
+  long excusedNanos;
+
   long progressNanos;
   long stalledNanos;
   Lateness lateness = Lateness.ON_TIME;
@@ -42,6 +46,7 @@ public final class Call {
     this.first = first;
     sentNanos = now;
     heardNanos = now;
+    excusedNanos = now;
     progressNanos = now;
   }
 
@@ -52,6 +57,11 @@ public final class Call {
     awaitedCost += slot.cost;
     share.load = slot.finishOn(share);
     slot.attempts[copy] = this;
+  }
+
+  /** How long neither this call nor any other has heard from the worker. */
+  long silentNanos(long now) {
+    return Math.min(now - Math.max(heardNanos, excusedNanos), share.worker.silentNanos(now));
   }
 
   public String worker() {

@@ -13,6 +13,7 @@ import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
 
+  private final long sender = new SecureRandom().nextLong();
   private final Function<String, Channel> channels;
   private final ReentrantLock lock = new ReentrantLock();
   private final Scheduler scheduler;
@@ -192,6 +194,7 @@ public final class Dispatcher implements AutoCloseable {
               .setQueryId(job.queryId())
               .setUpload(job.locations().upload())
               .setShared(UnsafeByteOperations.unsafeWrap(call.superstep().shared()))
+              .setSender(sender)
               .setBatchNanos(call.batchNanos())
               .setAgeNanos(System.nanoTime() - job.startNanos());
       for (int slot : call.tasks()) {

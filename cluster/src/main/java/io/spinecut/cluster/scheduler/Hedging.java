@@ -10,6 +10,8 @@ final class Hedging {
   /** Tasks that take this many times the median worker's time are not just sharing their cores. */
   private static final double SICK_FACTOR = 3;
 
+  private static final int LEAST_SAMPLE = 3;
+
   private final HedgePolicy policy;
   private final HedgeBudget budget;
 
@@ -21,18 +23,18 @@ final class Hedging {
     this.budget = budget;
   }
 
-  /** A batch of an open call has come. */
+  /** A batch has come. */
   void heard(Call call, long now) {
-    long gap = Math.min(now - call.heardNanos, policy.lost().toNanos());
+    long gap = Math.min(call.silentNanos(now), policy.lost().toNanos());
     usualGapNanos += (gap - usualGapNanos) / 64;
     call.share.worker.heard(gap, now);
     call.heardNanos = now;
   }
 
   Lateness judge(Call call, long now) {
-    long silence = now - call.heardNanos;
+    long silence = call.silentNanos(now);
     long usual = Math.max(usualGapNanos, call.batchNanos());
-    if (silence > policy.giveUp().toNanos()) {
+    if (now - call.heardNanos > policy.giveUp().toNanos()) {
       return Lateness.HOPELESS;
     }
     if (silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
@@ -46,25 +48,37 @@ final class Hedging {
   }
 
   private Lateness judgePace(Call call, long now) {
+    if (isSick(call, now)) {
+      return Lateness.SLOW;
+    }
+    long least = Math.max(policy.slowMargin().toNanos(), (now - call.sentNanos) / 10);
+    return call.run.completedFirstCalls > 0 && nanosToDo(call, call.awaitedCost, now) > least
+        ? Lateness.BEHIND
+        : Lateness.ON_TIME;
+  }
+
+  private boolean isSick(Call call, long now) {
+    boolean stalled = call.stalledNanos > policy.stalled().toNanos();
     SuperstepRun.Median median = call.run.median;
     if (median == null) {
-      return call.stalledNanos > policy.stalled().toNanos() ? Lateness.SLOW : Lateness.ON_TIME;
+      return stalled;
     }
+    double projected = now - call.sentNanos + nanosToDo(call, call.awaitedCost, now);
+    return projected > policy.slowFactor() * median.callNanos() + policy.slowMargin().toNanos()
+        && (stalled
+            || call.share.measuredTasks >= LEAST_SAMPLE
+                && call.share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost());
+  }
+
+  /** How long the call will take over this much more. One that is overdue may be as long again. */
+  private static double nanosToDo(Call call, long cost, long now) {
+    long since = now - call.progressNanos;
     // Results come in batches, so the rate is taken as of the latest one that had any.
-    double projected = (double) (now - call.sentNanos);
-    if (call.doneCost > 0) {
-      double share = (double) call.doneCost / (call.doneCost + call.awaitedCost);
-      projected = Math.max(projected, (call.progressNanos - call.sentNanos) / share);
-    }
-    long margin = policy.slowMargin().toNanos();
-    if (projected <= policy.slowFactor() * median.callNanos() + margin) {
-      return Lateness.ON_TIME;
-    }
-    Share share = call.share;
-    boolean sick =
-        call.stalledNanos > SICK_FACTOR * (median.longestTaskNanos() + margin)
-            || share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost();
-    return sick ? Lateness.SLOW : Lateness.BEHIND;
+    double atItsRate =
+        call.doneCost == 0
+            ? 0
+            : (double) (call.progressNanos - call.sentNanos) * cost / call.doneCost;
+    return Math.max(atItsRate - since, (double) (since - call.batchNanos()));
   }
 
   /**
@@ -77,13 +91,14 @@ final class Hedging {
     if (helper.worker.suspect) {
       // It may be back by now, but is worth a try only when the alternative is to give up.
       return lateness.compareTo(Lateness.LOST) >= 0
-          && now - call.heardNanos > policy.giveUp().toNanos() / 4;
+          && (lateness == Lateness.HOPELESS
+              || call.silentNanos(now) > policy.giveUp().toNanos() / 4);
     }
     int tasks = call.run.slots.length;
     return switch (lateness) {
       case ON_TIME -> false;
       case BEHIND ->
-          helper.isIdle()
+          helper.worker.isIdle()
               && isSooner(call, slot, helper, costUpTo, now)
               && budget.spend(tasks, false);
       case SLOW -> isSooner(call, slot, helper, costUpTo, now) && budget.spend(tasks, false);
@@ -95,13 +110,13 @@ final class Hedging {
   /** Whether the helper would end the task clearly before the call's own worker. */
   private boolean isSooner(Call call, Slot slot, Share helper, long costUpTo, long now) {
     SuperstepRun.Median median = call.run.median;
-    if (median == null) {
-      return true;
-    }
-    double own = (double) (now - call.progressNanos);
-    if (call.doneCost > 0) {
-      own = Math.max(own, (double) (now - call.sentNanos) * costUpTo / call.doneCost);
-    }
-    return slot.finishOn(helper) * median.taskNanosPerCost() + policy.slowMargin().toNanos() < own;
+    double nanosPerCost =
+        helper.measuredTasks > 0 || median == null
+            ? helper.nanosPerCost()
+            : median.taskNanosPerCost();
+    // A task runs on one thread, however many are idle.
+    double cost = helper.load / helper.pace / helper.threads + slot.cost;
+    return cost * nanosPerCost + policy.slowMargin().toNanos() / 2.0
+        < nanosToDo(call, costUpTo, now);
   }
 }

@@ -89,11 +89,11 @@ public final class Scheduler {
     long now = clock.getAsLong();
     SuperstepRun run = call.run;
     call.share.worker.suspect = false;
+    call.share.worker.busy = batch.busy();
+    hedging.heard(call, now);
     if (!run.open.contains(call)) {
       return;
     }
-    hedging.heard(call, now);
-    call.share.busy = batch.busy();
     call.stalledNanos = batch.stalledNanos();
     call.reported += batch.outcomes().size();
     for (Outcome outcome : batch.outcomes()) {
@@ -149,8 +149,10 @@ public final class Scheduler {
       }
     }
     for (SuperstepRun run : runs) {
+      boolean anyIdle = run.shares.values().stream().anyMatch(share -> share.worker.isIdle());
+      Lateness tolerated = anyIdle ? Lateness.ON_TIME : Lateness.BEHIND;
       for (Call call : List.copyOf(run.open)) {
-        if (call.lateness != Lateness.ON_TIME && !run.result().isDone()) {
+        if (call.lateness.compareTo(tolerated) > 0 && !run.result().isDone()) {
           hedge(call, now);
         }
       }
@@ -237,7 +239,7 @@ public final class Scheduler {
     slot.fail(copy, cause);
     call.share.stats.setFailures(call.share.stats.getFailures() + 1);
     release(call, slot, now);
-    if (slot.lateness() == Lateness.ON_TIME) {
+    if (slot.lateness().compareTo(Lateness.BEHIND) <= 0) {
       return;
     }
     int next = slot.bestUntried();
@@ -264,6 +266,8 @@ public final class Scheduler {
     if (call.run.open.remove(call)) {
       call.share.worker.openCalls--;
       if (call.reported < call.slots.size()) {
+        // Others did its work before its silence could be judged. A ping soon clears a sound one.
+        call.share.worker.suspect |= call.silentNanos(now) > 2 * call.batchNanos();
         network.cancel(call);
       }
     }
@@ -271,6 +275,7 @@ public final class Scheduler {
 
   /** The coordinator itself stood still, so the call's batches may be waiting to be read. */
   private static void excuse(Call call, long gap, long now) {
+    call.excusedNanos = Math.min(now, now - call.silentNanos(now) + gap);
     call.heardNanos = Math.min(now, call.heardNanos + gap);
     call.progressNanos = Math.min(now, call.progressNanos + gap);
     call.sentNanos = Math.min(now, call.sentNanos + gap);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One worker's part in one superstep. */
 final class Share {
   final WorkerState worker;
+  final int threads;
 
   /** The worker's time for a unit of cost on all its threads, as known at the start. */
   final double pace;
@@ -20,32 +21,29 @@ final class Share {
 
   int measuredTasks;
   long measuredNanos;
-  long longestTaskNanos;
+  private long measuredCost;
   private double sumOfLogs;
   boolean wasSlow;
 
-  /** As of its latest batch: see {@link Batch}. */
-  boolean busy;
-
   Share(WorkerState worker, int threads, long now) {
     this.worker = worker;
-    this.pace = worker.slowness(now) / Math.max(1, threads);
+    this.threads = Math.max(1, threads);
+    this.pace = worker.slowness(now) / this.threads;
     stats.setId(worker.id);
   }
 
   void measure(long cost, long nanos) {
     measuredTasks++;
     measuredNanos += nanos;
-    longestTaskNanos = Math.max(longestTaskNanos, nanos);
-    sumOfLogs += Math.log((double) Math.max(1, nanos) / cost);
+    measuredCost += cost;
+    sumOfLogs += cost * Math.log((double) Math.max(1, nanos) / cost);
   }
 
-  /** A geometric mean, which one task that met a pause hardly moves; 0 if none has ended. */
+  /**
+   * A geometric mean, which one task that met a pause hardly moves, weighted so that tiny chunks'
+   * fixed costs don't either; 0 if no task has ended.
+   */
   double nanosPerCost() {
-    return measuredTasks == 0 ? 0 : Math.exp(sumOfLogs / measuredTasks);
-  }
-
-  boolean isIdle() {
-    return worker.openCalls == 0 && !busy;
+    return measuredTasks == 0 ? 0 : Math.exp(sumOfLogs / measuredCost);
   }
 }

@@ -26,11 +26,10 @@ public final class SuperstepRun {
   /** Shorter tasks say more about fixed costs than about a worker's speed. */
   private static final long MEASURABLE_TASK_NANOS = 200_000;
 
-  /** The times of the median first call. Those of its tasks leave out the wait for a thread. */
-  record Median(long callNanos, long longestTaskNanos, double taskNanosPerCost) {
+  /** The times of the median first call. That of its tasks leaves out the wait for a thread. */
+  record Median(long callNanos, double taskNanosPerCost) {
     static Median of(Call call, long now) {
-      Share share = call.share;
-      return new Median(now - call.sentNanos, share.longestTaskNanos, share.nanosPerCost());
+      return new Median(now - call.sentNanos, call.share.nanosPerCost());
     }
   }
 

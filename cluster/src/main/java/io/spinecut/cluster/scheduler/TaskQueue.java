@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskQueue<C> {
   static final long LONG_TASK_NANOS = 20_000_000;
   private static final long LITTLE_WORK_NANOS = 5_000_000;
-  private static final long MUCH_WORK_NANOS = 200_000_000;
+  private static final long MUCH_WORK_NANOS = 1_000_000_000;
   private static final int WEIGHT_OF_WORK = 10;
 
   /** One call's tasks, which start in order. */

@@ -10,9 +10,12 @@ import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,6 +36,9 @@ public final class TaskService extends TasksGrpc.TasksImplBase
    * How often an unfinished call sends a batch, at most, which also shows that the worker is alive.
    */
   public static final long BATCH_NANOS = 20_000_000;
+
+  /** The same for a call that only waits in line, while another shows that the worker is alive. */
+  static final long WAITING_BATCH_NANOS = 1_000_000_000;
 
   private static final int BATCH_BYTES = 1 << 20;
 
@@ -103,7 +109,10 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private void work() {
     for (var turn = take(null); turn != null; turn = take(turn)) {
       Served call = turn.entry().call;
-      if (call.add(execute(call, call.request.getTasks(turn.task())))) {
+      call.runningTasks.incrementAndGet();
+      TaskResults.Result result = execute(call, call.request.getTasks(turn.task()));
+      call.runningTasks.decrementAndGet();
+      if (call.add(result)) {
         forget(call);
       }
     }
@@ -178,8 +187,9 @@ public final class TaskService extends TasksGrpc.TasksImplBase
         lock.unlock();
       }
       long wait = BATCH_NANOS;
+      Map<Long, Long> paceBySender = new HashMap<>();
       for (Served call : unfinished) {
-        wait = Math.min(wait, call.sendIfDue());
+        wait = Math.min(wait, call.sendIfDue(paceBySender));
       }
       LockSupport.parkNanos(Math.max(wait, BATCH_NANOS / 4));
     }
@@ -204,6 +214,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     final byte[] shared;
     final ServerCallStreamObserver<TaskResults> observer;
     TaskQueue.@Nullable Entry<Served> entry;
+    final AtomicInteger runningTasks = new AtomicInteger();
     volatile boolean over;
 
     private final TaskResults.Builder batch = TaskResults.newBuilder();
@@ -230,10 +241,23 @@ public final class TaskService extends TasksGrpc.TasksImplBase
       return over;
     }
 
-    /** Returns the time until the next batch is due. */
-    synchronized long sendIfDue() {
+    /**
+     * Returns the time until the next batch is due.
+     *
+     * @param paceBySender how often each coordinator hears from the calls before this one
+     */
+    synchronized long sendIfDue(Map<Long, Long> paceBySender) {
+      if (over || !observer.isReady()) {
+        return BATCH_NANOS;
+      }
       long interval = Math.max(BATCH_NANOS, request.getBatchNanos());
-      if (!over && System.nanoTime() - sentNanos >= interval && observer.isReady()) {
+      long sender = request.getSender();
+      if (sender == 0 || paceBySender.getOrDefault(sender, Long.MAX_VALUE) > interval) {
+        paceBySender.put(sender, interval);
+      } else if (batch.getResultsCount() == 0 && runningTasks.get() == 0) {
+        interval = WAITING_BATCH_NANOS;
+      }
+      if (System.nanoTime() - sentNanos >= interval) {
         send(false);
       }
       return sentNanos + interval - System.nanoTime();

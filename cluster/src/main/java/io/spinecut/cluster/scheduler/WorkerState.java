@@ -20,11 +20,16 @@ final class WorkerState {
   final String id;
   int openCalls;
 
+  /** As of its latest {@link Batch}. */
+  boolean busy;
+
   /** It gets a task only when no other copy will do. Any word from it ends that. */
   volatile boolean suspect;
 
   private volatile double logSlowness;
   private volatile long observedNanos;
+  private boolean everHeard;
+  private long heardNanos;
   private long longestGapNanos;
   private long longestGapEndNanos;
 
@@ -49,7 +54,17 @@ final class WorkerState {
         : longestGapNanos * Math.exp((longestGapEndNanos - now) / GAP_FADE_NANOS);
   }
 
+  boolean isIdle() {
+    return openCalls == 0 && !busy && !suspect;
+  }
+
+  long silentNanos(long now) {
+    return everHeard ? now - heardNanos : Long.MAX_VALUE;
+  }
+
   void heard(long gapNanos, long now) {
+    everHeard = true;
+    heardNanos = now;
     if (gapNanos > longestGapNanos(now)) {
       longestGapNanos = gapNanos;
       longestGapEndNanos = now;

@@ -268,7 +268,9 @@ final class SimulatedCluster implements Network {
     boolean cancelled;
     boolean broken;
     boolean over;
+    int started;
     int ended;
+    long sent = now;
     int read;
 
     /** When the latest message in each direction arrives: a connection keeps them in order. */
@@ -296,7 +298,8 @@ final class SimulatedCluster implements Network {
       List<Outcome> outcomes = List.copyOf(batch);
       batch.clear();
       var queued = java.util.Objects.requireNonNull(entry);
-      Batch sent =
+      sent = now;
+      Batch message =
           new Batch(
               outcomes, worker.queue.isBusyBeside(queued), worker.queue.stalledNanos(queued, now));
       for (int times = random.nextDouble() < duplicates ? 2 : 1; times > 0; times--) {
@@ -308,9 +311,18 @@ final class SimulatedCluster implements Network {
               surplusResults++;
             }
           }
-          scheduler.received(call, sent);
+          scheduler.received(call, message);
         });
       }
+    }
+
+    boolean hasSomethingToSay() {
+      Served oldest = worker.calls.getFirst();
+      return equals(oldest)
+          || oldest.call.batchNanos() > call.batchNanos()
+          || started > ended
+          || !batch.isEmpty()
+          || now - sent >= TaskService.WAITING_BATCH_NANOS;
     }
 
     void keepSending() {
@@ -319,7 +331,9 @@ final class SimulatedCluster implements Network {
           () ->
               worker.whenAwake(() -> {
                 if (!over) {
-                  sendBatch();
+                  if (hasSomethingToSay()) {
+                    sendBatch();
+                  }
                   keepSending();
                 }
               }));
@@ -392,6 +406,7 @@ final class SimulatedCluster implements Network {
       for (var turn = queue.next(now); turn != null; turn = queue.next(now)) {
         TaskQueue.Turn<Served> started = turn;
         Served serving = turn.entry().call;
+        serving.started++;
         int slot = serving.tasks[turn.task()];
         long cost = serving.call.job().locations().cost(slot);
         long nanos = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
