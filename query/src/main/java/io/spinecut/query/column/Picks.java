@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -18,8 +19,25 @@ public record Picks(
     Supplier<Numbers> positions,
     LongFunction<Picked> lookup,
     @Nullable Provenance provenance) {
-  /** Where the strings are: in one column of this tile, but for a few nodes known by a boundary. */
-  public record Provenance(Supplier<Texts> texts, long[] visitors) {
+  /**
+   * Where the strings are: in one column of this tile, but for a few nodes known by a boundary.
+   *
+   * @param sources if known without positions, the row that each valid row has picked, or else the
+   *     complement of an index among the visitors
+   */
+  public record Provenance(
+      Supplier<Texts> texts, long[] visitors, @Nullable IntUnaryOperator sources) {
+    private static final IntUnaryOperator ITSELF = row -> row;
+
+    /** Each row has picked itself. */
+    public Provenance(Supplier<Texts> texts) {
+      this(texts, new long[0], ITSELF);
+    }
+
+    public boolean isOwn() {
+      return ITSELF.equals(sources);
+    }
+
     /** The index among the visitors of the node at a position, or -1. */
     public int visitor(long position) {
       int index = visitors.length - 1;
@@ -29,8 +47,9 @@ public record Picks(
       return index;
     }
 
-    public Provenance with(LongStream more) {
-      return new Provenance(texts, LongStream.concat(LongStream.of(visitors), more).toArray());
+    public Provenance with(LongStream more, @Nullable IntUnaryOperator picked) {
+      return new Provenance(
+          texts, LongStream.concat(LongStream.of(visitors), more).toArray(), picked);
     }
   }
 

@@ -16,14 +16,14 @@ public final class GroupTable {
   /** The most groups or distinct values. */
   public static final int MAX_GROUPS = 1_000_000;
 
-  /** The most characters in all the keys together. */
-  public static final int MAX_KEY_CHARACTERS = 16_000_000;
+  /** The most bytes in all the keys together. */
+  public static final int MAX_KEY_BYTES = 48_000_000;
 
   private final KeyValues[] keys;
   private final KeyPairs[] pairs;
   private final GroupTotals[] totals;
   private int size;
-  private long characters;
+  private long keyBytes;
   private int @Nullable [] sorted;
 
   /** Gives a key's value on each of some rows, by its number. */
@@ -42,13 +42,12 @@ public final class GroupTable {
   }
 
   /** A part of the document never has more than all of it, so this doesn't depend on the cut. */
-  static void checkSize(int groups, long characters) {
-    if (groups > MAX_GROUPS || characters > MAX_KEY_CHARACTERS) {
+  static void checkSize(int groups, long keyBytes) {
+    if (groups > MAX_GROUPS || keyBytes > MAX_KEY_BYTES) {
       throw SpinecutException.invalid(
           "TOO_MANY_GROUPS",
           ("a query may have " + MAX_GROUPS + " groups or distinct values, with ")
-              + (MAX_KEY_CHARACTERS
-                  + " characters in all their keys; filter first, or use a coarser key"));
+              + (MAX_KEY_BYTES + " bytes in all their keys; filter first, or use a coarser key"));
     }
   }
 
@@ -88,10 +87,10 @@ public final class GroupTable {
     int found = pairs.length == 0 ? keys[0].size() : pairs[pairs.length - 1].size();
     for (; size < found; size++) {
       for (int key = 0; key < keys.length; key++) {
-        characters += keys[key].characters(value(key, size));
+        keyBytes += keys[key].length(value(key, size));
       }
     }
-    checkSize(size, characters);
+    checkSize(size, keyBytes);
     for (GroupTotals each : totals) {
       each.makeRoom(size);
     }

@@ -56,7 +56,6 @@ public final class KeyValues {
   }
 
   private final ByteTable table = new ByteTable();
-  private long characters;
 
   /** Turns values into their numbers. For one thread, but several may look up at once. */
   public final class Numbering {
@@ -127,8 +126,8 @@ public final class KeyValues {
     int known = table.size();
     int id = table.intern(form.ordinal(), bytes, start, end);
     if (id == known) {
-      characters += characters(id);
-      GroupTable.checkSize(known + 1, characters);
+
+      GroupTable.checkSize(known + 1, table.totalBytes());
       Heap.expect(ENTRY_BYTES + 2L * (end - start), footprint());
     }
     return id;
@@ -142,9 +141,9 @@ public final class KeyValues {
     return table.size();
   }
 
-  /** What a value counts toward the limit on characters. */
-  int characters(int id) {
-    return Utf8.codePoints(table.bytes(), table.start(id), table.end(id));
+  /** What a value counts toward the limit on bytes. */
+  int length(int id) {
+    return table.end(id) - table.start(id);
   }
 
   /** NaN is a number. */

@@ -31,12 +31,10 @@ public final class Utf8 {
   }
 
   public static int codePoints(Slice text) {
-    return codePoints(text.bytes(), text.start(), text.end());
-  }
-
-  public static int codePoints(byte[] bytes, int start, int end) {
+    byte[] bytes = text.bytes();
+    int end = text.end();
     int continuations = 0;
-    int at = start;
+    int at = text.start();
     for (; at < end && at + BYTES.length() <= bytes.length; at += BYTES.length()) {
       long found = ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).toLong();
       continuations += Long.bitCount(found << Math.max(0, Long.SIZE - (end - at)));
@@ -44,7 +42,7 @@ public final class Utf8 {
     for (; at < end; at++) {
       continuations += bytes[at] < FIRST_LEAD ? 1 : 0;
     }
-    return end - start - continuations;
+    return text.length() - continuations;
   }
 
   /** The bytes in the character that starts with this one. */

@@ -130,9 +130,7 @@ public final class Listing extends Sink<Shortlist> {
   @Override
   public Shortlist start() {
     return new Shortlist(
-        this::compare,
-        keep,
-        scope() == Scope.DOCUMENT ? MAX_CHARACTERS : 2L * GroupTable.MAX_KEY_CHARACTERS);
+        this::compare, keep, scope() == Scope.DOCUMENT ? MAX_CHARACTERS : GroupTable.MAX_KEY_BYTES);
   }
 
   private int compare(Entry left, Entry right) {

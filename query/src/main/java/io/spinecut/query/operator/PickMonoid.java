@@ -1,10 +1,12 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -13,7 +15,13 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The first or last node in document order, with what it carries. */
@@ -65,15 +73,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
       Optional<Picked> outside,
       Optional<Picked> inside) {
     Picks picks = frame.get(input);
-    Numbers own =
-        frame.scratch().isEmpty(picks.valid())
-            ? Numbers.none(frame.scratch())
-            : picks.positions().get().where(picks.valid());
-    Numbers positions =
-        NumberTotals.extremes(frame.shape(), axis, sign, own, position(outside), position(inside));
-    return new Picks(
-        positions.valid(),
-        () -> positions,
+    LongFunction<Picked> lookup =
         position -> {
           if (outside.isPresent() && outside.get().position() == position) {
             return outside.get();
@@ -81,13 +81,69 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           return inside.isPresent() && inside.get().position() == position
               ? inside.get()
               : picks.lookup().apply(position);
-        },
-        picks.provenance() == null
-            ? null
-            : picks
-                .provenance()
-                .with(
-                    Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position)));
+        };
+    Supplier<Numbers> positions =
+        once(() -> {
+          Numbers own =
+              frame.scratch().isEmpty(picks.valid())
+                  ? Numbers.none(frame.scratch())
+                  : picks.positions().get().where(picks.valid());
+          return NumberTotals.extremes(
+              frame.shape(), axis, sign, own, position(outside), position(inside));
+        });
+    Picks.Provenance provenance = picks.provenance();
+    LongStream visitors =
+        Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position);
+    if (provenance == null || !provenance.isOwn()) {
+      return new Picks(
+          positions.get().valid(),
+          positions,
+          lookup,
+          provenance == null ? null : provenance.with(visitors, null));
+    }
+    // Rows are in document order too, and cost nothing to find.
+    int rows = frame.scratch().rows();
+    int hole = frame.shape().hole();
+    Optional<BigDecimal> around =
+        outside.map(it -> it.position() < frame.origin().start() ? -1 : rows).map(this::signed);
+    Numbers picked =
+        NumberTotals.extremes(
+            frame.shape(),
+            axis,
+            1,
+            signedRows(frame.scratch(), picks.valid()),
+            around,
+            inside.map(_ -> signed(hole)));
+    long[] signed = ((Narrow) picked).values();
+    int insideIndex = outside.isPresent() ? 1 : 0;
+    IntUnaryOperator sources =
+        row -> {
+          int source = sign * (int) signed[row];
+          return source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source;
+        };
+    return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
+  }
+
+  private BigDecimal signed(int row) {
+    return BigDecimal.valueOf((long) sign * row);
+  }
+
+  private Numbers signedRows(Scratch scratch, long[] valid) {
+    long[] values = scratch.longs();
+    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+      values[row] = (long) sign * row;
+    }
+    return Narrow.of(scratch, valid, values, 0, scratch.rows());
+  }
+
+  private static <T> Supplier<T> once(Supplier<T> supplier) {
+    List<T> made = new ArrayList<>(1);
+    return () -> {
+      if (made.isEmpty()) {
+        made.add(supplier.get());
+      }
+      return made.getFirst();
+    };
   }
 
   private static Optional<BigDecimal> position(Optional<Picked> picked) {

@@ -6,6 +6,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.tree.Slice;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,12 @@ final class PickedTexts extends Texts {
       return;
     }
     Sources known = sources();
-    int source = known == null ? -1 : known.of(row);
+    int source = known == null ? -1 : known.rows.applyAsInt(row);
     if (known != null && source >= 0) {
       known.texts.read(source, into);
     } else {
-      Slice text = picks.get(row).text();
+      Slice text =
+          (known == null ? picks.get(row) : picks.lookup().apply(known.visitors[~source])).text();
       into.set(text.bytes(), text.start(), text.end());
     }
   }
@@ -56,7 +58,7 @@ final class PickedTexts extends Texts {
     int count = Bits.list(valid, scratch.rows(), listed);
     long[] local = scratch.emptyMask();
     for (int at = 0; at < count; at++) {
-      int source = known.of(listed[at]);
+      int source = known.rows.applyAsInt(listed[at]);
       into[listed[at]] = source;
       if (source >= 0) {
         Bits.set(local, source);
@@ -75,48 +77,33 @@ final class PickedTexts extends Texts {
     for (int at = 0; at < count; at++) {
       into[listed[at]] = bound;
     }
-    return bound + 1 + known.provenance.visitors().length;
+    return bound + 1 + known.visitors.length;
   }
 
   /** Null unless the strings are known to be in one column. Some row is valid. */
   private @Nullable Sources sources() {
     Picks.Provenance provenance = picks.provenance();
-    if (sources == null
-        && !constant
-        && provenance != null
-        && picks.positions().get().where(picks.valid()) instanceof Narrow picked) {
-      sources = new Sources(provenance, picked.values());
+    if (sources == null && !constant && provenance != null) {
+      IntUnaryOperator rows =
+          provenance.sources() != null ? provenance.sources() : byPosition(provenance);
+      sources =
+          rows == null ? null : new Sources(provenance.texts().get(), rows, provenance.visitors());
     }
     return sources;
   }
 
-  /** Finds the rows that the strings come from. */
-  private final class Sources {
-    final Picks.Provenance provenance;
-    final Texts texts;
-    private final long[] picked;
-    private final long[] positions = ((Narrow) frame.get(Nodes.POSITION)).values();
-
-    /** A field is mostly as far from its record as the last one was. */
-    private int distance;
-
-    Sources(Picks.Provenance provenance, long[] picked) {
-      this.provenance = provenance;
-      this.texts = provenance.texts().get();
-      this.picked = picked;
+  private @Nullable IntUnaryOperator byPosition(Picks.Provenance provenance) {
+    if (!(picks.positions().get().where(picks.valid()) instanceof Narrow narrow)) {
+      return null;
     }
-
-    /**
-     * The row that a valid row has picked, or else the complement of an index among the visitors.
-     */
-    int of(int row) {
+    long[] picked = narrow.values();
+    long[] own = ((Narrow) frame.get(Nodes.POSITION)).values();
+    return row -> {
       int visitor = provenance.visitor(picked[row]);
-      if (visitor >= 0) {
-        return ~visitor;
-      }
-      int guess = Math.clamp((long) row + distance, 0, scratch.rows() - 1);
-      distance = Nodes.lastAtMost(positions, scratch.rows(), picked[row], guess) - row;
-      return row + distance;
-    }
+      return visitor >= 0 ? ~visitor : Nodes.lastAtMost(own, scratch.rows(), picked[row], row);
+    };
   }
+
+  /** As in {@link Picks.Provenance}. */
+  private record Sources(Texts texts, IntUnaryOperator rows, long[] visitors) {}
 }

@@ -35,7 +35,7 @@ public final class Picking {
                 frame.get(mask),
                 () -> frame.get(Nodes.POSITION),
                 lookup(frame, text, number),
-                new Picks.Provenance(() -> frame.get(text), new long[0])));
+                new Picks.Provenance(() -> frame.get(text))));
   }
 
   private static LongFunction<Picked> lookup(

@@ -39,9 +39,11 @@ public final class Rankings {
       inputs.add(Nodes.POSITION);
     }
     return new Filter(
+        Operator.Scope.CONSTANT,
         "among the first",
         List.of(),
         inputs,
+        frame -> within(frame, frame.get(listing).positions(), inDocument).length == 0,
         (frame, rows) -> {
           long[] first = frame.scratch().emptyMask();
           for (long position : within(frame, frame.get(listing).positions(), inDocument)) {
