@@ -5,7 +5,7 @@ package io.spinecut.cluster.scheduler;
  * volatile fields from its own thread.
  */
 final class WorkerState {
-  private static final double LEARNING_RATE = 0.1;
+  private static final double LEARNING_RATE = 0.15;
 
   /** Equal machines seem this much apart, and acting on that only unbalances them. */
   private static final double NOISE = Math.log(1.15);
