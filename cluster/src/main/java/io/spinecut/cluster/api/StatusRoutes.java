@@ -55,7 +55,7 @@ public final class StatusRoutes {
 
   private ClusterStatus look() {
     return new ClusterStatus(
-        voters.status(),
+        voters.statusOfSeats(),
         view.members().stream()
             .map(member -> new ClusterStatus.Seen(member, heartbeats.apply(member)))
             .toList(),

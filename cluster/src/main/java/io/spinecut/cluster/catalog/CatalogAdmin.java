@@ -51,6 +51,15 @@ public final class CatalogAdmin {
     return askEveryVoter(CatalogVoterBlockingStub::getStatus);
   }
 
+  /** The same, without nodes that wait at an address where there is no seat. */
+  public List<VoterStatus> statusOfSeats() {
+    List<VoterStatus> all = status();
+    List<String> seated = seats(all).stream().map(Peer::getAddress).toList();
+    return all.stream()
+        .filter(voter -> seated.isEmpty() || seated.contains(voter.getPeer().getAddress()))
+        .toList();
+  }
+
   /**
    * Lets a bare majority recover without the other voters, for the next minute. If one of that
    * majority has an old disk, commits are lost. Returns the status of each voter.
@@ -98,11 +107,7 @@ public final class CatalogAdmin {
 
   private List<VoterStatus> askEveryVoter(Question question) {
     Map<String, VoterStatus> answers = ask(addresses, question);
-    List<Peer> seats =
-        answers.values().stream()
-            .max(Comparator.comparingLong(VoterStatus::getAppliedIndex))
-            .map(VoterStatus::getVotersList)
-            .orElse(List.of());
+    List<Peer> seats = seats(answers.values());
     List<String> seated = seats.stream().map(Peer::getAddress).toList();
     answers.putAll(
         ask(seated.stream().filter(each -> !addresses.contains(each)).toList(), question));
@@ -119,6 +124,14 @@ public final class CatalogAdmin {
             Comparator.comparing(VoterStatus::getName)
                 .thenComparing(status -> status.getPeer().getAddress()))
         .toList();
+  }
+
+  private static List<Peer> seats(Collection<VoterStatus> answers) {
+    return answers.stream()
+        .filter(answer -> answer.getVotersCount() > 0)
+        .max(Comparator.comparingLong(VoterStatus::getAppliedIndex))
+        .map(VoterStatus::getVotersList)
+        .orElse(List.of());
   }
 
   /** The answers of those that gave one. */

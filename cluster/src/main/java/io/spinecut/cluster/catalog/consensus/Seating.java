@@ -142,7 +142,11 @@ final class Seating {
 
   private VoterStatus statusAt(String address) {
     try {
-      return voter(address).getStatus(Command.None.getDefaultInstance());
+      // The operator may have started it only a moment ago.
+      return voter(address)
+          .withWaitForReady()
+          .withDeadlineAfter(15, TimeUnit.SECONDS)
+          .getStatus(Command.None.getDefaultInstance());
     } catch (StatusRuntimeException | IllegalArgumentException e) {
       throw SpinecutException.unavailable(
           "NODE_UNREACHABLE", "No catalog node answers at " + address + ": " + e.getMessage());

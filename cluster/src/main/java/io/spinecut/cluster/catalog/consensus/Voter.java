@@ -25,6 +25,7 @@ public final class Voter implements AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long SEAT_MILLIS = 1_000;
+  private static final long RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final VoterConfig config;
@@ -44,6 +45,7 @@ public final class Voter implements AutoCloseable {
   private long complainedNanos = tickedNanos;
 
   private Replica replica;
+  private long retriedNanos = System.nanoTime() - RETRY_NANOS;
   private boolean outOfRoom;
   private boolean closed;
 
@@ -178,13 +180,17 @@ public final class Voter implements AutoCloseable {
     if (closed) {
       return Optional.empty();
     }
-    if (outOfRoom || replica.needsRestart()) {
+    Optional<String> failure = replica.failure();
+    if (outOfRoom || replica.needsRestart() || (failure.isPresent() && !folder.hasRoom())) {
       reopen(false);
-    } else if (replica.failure().isPresent()) {
-      if (folder.hasRoom()) {
-        stop(replica.failure().get());
-      } else {
+    } else if (failure.isPresent()) {
+      // The store may report a full disk only after room has been made, so it gets a second try.
+      if (System.nanoTime() - retriedNanos > RETRY_NANOS) {
+        LOG.warn("Voter {} starts again, as {}", config.name(), failure.get());
+        retriedNanos = System.nanoTime();
         reopen(false);
+      } else {
+        stop(failure.get());
       }
     }
     return working();

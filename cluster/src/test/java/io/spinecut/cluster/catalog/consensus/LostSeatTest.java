@@ -96,8 +96,9 @@ class LostSeatTest {
 
       Voters.await(
           "its retirement", () -> voters.status(victim).getState() == VoterStatus.State.JOINING);
-      assertThat(voters.status(voters.leader()).getVotersList())
-          .extracting(Peer::getAddress)
+      assertThat(voters.admin().statusOfSeats())
+          .extracting(status -> status.getPeer().getAddress())
+          .hasSize(ALL.length)
           .contains(voters.address(5))
           .doesNotContain(voters.address(victim));
       assertThat(voters.stops()).isEmpty();

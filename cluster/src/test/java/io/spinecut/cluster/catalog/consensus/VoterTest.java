@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,6 +84,27 @@ class VoterTest {
       voters.start(ALL);
 
       assertThat(ingest(voters.catalog(), "doc").getNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aVoterWhoseStoreFailsStartsAgainOnceAndThenStops() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Voter voter = voters.voter(0);
+      Replica failed = voter.replica();
+      failed
+          .applier()
+          .notifyLogFailed(new IOException("no space"), LogEntryProto.getDefaultInstance());
+      Voters.await("a restart", () -> !voter.replica().equals(failed));
+      voters.awaitAdmitted(0);
+      assertThat(voters.stops()).isEmpty();
+
+      voter
+          .replica()
+          .applier()
+          .notifyLogFailed(new IOException("bad sector"), LogEntryProto.getDefaultInstance());
+      Voters.await("its end", () -> !voters.stops().isEmpty());
+      assertThat(voters.stops()).singleElement().asString().contains("bad sector");
     }
   }
 
