@@ -23,6 +23,7 @@ public class ByteTable {
 
   private long[] keys = new long[16];
   private int[] starts = new int[17];
+  private int slotCount = FIRST_SLOTS;
   private int slotShift = Long.numberOfLeadingZeros(FIRST_SLOTS - 1);
   private int size;
   private long tagsSeen;
@@ -94,11 +95,7 @@ public class ByteTable {
   }
 
   final void clear() {
-    if (slots.length > 16 * size + FIRST_SLOTS) {
-      makeSlots(FIRST_SLOTS);
-    } else {
-      Arrays.fill(slots, 0);
-    }
+    makeSlots(slotCount > 16 * size + FIRST_SLOTS ? FIRST_SLOTS : slotCount);
     size = 0;
     content.clear();
   }
@@ -145,7 +142,7 @@ public class ByteTable {
 
   /** The slot that holds a string, or the free one where it belongs. */
   private int slotOf(long key, byte[] bytes, int start, int end) {
-    for (int slot = firstSlot(key); ; slot = (slot + 1) & (slots.length - 1)) {
+    for (int slot = firstSlot(key); ; slot = (slot + 1) & (slotCount - 1)) {
       int id = slots[slot] - 1;
       if (id < 0 || (keys[id] == key && (key >= 0 || sameBytes(id, bytes, start, end)))) {
         return slot;
@@ -165,7 +162,12 @@ public class ByteTable {
   }
 
   private void makeSlots(int count) {
-    slots = new int[count];
+    if (slots.length < count) {
+      slots = new int[count];
+    } else {
+      Arrays.fill(slots, 0, count, 0);
+    }
+    slotCount = count;
     slotShift = Long.numberOfLeadingZeros(count - 1L);
   }
 
@@ -180,18 +182,18 @@ public class ByteTable {
     slots[slot] = ++size;
     starts[size] = content.size();
     // A small table is kept nearly empty, since each collision is a mispredicted branch.
-    if (size * (size < 256 ? 16 : 3) > slots.length) {
+    if (size * (size < 256 ? 16 : 3) > slotCount) {
       grow();
     }
     return size - 1;
   }
 
   private void grow() {
-    makeSlots(2 * slots.length);
+    makeSlots(2 * slotCount);
     for (int id = 0; id < size; id++) {
       int slot = firstSlot(keys[id]);
       while (slots[slot] != 0) {
-        slot = (slot + 1) & (slots.length - 1);
+        slot = (slot + 1) & (slotCount - 1);
       }
       slots[slot] = id + 1;
     }

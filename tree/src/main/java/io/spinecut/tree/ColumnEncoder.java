@@ -123,12 +123,11 @@ final class ColumnEncoder {
       strings.write(dictionary.bytes(), 0, dictionary.totalBytes());
     } else {
       for (int slot = 0; slot < count; slot++) {
-        strings.writeVarint(isSpelled(slot) ? 0 : cells.spell(first + slot).length());
+        strings.writeVarint(isSpelled(slot) ? 0 : cells.length(first + slot));
       }
       for (int slot = 0; slot < count; slot++) {
         if (!isSpelled(slot)) {
-          Slice value = cells.spell(first + slot);
-          strings.write(value.bytes(), value.start(), value.end());
+          cells.write(first + slot, strings);
         }
       }
     }
@@ -162,7 +161,7 @@ final class ColumnEncoder {
         tally.include(unscaled[slot], scale);
       } else {
         tally.numbers++;
-        tally.include(Numeral.parse(cells.spell(first + slot)));
+        tally.include(cells.parse(first + slot));
       }
     }
   }
@@ -172,8 +171,7 @@ final class ColumnEncoder {
   }
 
   private Numeral.Form scan(int slot) {
-    Slice value = cells.spell(first + slot);
-    return numeral.scan(value.bytes(), value.start(), value.end());
+    return cells.scan(first + slot, numeral);
   }
 
   private boolean areIntegers() {
@@ -208,7 +206,7 @@ final class ColumnEncoder {
     lowestSpelling = 0;
     highestSpelling = 0;
     hasDictionary = startsWithText && buildDictionary();
-    if (hasDictionary && dictionaryHasNoNumber()) {
+    if (startsWithText && (hasDictionary ? dictionaryHasNoNumber() : slotsHaveNoNumber())) {
       Masks.clear(numeric, count);
       numbers = 0;
       return;
@@ -223,14 +221,27 @@ final class ColumnEncoder {
 
   private boolean dictionaryHasNoNumber() {
     for (int code = 0; code < dictionary.size(); code++) {
-      Numeral.Form form =
-          numeral.scan(dictionary.bytes(), dictionary.start(code), dictionary.end(code));
-      if (form == Numeral.Form.NARROW || form == Numeral.Form.WIDE) {
+      if (isNumber(
+          numeral.scan(dictionary.bytes(), dictionary.start(code), dictionary.end(code)))) {
         return false;
       }
-      hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
     }
     return true;
+  }
+
+  private boolean slotsHaveNoNumber() {
+    for (int slot = 0; slot < count; slot++) {
+      if (isNumber(scan(slot))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** It also notes any text that isn't blank. */
+  private boolean isNumber(Numeral.Form form) {
+    hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
+    return form == Numeral.Form.NARROW || form == Numeral.Form.WIDE;
   }
 
   /** Parses every value, and returns how many are plain numbers. */

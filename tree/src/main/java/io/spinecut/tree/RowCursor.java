@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * A quick way into a {@link TokenSink} for ordinary tokens: those with a name that the sink has
  * seen, which make it cut, spill or reload nothing. A tokenizer asks before each token, and gives
- * any other to the sink, after {@link #finish}. Both ways write the same bytes.
+ * any other to the sink, after {@link #finish}.
  *
  * <p>Arrays that are passed in must go on for eight bytes past any name or value.
  */
@@ -15,7 +15,7 @@ public final class RowCursor {
 
   public static final int ATTRIBUTE = Tags.ATTRIBUTE;
 
-  private static final int RECENT_BITS = 8;
+  private static final int RECENT_BITS = 10;
 
   private final Tiler tiler;
   private final Rows rows;

@@ -1,5 +1,8 @@
 package io.spinecut.tree;
 
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
 /** The cells of one tile, grouped by column and in row order within each. */
 final class SortedCells {
   long[] values = {};
@@ -11,7 +14,6 @@ final class SortedCells {
   byte[] text = {};
 
   private final byte[] inline = new byte[Bytes.SLACK];
-  private final Slice spelled = new Slice();
 
   /**
    * Takes over some cells.
@@ -40,16 +42,39 @@ final class SortedCells {
     }
   }
 
-  /** A value's bytes, until the next call. */
-  Slice spell(int cell) {
-    long value = values[cell];
-    int length = Cells.textBytes(value);
+  int length(int cell) {
+    int length = Cells.textBytes(values[cell]);
+    return length > 0 ? length : Bytes.keyLength(Cells.key(values[cell]));
+  }
+
+  void write(int cell, ByteWriter out) {
+    int length = Cells.textBytes(values[cell]);
     if (length > 0) {
-      return spelled.set(text, textStarts[cell], textStarts[cell] + length);
+      out.write(text, textStarts[cell], textStarts[cell] + length);
+    } else {
+      out.write(inline, 0, spellInline(cell));
     }
-    long key = Cells.key(value);
+  }
+
+  Numeral.Form scan(int cell, Numeral numeral) {
+    int length = Cells.textBytes(values[cell]);
+    int start = length > 0 ? textStarts[cell] : 0;
+    return numeral.scan(
+        length > 0 ? text : inline, start, start + (length > 0 ? length : spellInline(cell)));
+  }
+
+  /** The number that a value spells, or null. */
+  @Nullable BigDecimal parse(int cell) {
+    ByteWriter spelled = new ByteWriter();
+    write(cell, spelled);
+    return Numeral.parse(new Slice().set(spelled.array(), 0, spelled.size()));
+  }
+
+  /** Returns the length. */
+  private int spellInline(int cell) {
+    long key = Cells.key(values[cell]);
     Bytes.setLong(inline, 0, key);
-    return spelled.set(inline, 0, Bytes.keyLength(key));
+    return Bytes.keyLength(key);
   }
 
   private void scatter(long[] sourceValues, int[] owners, int firstCell, int count, int[] slots) {

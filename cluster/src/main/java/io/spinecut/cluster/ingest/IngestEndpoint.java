@@ -107,7 +107,7 @@ public final class IngestEndpoint implements BindableService {
               if (received != request.getPayloadBytes()) {
                 throw SpinecutException.unavailable("SHORT_SLICE", "part of a slice is missing");
               }
-              return worker.tokenize(request, buffer);
+              return worker.tokenize(request, buffer, this::release);
             });
       } finally {
         release();

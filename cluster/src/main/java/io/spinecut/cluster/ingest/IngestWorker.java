@@ -62,8 +62,12 @@ public final class IngestWorker {
     this.tiles = tiles;
   }
 
-  /** The buffer starts with the payload, and has room for the tokenizer's padding after it. */
-  public Product tokenize(TokenizeRequest request, byte[] buffer) {
+  /**
+   * The buffer starts with the payload, and has room for the tokenizer's padding after it.
+   *
+   * @param read told once the buffer is of no more use, which is before the draft is synced
+   */
+  public Product tokenize(TokenizeRequest request, byte[] buffer, Runnable read) {
     Prolog prolog = Prolog.fromBytes(request.getProlog().toByteArray());
     SourceSlice slice =
         SourceSlice.of(request.getContext().toByteArray(), buffer, request.getPayloadBytes());
@@ -71,7 +75,11 @@ public final class IngestWorker {
         request.getTarget(),
         FileName.Kind.DRAFT,
         slice.from().offset(),
-        out -> prolog.tokenize(slice, out, tiles).toBytes());
+        out -> {
+          byte[] report = prolog.tokenize(slice, out, tiles).toBytes();
+          read.run();
+          return report;
+        });
   }
 
   public void extract(ExtractRequest request, OutputStream out) {

@@ -82,7 +82,7 @@ final class AttributeReader {
     int close = XmlCharacters.plainValueEnd(in, open + 1, quote);
     boolean tokenized = hasDeclarations && isTokenized(declared, text(in, name, nameEnd));
     if (in[close] == quote && !tokenized) {
-      charge(close - name, close);
+      charge(nameEnd - name + close - (open + 1), close);
       add(in, name, nameEnd, in, open + 1, close);
       return close + 1;
     }

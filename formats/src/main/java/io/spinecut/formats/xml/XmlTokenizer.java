@@ -164,8 +164,8 @@ public final class XmlTokenizer extends Tokenizer {
       rows.row(label, stop - name);
       long seen = 0;
       int bytes = 0;
-      while (in[stop] == ' ' && rows.hasRoom()) {
-        name = stop + 1;
+      while (Bytes.isSpace(in[stop]) && rows.hasRoom()) {
+        name = in[stop + 1] > ' ' ? stop + 1 : Bytes.skipIndent(in, stop, /* lineFeeds= */ true);
         int equals = XmlCharacters.likelyNameEnd(in, name);
         int quote = in[equals + 1];
         label =
@@ -177,7 +177,7 @@ public final class XmlTokenizer extends Tokenizer {
             || in[equals] != '='
             || (quote != '"' && quote != '\'')
             || ((seen >>> label & 1) != 0 && rows.hasCell(label))) {
-          stop += in[name] == '/' ? 1 : 0;
+          stop = in[name] == '/' ? name : stop;
           break;
         }
         long word = Bytes.word(in, equals + 2);
@@ -185,7 +185,7 @@ public final class XmlTokenizer extends Tokenizer {
         if (length > 0 && (byte) (word >>> (8 * length)) == quote) {
           rows.integer(label, equals - name, word, length);
         } else {
-          length = XmlCharacters.plainValueEnd(in, equals + 2, quote) - (equals + 2);
+          length = XmlCharacters.unescapedValueEnd(in, equals + 2, quote) - (equals + 2);
           if (in[equals + 2 + length] != quote || !rows.takes(length)) {
             break;
           }
@@ -193,7 +193,7 @@ public final class XmlTokenizer extends Tokenizer {
         }
         seen |= 1L << label;
         stop = equals + length + 3;
-        bytes += stop - 1 - name;
+        bytes += stop - name - 3;
       }
       if (in[stop] == '/' && in[stop + 1] == '>') {
         at = stop + 2;

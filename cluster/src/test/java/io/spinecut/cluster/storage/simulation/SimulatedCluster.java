@@ -314,7 +314,7 @@ public final class SimulatedCluster implements AutoCloseable {
     public Product tokenize(TokenizeRequest request, List<ByteBuffer> payload) {
       ByteBuffer buffer = ByteBuffer.allocate(request.getPayloadBytes() + Bytes.PADDING);
       payload.forEach(page -> buffer.put(page.duplicate()));
-      return worker.tokenize(request, buffer.array());
+      return worker.tokenize(request, buffer.array(), () -> {});
     }
 
     @Override
