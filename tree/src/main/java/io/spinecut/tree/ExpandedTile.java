@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view of a stored tile with a row for every node. */
@@ -116,6 +117,11 @@ final class ExpandedTile implements Tile {
       into[row] = rank;
       rank += labels.kind(codes[row]).isNode() ? 1 : 0;
     }
+  }
+
+  @Override
+  public long rank(int row) {
+    return IntStream.range(0, row).filter(earlier -> labels.kind(codes[earlier]).isNode()).count();
   }
 
   @Override

@@ -4,6 +4,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A tile of a {@link ChunkFile}. Each section is read when it is first needed. */
@@ -110,29 +112,45 @@ final class StoredTile implements Tile {
 
   @Override
   public void ranks(long[] into) {
-    int mark = temporary.mark();
-    // First each row gets the number of nodes that it stands for: most stand for one.
     Arrays.fill(into, 0, rows(), 1);
-    long[] some = temporary.mask(rows());
-    select(NOT_NODES, some);
-    add(-1, some, into);
-    add(1, textOwners(temporary), into);
-    if (header.pooled() > 0) {
-      TileAttributes all = attributes();
-      for (int attribute = 0; attribute < all.count; attribute++) {
-        into[all.rows[attribute]]++;
-      }
-    } else {
-      for (int column = header.valueColumns(); column < header.columns(); column++) {
-        column(column).present(some);
-        add(1, some, into);
-      }
-    }
+    forEachCorrection((mask, amount) -> add(amount, mask, into), row -> into[row]++);
     long rank = 0;
     for (int row = 0, rows = rows(); row < rows; row++) {
       long nodes = into[row];
       into[row] = rank;
       rank += nodes;
+    }
+  }
+
+  @Override
+  public long rank(int row) {
+    long[] rank = {row};
+    forEachCorrection(
+        (mask, amount) -> {
+          Masks.trim(mask, row);
+          rank[0] += (long) amount * Masks.count(mask, row);
+        },
+        owner -> rank[0] += owner < row ? 1 : 0);
+    return rank[0];
+  }
+
+  /**
+   * Most rows stand for one node. This gives the masks of rows that stand for so many more, which
+   * may be changed, and single rows that stand for one more.
+   */
+  private void forEachCorrection(ObjIntConsumer<long[]> masks, IntConsumer singles) {
+    int mark = temporary.mark();
+    long[] some = temporary.mask(rows());
+    select(NOT_NODES, some);
+    masks.accept(some, -1);
+    masks.accept(textOwners(temporary), 1);
+    if (header.pooled() > 0) {
+      Arrays.stream(attributes().rows, 0, attributes().count).forEach(singles);
+    } else {
+      for (int column = header.valueColumns(); column < header.columns(); column++) {
+        column(column).present(some);
+        masks.accept(some, 1);
+      }
     }
     temporary.release(mark);
   }

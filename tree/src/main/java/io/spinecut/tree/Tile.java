@@ -50,6 +50,9 @@ public interface Tile {
    */
   void ranks(long[] into);
 
+  /** What {@link #ranks} gives for one row, at less cost. */
+  long rank(int row);
+
   /**
    * The same forest with a row for every node. An element's attributes are its first child rows, in
    * the order written, and no element has an own value. {@link #attribute} works as before.

@@ -41,6 +41,9 @@ final class TileChecks {
     depths = IntStream.range(0, rows).map(row -> 2 * row - opens[row]).toArray();
     ranks = new long[rows + 128];
     tile.ranks(ranks);
+    for (int row = rows - 1; row >= 0; row -= 1 + rows / 3) {
+      assertThat(tile.rank(row)).isEqualTo(ranks[row]);
+    }
   }
 
   static void checkAll(Ingested ingested, Random random) {

@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -24,18 +25,17 @@ public record Picks(
    *
    * @param sources if known without positions, the row that each valid row has picked, or else the
    *     complement of an index among the visitors
+   * @param own a row's own node, if that is what each row has picked
    */
   public record Provenance(
-      Supplier<Texts> texts, long[] visitors, @Nullable IntUnaryOperator sources) {
-    private static final IntUnaryOperator ITSELF = row -> row;
+      Supplier<Texts> texts,
+      long[] visitors,
+      @Nullable IntUnaryOperator sources,
+      @Nullable IntFunction<Picked> own) {
 
     /** Each row has picked itself. */
-    public Provenance(Supplier<Texts> texts) {
-      this(texts, new long[0], ITSELF);
-    }
-
-    public boolean isOwn() {
-      return ITSELF.equals(sources);
+    public Provenance(Supplier<Texts> texts, IntFunction<Picked> own) {
+      this(texts, new long[0], row -> row, own);
     }
 
     /** The index among the visitors of the node at a position, or -1. */
@@ -49,7 +49,7 @@ public record Picks(
 
     public Provenance with(LongStream more, @Nullable IntUnaryOperator picked) {
       return new Provenance(
-          texts, LongStream.concat(LongStream.of(visitors), more).toArray(), picked);
+          texts, LongStream.concat(LongStream.of(visitors), more).toArray(), picked, null);
     }
   }
 

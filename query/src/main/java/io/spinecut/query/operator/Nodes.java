@@ -105,6 +105,14 @@ public final class Nodes {
     return ((Narrow) frame.get(POSITION)).values()[row];
   }
 
+  /** The same for one of a tile's few rows of interest, without working out all the others. */
+  static long lonePosition(Frame frame, int row) {
+    Origin origin = frame.origin();
+    return origin.start()
+        + frame.tile().rank(row)
+        + (row > frame.tile().hole() ? origin.skipped() : 0);
+  }
+
   /** The row of the node at a position within the tile. */
   static int rowAt(Frame frame, long position) {
     return lastAtMost(((Narrow) frame.get(POSITION)).values(), frame.scratch().rows(), position);

@@ -6,6 +6,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Frame;
@@ -18,6 +19,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -54,6 +56,12 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     long[] valid = frame.scratch().and(picks.valid(), rows);
     if (frame.scratch().isEmpty(valid)) {
       return Optional.empty();
+    }
+    IntFunction<Picked> own = picks.provenance() == null ? null : picks.provenance().own();
+    if (own != null) {
+      Scratch scratch = frame.scratch();
+      return Optional.of(
+          copy(own.apply(sign < 0 ? scratch.next(valid, 0) : Bits.last(valid, scratch.rows()))));
     }
     return NumberTotals.extreme(picks.positions().get().where(valid), sign)
         .map(position -> picks.lookup().apply(position.longValue()))
@@ -94,7 +102,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     Picks.Provenance provenance = picks.provenance();
     LongStream visitors =
         Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position);
-    if (provenance == null || !provenance.isOwn()) {
+    if (provenance == null || provenance.own() == null) {
       return new Picks(
           positions.get().valid(),
           positions,

@@ -11,7 +11,6 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Slice;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /**
  * Carries one node's string and number to other rows: start with {@link #candidates}, move them
@@ -34,19 +33,18 @@ public final class Picking {
             new Picks(
                 frame.get(mask),
                 () -> frame.get(Nodes.POSITION),
-                lookup(frame, text, number),
-                new Picks.Provenance(() -> frame.get(text))));
+                position -> picked(frame, Nodes.rowAt(frame, position), position, text, number),
+                new Picks.Provenance(
+                    () -> frame.get(text),
+                    row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number))));
   }
 
-  private static LongFunction<Picked> lookup(
-      Frame frame, Operator<Texts> text, Operator<Numbers> number) {
-    return position -> {
-      int row = Nodes.rowAt(frame, position);
-      Slice slice = new Slice();
-      frame.get(text).read(row, slice);
-      Numbers numbers = frame.get(number);
-      return new Picked(position, slice, Bits.get(numbers.valid(), row) ? numbers.get(row) : null);
-    };
+  private static Picked picked(
+      Frame frame, int row, long position, Operator<Texts> text, Operator<Numbers> number) {
+    Slice slice = new Slice();
+    frame.get(text).read(row, slice);
+    Numbers numbers = frame.get(number);
+    return new Picked(position, slice, Bits.get(numbers.valid(), row) ? numbers.get(row) : null);
   }
 
   /** The picks of the rows within the mask. */

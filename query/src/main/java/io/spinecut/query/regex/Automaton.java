@@ -60,7 +60,9 @@ final class Automaton {
 
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof State state && Arrays.equals(threads, state.threads);
+      return other instanceof State state
+          && hash == state.hash
+          && Arrays.equals(threads, state.threads);
     }
 
     @Override
@@ -85,6 +87,7 @@ final class Automaton {
   private final int[] stack;
   private final int[] found;
   private int visit;
+  private int stoppedAt;
 
   Automaton(Program program, Alphabet alphabet, Goal goal) {
     this.program = program;
@@ -136,10 +139,11 @@ final class Automaton {
     return follow(state, alphabet.symbol(character));
   }
 
-  /** The state after some bytes, or the first settled one on the way. */
+  /** The state after some bytes, or the first on the way that has matched or is settled. */
   State run(State from, byte[] bytes, int start, int end) {
     State state = from;
-    for (int at = start; at < end && !state.settled; ) {
+    int at = start;
+    for (boolean stop = state.settled; at < end && !stop; stop = state.settled || state.matched) {
       int[] steps = table;
       int offset = offset(cached(state));
       for (int last = offset < steps.length ? end : at; at < last; at++) {
@@ -155,7 +159,13 @@ final class Automaton {
         at += Utf8.width(bytes[at]);
       }
     }
+    stoppedAt = at;
     return state;
+  }
+
+  /** The offset after the last character that {@link #run} took. */
+  int stoppedAt() {
+    return stoppedAt;
   }
 
   private static int offset(State state) {
@@ -164,7 +174,7 @@ final class Automaton {
 
   private State stepAndRemember(State state, int character) {
     State next = step(state, character);
-    if (character < ASCII && !next.settled && state.number >= 0) {
+    if (character < ASCII && !next.settled && !next.matched && state.number >= 0) {
       int needed = Math.max(offset(state), offset(next)) + ASCII;
       if (needed > table.length) {
         Heap.expect(2L * Integer.BYTES * needed);

@@ -20,6 +20,9 @@ public final class Regex implements WordTest {
   final List<Pattern> sets;
   final Program forward;
 
+  /** The length of the one word, if the pattern is nothing else, and otherwise 0. */
+  final int literalBytes;
+
   /**
    * The pattern has no flags inside it but {@code (?s:.)}, and no escapes for places in the text.
    */
@@ -30,10 +33,14 @@ public final class Regex implements WordTest {
     sets = reader.sets();
     forward = new Program(term, (pattern.flags() & Pattern.MULTILINE) != 0, false);
     boolean anyCase = (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0;
-    words =
-        RequiredWords.of(term, anyCase).stream()
-            .map(word -> new Needle(Slice.of(word), anyCase))
-            .toList();
+    List<String> required = RequiredWords.of(term, anyCase);
+    words = required.stream().map(word -> new Needle(Slice.of(word), anyCase)).toList();
+    String word = required.size() == 1 && !anyCase ? required.getFirst() : "";
+    boolean isWord =
+        term instanceof Term.Sequence(List<Term> terms)
+            && terms.stream().allMatch(Term.One.class::isInstance)
+            && terms.size() == word.codePointCount(0, word.length());
+    literalBytes = isWord ? Slice.of(word).length() : 0;
   }
 
   public Pattern pattern() {

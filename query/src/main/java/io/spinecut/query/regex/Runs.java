@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * each state that it meets, however many elements hold it.
  */
 public final class Runs {
+  /** So few runs are compared with each other, and not hashed. */
+  private static final int FEW = 6;
+
   private final Automaton automaton;
 
   private final List<Run> live = new ArrayList<>();
@@ -98,7 +101,8 @@ public final class Runs {
       Run run = live.get(at);
       run.state = run.open > 0 ? step.apply(run.state) : run.state;
       if (run.open > 0 && !run.state.settled) {
-        Run same = live.size() == 1 ? null : byState.putIfAbsent(run.state, run);
+        Run same =
+            live.size() <= FEW ? among(kept, run.state) : byState.putIfAbsent(run.state, run);
         if (same == null) {
           live.set(kept++, run);
         } else {
@@ -110,7 +114,19 @@ public final class Runs {
     while (live.size() > kept) {
       live.removeLast();
     }
-    live.forEach(run -> byState.remove(run.state));
+    for (int at = 0; at < kept && !byState.isEmpty(); at++) {
+      byState.remove(live.get(at).state);
+    }
+  }
+
+  /** The one of the first live runs that is in a state, if any is. */
+  private @Nullable Run among(int count, State state) {
+    for (int at = 0; at < count; at++) {
+      if (live.get(at).state.equals(state)) {
+        return live.get(at);
+      }
+    }
+    return null;
   }
 
   private static Run leader(Run run) {

@@ -66,6 +66,11 @@ public final class Searcher {
       }
       return matchStart < text.end();
     }
+    if (regex.literalBytes > 0) {
+      matchStart = regex.words().getFirst().find(text.bytes(), from, text.end());
+      matchEnd = matchStart + regex.literalBytes;
+      return matchStart >= 0;
+    }
     matchEnd = from == text.start() && !regex.mayMatch(text) ? -1 : findEnd(text, from);
     if (matchEnd >= 0) {
       matchStart = findStart(text, from);
@@ -132,9 +137,10 @@ public final class Searcher {
     State state = toEnd.start(from == text.start() ? -1 : bytes[from - 1] & 0xff);
     int end = -1;
     int at = from;
-    for (; at < text.end() && !state.settled; at += Utf8.width(bytes[at])) {
-      state = toEnd.step(state, Utf8.characterAt(bytes, at));
-      end = state.matched ? at : end;
+    while (at < text.end() && !state.settled) {
+      state = toEnd.run(state, bytes, at, text.end());
+      at = toEnd.stoppedAt();
+      end = state.matched ? Utf8.startBefore(bytes, at) : end;
     }
     return !state.settled && toEnd.accepts(state) ? at : end;
   }

@@ -91,6 +91,11 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
   }
 
   @Override
+  public long rank(int row) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void ranks(long[] into) {
     throw new UnsupportedOperationException();
   }
