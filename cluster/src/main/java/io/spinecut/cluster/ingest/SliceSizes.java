@@ -16,6 +16,12 @@ record SliceSizes(long sizeHint, long wanted, int most) {
   private static final int SMALLEST = 1 << 20;
   private static final int USUAL_LARGEST = 16 << 20;
 
+  /**
+   * A query waits for the coordinator's time on every chunk, and for a worker's on the last. So a
+   * chunk has at least the square root of the document's size times this, however many workers.
+   */
+  private static final double BALANCING_BYTES = 4 << 10;
+
   /** Past this many chunks, slices grow beyond the usual largest. */
   private static final int MANY_CHUNKS = 16_384;
 
@@ -28,7 +34,9 @@ record SliceSizes(long sizeHint, long wanted, int most) {
   /** The size of the slice that starts here. */
   int at(long offset) {
     long size = offset < sizeHint ? sizeHint : Math.max(sizeHint, 2 * Long.highestOneBit(offset));
-    long even = Math.clamp(Math.ceilDiv(size, wanted), SMALLEST, USUAL_LARGEST);
+    long worthATask = (long) Math.sqrt(size * BALANCING_BYTES);
+    long even =
+        Math.clamp(Math.max(Math.ceilDiv(size, wanted), worthATask), SMALLEST, USUAL_LARGEST);
     return (int) Math.min(most, Math.max(even, size / MANY_CHUNKS));
   }
 
