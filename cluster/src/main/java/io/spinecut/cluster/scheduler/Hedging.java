@@ -12,6 +12,11 @@ final class Hedging {
 
   private static final int LEAST_SAMPLE = 3;
 
+  /**
+   * A sound worker must be this much later still: helping it sooner was measured to gain nothing.
+   */
+  private static final double BEHIND_FACTOR = 1.5;
+
   private final HedgePolicy policy;
   private final HedgeBudget budget;
 
@@ -48,26 +53,20 @@ final class Hedging {
   }
 
   private Lateness judgePace(Call call, long now) {
-    if (isSick(call, now)) {
-      return Lateness.SLOW;
-    }
-    long least = Math.max(policy.slowMargin().toNanos(), (now - call.sentNanos) / 10);
-    return call.run.completedFirstCalls > 0 && nanosToDo(call, call.awaitedCost, now) > least
-        ? Lateness.BEHIND
-        : Lateness.ON_TIME;
-  }
-
-  private boolean isSick(Call call, long now) {
     boolean stalled = call.stalledNanos > policy.stalled().toNanos();
     SuperstepRun.Median median = call.run.median;
     if (median == null) {
-      return stalled;
+      return stalled ? Lateness.SLOW : Lateness.ON_TIME;
     }
     double projected = now - call.sentNanos + nanosToDo(call, call.awaitedCost, now);
-    return projected > policy.slowFactor() * median.callNanos() + policy.slowMargin().toNanos()
-        && (stalled
-            || call.share.measuredTasks >= LEAST_SAMPLE
-                && call.share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost());
+    double late = policy.slowFactor() * median.callNanos() + policy.slowMargin().toNanos();
+    boolean sick =
+        call.share.measuredTasks >= LEAST_SAMPLE
+            && call.share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost();
+    if (stalled || sick) {
+      return projected > late ? Lateness.SLOW : Lateness.ON_TIME;
+    }
+    return projected > BEHIND_FACTOR * late ? Lateness.BEHIND : Lateness.ON_TIME;
   }
 
   /** How long the call will take over this much more. One that is overdue may be as long again. */
