@@ -1,5 +1,6 @@
 package io.spinecut.query.fold;
 
+import java.util.stream.IntStream;
 import java.util.List;
 
 /** The loop of a linear fold over some rows of a forest, in reverse preorder. */
@@ -9,13 +10,27 @@ interface FoldKernel {
    */
   long MINUS_INFINITY = -(1L << 61);
 
+  static long zero(Matrices matrices) {
+    return matrices.semiring() == Semiring.MAX_PLUS ? MINUS_INFINITY : 0;
+  }
+
+  /** Whether a total is an ordinary sum of its terms, and not their maximum. */
+  static boolean adds(Matrices matrices, int total) {
+    return matrices.semiring() != Semiring.MAX_PLUS || matrices.products().get(total);
+  }
+
+  static boolean isMinusInfinity(long value) {
+    return value < MINUS_INFINITY / 2;
+  }
+
   /**
    * All that decides a kernel's code. Names and values don't, so queries share kernels.
    *
    * @param kinds for each kind of row and each cell of its matrix, {@link #ZERO}, {@link #ONE}, or
    *     the first cell that has the same column
+   * @param hasGaps whether a column may be zero on some of the rows that read it
    */
-  record Form(Matrices matrices, List<List<Integer>> kinds) {
+  record Form(Matrices matrices, List<List<Integer>> kinds, boolean hasGaps) {
     /** A cell that is the semiring's zero on every row of a kind. */
     static final int ZERO = -1;
 
@@ -27,12 +42,19 @@ interface FoldKernel {
     }
 
     long zero() {
-      return isMaxPlus() ? MINUS_INFINITY : 0;
+      return FoldKernel.zero(matrices);
     }
 
-    /** Whether a total is an ordinary sum of its terms, and not their maximum. */
+    
     boolean adds(int total) {
-      return !isMaxPlus() || matrices.products().get(total);
+      return FoldKernel.adds(matrices, total);
+    }
+
+    /** Whether a spine's constant column stays zero, so that it needn't be carried. */
+    boolean isHomogeneous() {
+      return IntStream.range(0, matrices.totals())
+          .allMatch(total -> matrices.products().get(total)
+              && kinds.stream().allMatch(kind -> kind.get(total * matrices.width()) == ZERO));
     }
 
     long identity(int total) {

@@ -41,7 +41,8 @@ final class FoldKernels {
 
   private final FoldKernel.Form form;
   private final int spineColumns;
-  private final boolean summarizing;
+  private final int firstColumn;
+ private final boolean summarizing;
   private final CodeBuilder code;
   private final int totals;
   private final int width;
@@ -64,7 +65,8 @@ final class FoldKernels {
   private FoldKernels(Key key, CodeBuilder code) {
     this.form = key.form;
     this.spineColumns = key.spineColumns;
-    this.summarizing = spineColumns > 0;
+    this.firstColumn = form.isHomogeneous() ? 1 : 0;
+ this.summarizing = spineColumns > 0;
     this.code = code;
     this.totals = form.matrices().totals();
     this.width = totals + 1;
@@ -191,7 +193,7 @@ final class FoldKernels {
 
   /** Column by column: puts the row's other children beside the spine, then the row on top. */
   private void climbSpine() {
-    for (int column = 0; column < spineColumns; column++) {
+    for (int column = firstColumn; column < spineColumns; column++) {
       for (int total = 0; total < totals; total++) {
         code.lload(spine[total * width + column]);
         if (column == 0 || form.matrices().products().get(total)) {
@@ -201,14 +203,14 @@ final class FoldKernels {
         code.lstore(lane[total]);
       }
       for (int total = 0; total < totals; total++) {
-        term(total, lane, column == 0, form.isMaxPlus());
+        term(total, lane, column == 0, form.isMaxPlus() && form.hasGaps());
         code.lstore(spine[total * width + column]);
       }
     }
   }
 
   /**
-   * Pushes a term. On the spine it is clamped to keep minus infinity from running away; elsewhere a
+   * Pushes a term. On the spine it is clamped if minus infinity can be added to itself; elsewhere a
    * sum's terms are finite, and a maximum starts from minus infinity anyway.
    */
   private void term(int total, int[] operands, boolean withConstant, boolean clamped) {
@@ -268,7 +270,7 @@ final class FoldKernels {
 
   private void forEachSpineCell(IntConsumer action) {
     for (int cell = 0; cell < spine.length; cell++) {
-      if (cell % width < spineColumns) {
+      if (cell % width >= firstColumn && cell % width < spineColumns) {
         action.accept(cell);
       }
     }

@@ -19,7 +19,8 @@ final class FoldRows {
   /** With no more totals than this, one kind is quicker than a branch that may be mispredicted. */
   private static final int FEW_TOTALS = 2;
 
-  private final Scratch scratch;
+  private final Matrices matrices;
+ private final Scratch scratch;
   private final Selection selection;
   private final FoldKernel.Form form;
   private final long[][] cells;
@@ -29,7 +30,7 @@ final class FoldRows {
   FoldRows(Matrices matrices, Shape shape, List<Narrow> columns) {
     scratch = shape.scratch();
     List<List<Integer>> sources = new ArrayList<>();
-    form = new FoldKernel.Form(matrices, sources);
+    this.matrices = matrices;
     selection = scratch.atLeast(shape.needed(Axis.PARENT, contributing(columns)));
     long[] real = scratch.and(selection.mask(), shape.real());
     List<long[]> masks = matrices.totals() > FEW_TOTALS ? split(real, columns) : List.of(real);
@@ -37,16 +38,19 @@ final class FoldRows {
     for (long[] mask : masks) {
       sources.add(columns.stream().map(column -> source(column, columns, mask)).toList());
     }
-    for (int cell = 0; cell < cells.length; cell++) {
+    boolean hasGaps = false;
+ for (int cell = 0; cell < cells.length; cell++) {
       long[] readers = scratch.none();
       for (int kind = 0; kind < masks.size(); kind++) {
         readers = sources.get(kind).contains(cell) ? scratch.or(readers, masks.get(kind)) : readers;
       }
       if (!scratch.isEmpty(readers)) {
-        cells[cell] = columns.get(cell).filled(selection, form.zero(), readers);
+        cells[cell] = columns.get(cell).filled(selection, FoldKernel.zero(matrices), readers);
+ hasGaps |= !scratch.isWithin(readers, columns.get(cell).valid());
       }
     }
-    kinds = masks.stream().limit(masks.size() - 1L).map(selection::pack).toArray(long[][]::new);
+    form = new FoldKernel.Form(matrices, sources, hasGaps);
+ kinds = masks.stream().limit(masks.size() - 1L).map(selection::pack).toArray(long[][]::new);
   }
 
   Selection selection() {
@@ -66,11 +70,11 @@ final class FoldRows {
   }
 
   private long[] contributing(List<Narrow> columns) {
-    int width = form.matrices().width();
+    int width = matrices.width();
     long[] rows = scratch.none();
     for (int cell = 0; cell < columns.size(); cell++) {
       Narrow column = columns.get(cell);
-      boolean addsConstant = cell % width == 0 && form.adds(cell / width);
+      boolean addsConstant = cell % width == 0 && FoldKernel.adds(matrices, cell / width);
       rows = scratch.or(rows, addsConstant ? column.nonZero() : column.valid());
     }
     return rows;
@@ -98,7 +102,7 @@ final class FoldRows {
     }
     boolean isOne =
         column.isConstant()
-            && column.constantValue() == form.matrices().semiring().one().longValue()
+            && column.constantValue() == matrices.semiring().one().longValue()
             && scratch.isWithin(rows, column.valid());
     return isOne ? FoldKernel.Form.ONE : columns.indexOf(column);
   }

@@ -18,8 +18,8 @@ final class NarrowFold {
   /** Every finite value stays below the limit over this, which keeps it clear of the zero. */
   private static final long HEADROOM = 32;
 
-  /** How many rows to climb with every column before looking whether they have run parallel. */
-  private static final int STRETCH = 256;
+  /** How many rows to climb with every column before looking for some to merge. */
+  private static final int STRETCH = 64;
 
   private static final long[][] NO_TOTALS = {};
 
@@ -87,7 +87,7 @@ final class NarrowFold {
       BigDecimal given = inside.cells()[total * matrices.width()];
       inHole[total] =
           given == null
-              ? new FoldKernel.Form(matrices, List.of()).zero()
+              ? FoldKernel.zero(matrices)
               : Narrow.unscale(given, scale);
       if (given != null) {
         if (inHole[total] == Narrow.TOO_LARGE
@@ -147,68 +147,19 @@ final class NarrowFold {
             spine);
   }
 
-  /**
-   * Folds the rows before the hole. A product of max-plus matrices soon has rank one, so that its
-   * columns differ by constants; from there on one of them, and the constant column, stand for all.
-   */
+  /** Folds the rows before the hole, carrying ever fewer columns. */
   private void climb(long[] spine) {
-    int width = matrices.width();
+    SpineColumns columns = new SpineColumns(form, spine);
     int depth = forest.depths()[forest.hole()];
-    int to = forest.hole();
-    long[] offsets = null;
-    for (int stretch = STRETCH; to > 0 && offsets == null; to -= stretch, stretch *= 2) {
-      depth = run(width, Math.max(to - stretch, 0), to, depth, NO_TOTALS, spine);
-      offsets = form.isMaxPlus() ? mergeParallelColumns(spine) : null;
+    for (int to = forest.hole(), stretch = STRETCH; to > 0; to -= stretch, stretch *= 2) {
+      depth = run(columns.carried(), Math.max(to - stretch, 0), to, depth, NO_TOTALS, spine);
+      columns.merge();
     }
-    if (offsets != null) {
-      run(2, 0, to, depth, NO_TOTALS, spine);
-      for (int cell = 0; cell < spine.length; cell += width) {
-        long shared = spine[cell + 1];
-        for (int column = 1; column < width; column++) {
-          spine[cell + column] = Math.max(shared + offsets[column], FoldKernel.MINUS_INFINITY);
-        }
-      }
-    }
-  }
-
-  /**
-   * If every column but the constant one is zero or a multiple of one of them, moves that to column
-   * 1 and returns the multipliers. Otherwise returns null.
-   */
-  private long @Nullable [] mergeParallelColumns(long[] spine) {
-    int width = matrices.width();
-    long[] offsets = new long[width];
-    Arrays.fill(offsets, FoldKernel.MINUS_INFINITY);
-    int pivot = 0;
-    while (pivot < spine.length && (pivot % width == 0 || isZero(spine[pivot]))) {
-      pivot++;
-    }
-    if (pivot == spine.length) {
-      return offsets;
-    }
-    int chosen = pivot % width;
-    for (int column = 1; column < width; column++) {
-      long head = spine[pivot - chosen + column];
-      offsets[column] = isZero(head) ? FoldKernel.MINUS_INFINITY : head - spine[pivot];
-      for (int cell = 0; cell < spine.length; cell += width) {
-        long expected = spine[cell + chosen] + offsets[column];
-        if (isZero(expected) ? !isZero(spine[cell + column]) : expected != spine[cell + column]) {
-          return null;
-        }
-      }
-    }
-    for (int cell = 0; cell < spine.length; cell += width) {
-      spine[cell + 1] = spine[cell + chosen];
-    }
-    return offsets;
-  }
-
-  private static boolean isZero(long unscaled) {
-    return unscaled < FoldKernel.MINUS_INFINITY / 2;
+    columns.restore();
   }
 
   private static @Nullable BigDecimal decode(long unscaled, int scale) {
-    return isZero(unscaled) ? null : BigDecimal.valueOf(unscaled, scale);
+    return FoldKernel.isMinusInfinity(unscaled) ? null : BigDecimal.valueOf(unscaled, scale);
   }
 
   List<Numbers> apply() {

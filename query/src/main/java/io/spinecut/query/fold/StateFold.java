@@ -1,5 +1,9 @@
 package io.spinecut.query.fold;
 
+import java.util.ArrayList;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Forest;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
@@ -20,7 +24,15 @@ import java.util.stream.IntStream;
  * state. A summary is such a function too, as a table of four bits for each state packed into a
  * long. A forest without a hole has the same entry for every state.
  */
-public final class StateFold extends Homomorphism<Long, byte[]> {
+public final class StateFold extends Homomorphism<Long, StateFold.States> {
+  /** Each selected row's state. The other rows are leaves, and so in state 0. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record States(Selection rows, byte[] states) {
+    long[] having(int total, Scratch scratch) {
+      return rows.unpack(Lanes.havingBit(states, total, scratch.mask(), rows.count()));
+    }
+  }
+
   public static final int MAX_TOTALS = 4;
 
   private static final long IDENTITY = 0xFEDCBA9876543210L;
@@ -49,9 +61,7 @@ public final class StateFold extends Homomorphism<Long, byte[]> {
                 "automaton total",
                 List.of(total),
                 List.of(fold),
-                frame ->
-                    Lanes.havingBit(
-                        frame.get(fold), total, frame.scratch().mask(), frame.scratch().rows())))
+                frame -> frame.get(fold).having(total, frame.scratch())))
         .toList();
   }
 
@@ -59,83 +69,143 @@ public final class StateFold extends Homomorphism<Long, byte[]> {
     return (int) (table >>> 4 * state) & 15;
   }
 
-  /** Each row's own table. The hole's gives the same terms in every state. */
-  private long[] tables(Frame frame, long holeTable) {
-    Scratch scratch = frame.scratch();
-    long[] tables = scratch.longs();
-    Arrays.fill(tables, 0, scratch.rows(), 0);
-    for (int at = 0; at < terms.size(); at++) {
-      long[] rows = frame.get(terms.get(at));
-      if (!scratch.isEmpty(rows)) {
-        Lanes.orWhere(rows, 1L << 4 * (at / totals) + at % totals, tables, scratch.rows());
+  /** The rows that have a term, and the cells of their tables that it sets. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Term(long[] rows, long cells) {}
+
+  /** One pass over a tile, in reverse preorder. */
+  private final class Run {
+    final Selection rows;
+    final Forest forest;
+    final long[] tables;
+    final int[] stack;
+    final byte[] found;
+
+    /** The hole gives the same terms in every state. */
+    Run(Frame frame, long holeTable) {
+      Scratch scratch = frame.scratch();
+      Shape shape = frame.shape();
+      List<Term> distinct = distinctTerms(frame);
+      long[] giving = scratch.none();
+      for (Term term : distinct) {
+        // A leaf is in state 0.
+        giving = lookUp(term.cells, 0) == 0 ? giving : scratch.or(giving, term.rows);
+      }
+      rows = scratch.atLeast(shape.needed(Axis.PARENT, giving));
+      forest = shape.forest(rows);
+      tables = scratch.longs();
+      Arrays.fill(tables, 0, rows.count(), 0);
+      for (Term term : distinct) {
+        Lanes.orWhere(rows.pack(term.rows), term.cells, tables, rows.count());
+      }
+      if (forest.hole() >= 0) {
+        tables[forest.hole()] = holeTable;
+      }
+      stack = scratch.ints();
+      Arrays.fill(stack, 0, forest.height() + 2, 0);
+      found = scratch.bytes();
+    }
+
+    /** Folds the rows from {@code to - 1} down to {@code from}, noting their states. */
+    void fold(int from, int to) {
+      char[] depths = forest.depths();
+      for (int row = to - 1; row >= from; row--) {
+        int depth = depths[row];
+        int state = stack[depth + 1];
+        stack[depth + 1] = 0;
+        stack[depth] |= lookUp(tables[row], state);
+        found[row] = (byte) state;
       }
     }
-    if (frame.shape().hole() >= 0) {
-      tables[frame.shape().hole()] = holeTable;
+
+    /** Folds the rows before the hole, and returns the spine's table. */
+    long climb() {
+      char[] depths = forest.depths();
+      long spine = hole();
+      int level = depths[forest.hole()];
+      int row = forest.hole() - 1;
+      // A table soon has only two different entries, and then it is enough to follow those.
+      for (; row >= 0 && Integer.bitCount(entries(spine)) > 2; row--) {
+        if (depths[row] < level) {
+          spine = compose(tables[row], spine | everywhere(stack[level]));
+          stack[level--] = 0;
+        } else {
+          fold(row, row + 1);
+        }
+      }
+      if (row < 0) {
+        return spine;
+      }
+      int low = Integer.numberOfTrailingZeros(entries(spine));
+      int high = 31 - Integer.numberOfLeadingZeros(entries(spine));
+      return compose(follow(low, high, row, level), spine);
     }
-    return tables;
+
+    /** Climbs on from two states, and returns a table with the entries for those. */
+    private long follow(int low, int high, int last, int top) {
+      char[] depths = forest.depths();
+      int first = low;
+      int second = high;
+      int level = top;
+      for (int row = last; row >= 0; row--) {
+        int depth = depths[row];
+        int state = stack[depth + 1];
+        stack[depth + 1] = 0;
+        if (depth < level) {
+          level = depth;
+          first = lookUp(tables[row], first | state);
+          second = lookUp(tables[row], second | state);
+        } else {
+          stack[depth] |= lookUp(tables[row], state);
+        }
+      }
+      return (long) first << 4 * low | (long) second << 4 * high;
+    }
   }
 
-  /** Folds rows in reverse, noting their states, down to the first that is above {@code limit}. */
-  private static int fold(
-      char[] depths, long[] tables, int[] stack, byte[] found, int last, int limit) {
-    int row = last;
-    for (; row >= 0 && depths[row] >= limit; row--) {
-      int depth = depths[row];
-      int state = stack[depth + 1];
-      stack[depth + 1] = 0;
-      stack[depth] |= lookUp(tables[row], state);
-      found[row] = (byte) state;
+  /** Most terms have the same rows in many states. */
+  private List<Term> distinctTerms(Frame frame) {
+    Scratch scratch = frame.scratch();
+    List<Term> distinct = new ArrayList<>();
+    for (int at = 0; at < terms.size(); at++) {
+      long[] rows = frame.get(terms.get(at));
+      long cell = 1L << 4 * (at / totals) + at % totals;
+      int twin = 0;
+      while (twin < distinct.size() && !scratch.isSame(distinct.get(twin).rows, rows)) {
+        twin++;
+      }
+      if (twin < distinct.size()) {
+        distinct.set(twin, new Term(rows, distinct.get(twin).cells | cell));
+      } else if (!scratch.isEmpty(rows)) {
+        distinct.add(new Term(rows, cell));
+      }
     }
-    return row;
-  }
-
-  private static int[] stack(Shape shape) {
-    int[] stack = shape.scratch().ints();
-    Arrays.fill(stack, 0, shape.height() + 2, 0);
-    return stack;
+    return distinct;
   }
 
   @Override
-  public byte[] evaluate(Frame frame) {
-    Shape shape = frame.shape();
-    long[] tables = tables(frame, frame.boundary(this).inside());
-    byte[] found = frame.scratch().bytes();
-    fold(shape.depths(), tables, stack(shape), found, shape.rows() - 1, 0);
-    return found;
+  public States evaluate(Frame frame) {
+    Run run = new Run(frame, frame.boundary(this).inside());
+    run.fold(0, run.forest.rows());
+    return new States(run.rows, run.found);
   }
 
   @Override
   public Long summarize(Frame frame) {
-    Shape shape = frame.shape();
-    char[] depths = shape.depths();
-    int hole = shape.hole();
-    long[] tables = tables(frame, 0);
-    int[] stack = stack(shape);
-    byte[] found = frame.scratch().bytes();
-    long spine = 0;
-    int row = shape.rows() - 1;
-    if (hole >= 0) {
-      for (; row > hole; row--) {
-        int depth = depths[row];
-        stack[depth] |= lookUp(tables[row], stack[depth + 1]);
-        stack[depth + 1] = 0;
-      }
-      spine = hole();
-      // Once the table is the same in every state, the hole no longer matters.
-      for (int level = depths[hole]; level > 0; level--) {
-        if (spine == everywhere(lookUp(spine, 0))) {
-          stack[level] |= lookUp(spine, 0);
-          spine = 0;
-          break;
-        }
-        row = fold(depths, tables, stack, found, row, level);
-        spine = compose(tables[row--], spine | everywhere(stack[level]));
-        stack[level] = 0;
-      }
+    Run run = new Run(frame, 0);
+    int hole = run.forest.hole();
+    run.fold(hole + 1, run.forest.rows());
+    long spine = hole < 0 ? 0 : run.climb();
+    return spine | everywhere(run.stack[0]);
+  }
+
+  /** The set of the states that occur in a table. */
+  private int entries(long table) {
+    int entries = 0;
+    for (int state = 0; state < states; state++) {
+      entries |= 1 << lookUp(table, state);
     }
-    fold(depths, tables, stack, found, row, 0);
-    return spine | everywhere(stack[0]);
+    return entries;
   }
 
   private long everywhere(int state) {
