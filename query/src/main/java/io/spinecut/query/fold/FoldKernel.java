@@ -1,7 +1,7 @@
 package io.spinecut.query.fold;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The loop of a linear fold over some rows of a forest, in reverse preorder. */
 interface FoldKernel {
@@ -45,7 +45,6 @@ interface FoldKernel {
       return FoldKernel.zero(matrices);
     }
 
-    
     boolean adds(int total) {
       return FoldKernel.adds(matrices, total);
     }
@@ -53,8 +52,9 @@ interface FoldKernel {
     /** Whether a spine's constant column stays zero, so that it needn't be carried. */
     boolean isHomogeneous() {
       return IntStream.range(0, matrices.totals())
-          .allMatch(total -> matrices.products().get(total)
-              && kinds.stream().allMatch(kind -> kind.get(total * matrices.width()) == ZERO));
+          .allMatch(total ->
+              matrices.products().get(total)
+                  && kinds.stream().allMatch(kind -> kind.get(total * matrices.width()) == ZERO));
     }
 
     long identity(int total) {

@@ -42,7 +42,7 @@ final class FoldKernels {
   private final FoldKernel.Form form;
   private final int spineColumns;
   private final int firstColumn;
- private final boolean summarizing;
+  private final boolean summarizing;
   private final CodeBuilder code;
   private final int totals;
   private final int width;
@@ -66,7 +66,7 @@ final class FoldKernels {
     this.form = key.form;
     this.spineColumns = key.spineColumns;
     this.firstColumn = form.isHomogeneous() ? 1 : 0;
- this.summarizing = spineColumns > 0;
+    this.summarizing = spineColumns > 0;
     this.code = code;
     this.totals = form.matrices().totals();
     this.width = totals + 1;

@@ -20,7 +20,7 @@ final class FoldRows {
   private static final int FEW_TOTALS = 2;
 
   private final Matrices matrices;
- private final Scratch scratch;
+  private final Scratch scratch;
   private final Selection selection;
   private final FoldKernel.Form form;
   private final long[][] cells;
@@ -39,18 +39,18 @@ final class FoldRows {
       sources.add(columns.stream().map(column -> source(column, columns, mask)).toList());
     }
     boolean hasGaps = false;
- for (int cell = 0; cell < cells.length; cell++) {
+    for (int cell = 0; cell < cells.length; cell++) {
       long[] readers = scratch.none();
       for (int kind = 0; kind < masks.size(); kind++) {
         readers = sources.get(kind).contains(cell) ? scratch.or(readers, masks.get(kind)) : readers;
       }
       if (!scratch.isEmpty(readers)) {
         cells[cell] = columns.get(cell).filled(selection, FoldKernel.zero(matrices), readers);
- hasGaps |= !scratch.isWithin(readers, columns.get(cell).valid());
+        hasGaps |= !scratch.isWithin(readers, columns.get(cell).valid());
       }
     }
     form = new FoldKernel.Form(matrices, sources, hasGaps);
- kinds = masks.stream().limit(masks.size() - 1L).map(selection::pack).toArray(long[][]::new);
+    kinds = masks.stream().limit(masks.size() - 1L).map(selection::pack).toArray(long[][]::new);
   }
 
   Selection selection() {

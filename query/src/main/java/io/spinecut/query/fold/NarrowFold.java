@@ -85,10 +85,7 @@ final class NarrowFold {
     long[] inHole = new long[matrices.totals()];
     for (int total = 0; total < inHole.length; total++) {
       BigDecimal given = inside.cells()[total * matrices.width()];
-      inHole[total] =
-          given == null
-              ? FoldKernel.zero(matrices)
-              : Narrow.unscale(given, scale);
+      inHole[total] = given == null ? FoldKernel.zero(matrices) : Narrow.unscale(given, scale);
       if (given != null) {
         if (inHole[total] == Narrow.TOO_LARGE
             || Math.abs(inHole[total]) >= Narrow.LIMIT / HEADROOM / inHole.length) {

@@ -57,7 +57,8 @@ final class SpineColumns {
     for (int row = 0; row < spine.length; row += width) {
       long[] cells = Arrays.copyOfRange(spine, row, row + width);
       for (int column = 1; column < width; column++) {
-        spine[row + column] = followed[column] == GONE ? form.zero() : cells[followed[column]] + offsets[column];
+        spine[row + column] =
+            followed[column] == GONE ? form.zero() : cells[followed[column]] + offsets[column];
       }
     }
   }

@@ -1,11 +1,10 @@
 package io.spinecut.query.fold;
 
-import java.util.ArrayList;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Forest;
-import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
@@ -14,6 +13,7 @@ import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
