@@ -24,7 +24,7 @@ for $p in //_[score] order by $p/by empty greatest return number($p/score) (: =>
 (for $p in //_[score] order by number($p/score) return $p)[position() <= 2]/score (: => score#22; score#32 :)
 (for $p in //_[score] order by number($p/score) return string($p/by))[1] (: => ann :)
 subsequence(for $p in //_[score] order by number($p/score) return number($p/score), 2, 2) (: => 0.5; 2 :)
-//_/(for $r in replies/_ order by $r/by return 1) (: => error NOT_LINEAR :)
+//_/(for $r in replies/_ order by $r/by return 1) (: => 1; 1 :)
 
 (: Groups :)
 distinct-values(//by) (: => ann; bob; cy :)
@@ -80,3 +80,6 @@ for $p in //_[by] group by $by := $p/by return [$by, string-join($p/score, '+')]
 for $p in //_[score] group by $s := $p/score return [$s, count(distinct-values($p//by)), min($p/by/string())] (: => -1, 1, ann; 0.5, 0, ; 2, 1, bob; 5, 3, ann :)
 for $p in //_[by] group by $by := $p/by let $top := max($p/score) return $p[score = $top]/number(score) (: => 5; 2; 5 :)
 for $p in //_[by] group by $by := $p/by return $p[score = max($p/score)] (: => error UNSUPPORTED :)
+for $p in //_[by] group by $by := $p/by return (for $q in $p order by number($q/score) return string($q/score))[1] (: => -1; 2; 5 :)
+for $p in //_[by] group by $by := $p/by return [$by, ($p/score)[last()]] (: => ann, -1; bob, 2; cy, 5 :)
+declare function local:f($n) { $n/score + max((0, $n/replies/_/local:f(.))) }; local:f(/json/posts/_[1]) (: => 7 :)

@@ -5,8 +5,11 @@ import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.operator.Logic;
+import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.query.walk.WalkTotal;
+import java.util.List;
 
 /** Totals objects, for what is neither a mask nor a number. */
 record Carried<V>(Combiner<V> combiner) implements Gather<Operator<Cells<V>>> {
@@ -37,15 +40,14 @@ record Carried<V>(Combiner<V> combiner) implements Gather<Operator<Cells<V>>> {
 
   @Override
   public Operator<Cells<V>> picked(Pick pick, Operator<Cells<V>> values) {
-    var outermost = new Carried<>(new Combiner.Outermost<>(combiner, pick.last()));
-    var candidates = Carrying.placed(Mask.of(Labels.NODES).operator(), values);
-    return Carrying.unplaced(pick.among().backward(outermost, candidates));
+    Ordering order = new Ordering(List.of(new Ordering.Direction(pick.last(), false)));
+    Field rank = Field.of(new Field.NumberCase(Logic.TRUE, Amounts.RANK.operator()));
+    return carried(new Link.Best(pick.among(), order, List.of(rank)), values);
   }
 
   @Override
-  public Operator<Cells<V>> walked(Link.Walk walk, Operator<Cells<V>> values) {
-    return new WalkTotal<>(
-        walk.walker(), walk.guards().stream().map(Mask::operator).toList(), combiner, values);
+  public Operator<Cells<V>> carried(Carrier carrier, Operator<Cells<V>> values) {
+    return carrier.carry(combiner, values);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Exprs;
 import io.spinecut.tree.NodeKind;
 import java.util.HashMap;
 import java.util.List;
@@ -120,6 +122,16 @@ record Context(
       throw new Refusal("UNKNOWN_VARIABLE", "no variable $" + name + " is bound here");
     }
     return adopt(binding.value(), binding.focus());
+  }
+
+  /** Whether an expression mentions a variable whose value depends on the row. */
+  boolean isUsedBy(Expr expr) {
+    return Exprs.contains(
+        expr,
+        inner ->
+            inner instanceof Expr.Variable(_, String name)
+                && variables.get(name) instanceof Binding binding
+                && !binding.value().isConstant());
   }
 
   Value contextItem() {

@@ -95,7 +95,7 @@ final class Counting {
               : isSideways(link) ? Spread.APART : Spread.ANY;
       case APART ->
           new Route(List.of(link)).staysInside()
-              ? (link instanceof Pick ? Spread.APART : Spread.ANY)
+              ? (Route.isFunctional(link) ? Spread.APART : Spread.ANY)
               : null;
       case CHAIN -> link.is(PARENT) ? Spread.CHAIN : isSideways(link) ? Spread.APART : null;
       case ANY -> null;

@@ -177,15 +177,13 @@ final class Cycle {
       return gathering.where(Mask.NONE, value);
     }
     Mask kept = Mask.ALL;
-    boolean last = true;
+    entered = route.moves().isEmpty() ? entered : entered.or(route.forward(Mask.ALL));
     for (Link link : route.links().reversed()) {
       if (link instanceof Link.Keep(Mask rows)) {
         kept = rows.and(kept);
       } else {
-        entered = last ? entered.or(kept) : entered;
         value = gathering.overChildren(kept, value);
         kept = Mask.ALL;
-        last = false;
       }
     }
     return kept.isAll() ? value : gathering.where(kept, value);

@@ -23,7 +23,7 @@ final class Flattening {
 
   /** The parts of a sequence in a context of one row: runs that follow one another. */
   static List<List<Flat>> runs(Context context, Value value, boolean backward) {
-    if (value instanceof Arranged(Value items, Arranged.Kind kind)
+    if (value instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
       return runs(context, items, !backward);
     }
@@ -60,9 +60,21 @@ final class Flattening {
       }
       case Table(Context rows, List<SortKey> keys, Value body) when single ->
           add(context.enter(rows), backward ? Tables.reversed(rows, keys) : keys, body, backward);
-      case Arranged(Value items, Arranged.Kind kind) when kind == Arranged.Kind.REVERSED ->
+      case Arranged(Value items, Arranged.Kind kind, _) when kind == Arranged.Kind.REVERSED ->
           add(context, order, items, !backward);
-      case Arranged _ -> throw Arranged.refuseDistinct();
+      case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
+          when kind == Arranged.Kind.SORTED && context.focus().leadsBack(each.over().route()) -> {
+        Context inner = context.enter(each.over());
+        List<SortKey> byRow =
+            SortKey.adopted(inner, SortKey.then(order, context.naturalOrder()), context.focus());
+        add(
+            inner,
+            SortKey.then(byRow, backward ? SortKey.reversed(keys) : keys),
+            each.body(),
+            backward);
+      }
+      case Arranged arranged when arranged.kind() == Arranged.Kind.DISTINCT ->
+          throw Arranged.refuseDistinct();
       case Words _ -> throw Words.refuse();
       case Items(List<Value> items, _)
           when items.stream().filter(item -> !isEmpty(item)).count() <= 1 ->
@@ -78,7 +90,7 @@ final class Flattening {
       }
       case Members members when !members.overlapping() ->
           addMembers(context, order, members, backward);
-      case Each _, Table _, Members _ ->
+      case Each _, Table _, Members _, Arranged _ ->
           throw Refusal.unsupported(
               "a table can't list a node once for each node that leads to it. Return one value, as in"
                   + " string($p/../@id), an array such as [$a, count($b)], or nodes below $p where"
@@ -114,7 +126,7 @@ final class Flattening {
       addEach(
           inner, turns ? SortKey.then(byGroup, SortKey.reversed(own)) : byGroup, each, backward);
     } else {
-      List<SortKey> own = groups.memberOrder();
+      List<SortKey> own = members.order();
       add(inner, SortKey.then(byGroup, backward ? SortKey.reversed(own) : own), body, backward);
     }
   }

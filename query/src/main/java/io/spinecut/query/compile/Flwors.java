@@ -2,6 +2,7 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Tables.Flat;
+import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates one FLWOR expression. {@code for}, {@code let} and {@code where} nest like a path's
@@ -27,6 +29,47 @@ final class Flwors {
   }
 
   Value translate(Context outer, Expr.Flwor flwor) {
+    Value own = outer.focus().isSingle() ? null : sortOwn(outer, flwor.clauses(), flwor.result());
+    return own == null ? overDocument(outer, flwor) : own;
+  }
+
+  /**
+   * Null unless the clauses sort a sequence that depends on the row in hand, with one {@code for}.
+   */
+  private @Nullable Value sortOwn(Context outer, List<Clause> clauses, Expr result) {
+    List<Clause> loops =
+        clauses.stream()
+            .filter(it -> !(it instanceof Clause.Let || it instanceof Clause.Where))
+            .toList();
+    if (loops.size() != 2
+        || !(clauses.getFirst() instanceof Clause.For each)
+        || !(loops.getLast() instanceof Clause.OrderBy sort)) {
+      return null;
+    }
+    int checks = outer.compilation().checkCount();
+    Value source = translator.translate(outer, each.source());
+    if (source.isConstant() && !(source instanceof Nodes nodes && nodes.route().isFunctional())) {
+      var _ = outer.compilation().withdrawChecks(checks);
+      return null;
+    }
+    int at = clauses.indexOf(sort);
+    return OwnOrder.sort(
+        outer,
+        source,
+        (context, item, place, keys) ->
+            nest(
+                bind(context, each, item, place),
+                clauses.subList(1, at),
+                tuple -> {
+                  keys.addAll(keys(tuple, sort));
+                  return nest(
+                      tuple,
+                      clauses.subList(at + 1, clauses.size()),
+                      inner -> translator.translate(inner, result));
+                }));
+  }
+
+  private Value overDocument(Context outer, Expr.Flwor flwor) {
     List<Clause> clauses = flwor.clauses();
     Context context = outer;
     int start = 0;
@@ -119,14 +162,17 @@ final class Flwors {
     if (clause instanceof Clause.GroupBy(_, List<String> names)) {
       return group(tuples, names);
     }
+    order = SortKey.then(keys(tuples, (Clause.OrderBy) clause), order);
+    return tuples;
+  }
+
+  private List<SortKey> keys(Context tuples, Clause.OrderBy clause) {
     List<SortKey> keys = new ArrayList<>();
-    for (Clause.OrderKey key : ((Clause.OrderBy) clause).keys()) {
+    for (Clause.OrderKey key : clause.keys()) {
       Atom value = Sequences.single(tuples, translator.translate(tuples, key.value()));
       keys.add(new SortKey(value, key.descending(), key.emptyGreatest()));
     }
-    keys.addAll(order);
-    order = List.copyOf(keys);
-    return tuples;
+    return keys;
   }
 
   private Context group(Context tuples, List<String> names) {
@@ -135,7 +181,8 @@ final class Flwors {
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
     }
-    Groups groups = new Groups(tuples, keys, order);
+    Groups groups = new Groups(tuples, keys);
+    List<SortKey> memberOrder = SortKey.then(order, tuples.naturalOrder());
     Context grouped = tuples.enter(groups);
     for (String name : bound) {
       grouped =
@@ -144,7 +191,7 @@ final class Flwors {
               names.contains(name)
                   ? groups.key(names.indexOf(name))
                   : new Value.Members(
-                      groups, tuples.variable(name), Mask.ALL, false, false, false));
+                      groups, tuples.variable(name), Mask.ALL, memberOrder, false, false, false));
     }
     order = List.of();
     return grouped;

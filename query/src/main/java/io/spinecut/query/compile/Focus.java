@@ -56,7 +56,7 @@ final class Focus {
         this,
         _ -> {
           throw Refusal.join(
-              "sorting and grouping work on the whole document, and can't depend on the node in hand."
+              "grouping, and sorting with several 'for', work on the whole document and can't depend on the node in hand."
                   + " Use min or max, or move the 'for' to the outside");
         },
         true,

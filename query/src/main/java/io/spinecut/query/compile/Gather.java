@@ -23,8 +23,8 @@ interface Gather<T> {
   /** Gives each row the value of the row that it picks. */
   T picked(Pick pick, T values);
 
-  /** Gives each row the total over a walk's targets. */
-  T walked(Link.Walk walk, T values);
+  /** Gives each row the total over its targets, by way of objects. */
+  T carried(Carrier carrier, T values);
 
   /** Gives each group the total over its members. */
   default T grouped(Groups groups, T values) {

@@ -60,8 +60,8 @@ final class Gathers {
     }
 
     @Override
-    public Mask walked(Link.Walk walk, Mask values) {
-      return MAXIMUM.walked(walk, values.indicator()).valid();
+    public Mask carried(Carrier carrier, Mask values) {
+      return MAXIMUM.carried(carrier, values.indicator()).valid();
     }
 
     @Override
@@ -85,11 +85,11 @@ final class Gathers {
     abstract Combiner<BigDecimal> combiner();
 
     @Override
-    public Amounts walked(Link.Walk walk, Amounts values) {
+    public Amounts carried(Carrier carrier, Amounts values) {
       if (values.valid().isNone()) {
         return values;
       }
-      var totals = new Carried<>(combiner()).walked(walk, Carrying.ofNumbers(values.operator()));
+      var totals = carrier.carry(combiner(), Carrying.ofNumbers(values.operator()));
       return Amounts.of(Carrying.numbers("result", totals, number -> number));
     }
 

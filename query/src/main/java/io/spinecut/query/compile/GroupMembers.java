@@ -1,7 +1,6 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
@@ -42,11 +41,6 @@ final class GroupMembers {
     return keys.stream().map(key -> Fields.key(context.where(Mask.NONE), key)).toList();
   }
 
-  private static <V> Operator<Cells<V>> atMembers(Groups groups, Lookup<V> lookup) {
-    Context members = groups.members();
-    return lookup.at(members.wanted().operator(), fields(members, groups.memberKeys()));
-  }
-
   /** A value of each group, on the rows of its members. */
   static Value send(Context context, Groups groups, Value value) {
     if (!Sequences.isAtMostOne(value) || !Sequences.isAtoms(value)) {
@@ -57,48 +51,85 @@ final class GroupMembers {
     Atom atom = Sequences.anyOne(context, value).here();
     ItemSet.Union one = new ItemSet.Union(Ordering.ASCENDING, 1, 1);
     ItemSets own = ItemSets.singletons(context.where(atom.present()), one, List.of(atom));
-    return new ItemSets(one, atMembers(groups, byKey(context, groups.keys(), one, own.cells())))
-        .first(atom);
+    Context members = groups.members();
+    var sent =
+        byKey(context, groups.keys(), one, own.cells())
+            .at(members.wanted().operator(), fields(members, groups.memberKeys()));
+    return new ItemSets(one, sent).first(atom);
   }
 
-  /** The items in a range of positions, where each member gives at most one. */
+  /** Each group's items in a range of positions. */
   static Value select(Context context, Members members, PositionRange range) {
     if (members.overlapping()
         || (range.isBounded() ? range.high() : range.low() - 1) > MAX_POSITION) {
-      throw Refusal.unsupported(
-          "a group takes positions up to "
-              + MAX_POSITION
-              + " from either end, among its members or their children: write $p[1]/.. for ($p/..)[1]");
+      throw refusePosition();
     }
     Context all = members.enter(context);
-    Context giving = all.where(Sequences.exists(all, members.body()));
-    List<SortKey> order = members.grouping().memberOrder();
-    if (members.inDocumentOrder()) {
-      Nodes nodes = members.body() instanceof Each each ? each.over() : (Nodes) members.body();
-      order = List.of(SortKey.ascending(Numeric.of(Amounts.RANK).via(nodes.route())));
+    List<Atom> keys = members.grouping().memberKeys();
+    Value body =
+        members.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : members.body();
+    Value kept;
+    if (body instanceof Each(Nodes over, Value item)
+        && Sequences.isAtMostOne(item)
+        && all.focus().leadsBack(over.route())) {
+      Context rows = all.enter(over);
+      List<SortKey> first = members.inDocumentOrder() ? List.of() : members.order();
+      Mask inRange =
+          inRange(
+              rows.where(Sequences.exists(rows, item)),
+              adopted(rows, keys, all),
+              SortKey.then(SortKey.adopted(rows, first, all.focus()), rows.naturalOrder()),
+              range);
+      Nodes nodes = over.along(over.route().keep(inRange));
+      kept = members.body() instanceof Nodes ? nodes : new Each(nodes, item);
+    } else if (Sequences.isAtMostOne(body) && (members.single() || !members.inDocumentOrder())) {
+      Mask inRange = inRange(all.where(Sequences.exists(all, body)), keys, members.order(), range);
+      kept = members.body().where(inRange);
+    } else {
+      throw refusePosition();
     }
-    order = range.fromEnd() ? SortKey.reversed(order) : order;
-    Mask upTo =
-        range.isBounded() ? leading(members.grouping(), giving, order, range.high()) : Mask.ALL;
-    Mask before = leading(members.grouping(), giving, order, range.low() - 1);
+    if (range.isSingle() && !Sequences.isAtMostOne(kept)) {
+      // Only one item of the group is left, so each member's first is all that it has.
+      kept = Predicates.select(all, kept, new PositionRange(false, 1, 1), false);
+    }
     return new Members(
         members.grouping(),
-        members.body().where(upTo.and(before.not())),
+        kept,
         members.groups(),
+        members.order(),
         false,
         members.inDocumentOrder(),
         range.isSingle());
   }
 
-  /** The first few of each group's rows in a context. */
-  private static Mask leading(Groups groups, Context rows, List<SortKey> order, int count) {
+  private static Refusal refusePosition() {
+    return Refusal.unsupported(
+        "a group takes positions up to "
+            + MAX_POSITION
+            + " from either end, among its members or their children: write $p[1]/.. for ($p/..)[1]");
+  }
+
+  private static List<Atom> adopted(Context rows, List<Atom> keys, Context owner) {
+    return keys.stream().map(key -> (Atom) rows.adopt(key, owner.focus())).toList();
+  }
+
+  /** The rows of a context whose position among those with the same keys is in a range. */
+  private static Mask inRange(
+      Context rows, List<Atom> keys, List<SortKey> order, PositionRange range) {
+    List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;
+    Mask upTo = range.isBounded() ? leading(rows, keys, fromEnd, range.high()) : Mask.ALL;
+    return upTo.and(leading(rows, keys, fromEnd, range.low() - 1).not());
+  }
+
+  private static Mask leading(Context rows, List<Atom> keys, List<SortKey> order, int count) {
     if (count == 0) {
       return Mask.NONE;
     }
     ItemSet.Union union = new ItemSet.Union(SortKey.ordering(order), order.size(), count);
     ItemSets own = ItemSets.singletons(rows, union, order.stream().map(SortKey::value).toList());
-    Lookup<ItemSet> firsts = byKey(rows, groups.memberKeys(), union, own.cells());
-    return own.meets(new ItemSets(union, atMembers(groups, firsts)));
+    var firsts =
+        byKey(rows, keys, union, own.cells()).at(rows.wanted().operator(), fields(rows, keys));
+    return own.meets(new ItemSets(union, firsts));
   }
 
   /**
@@ -117,10 +148,7 @@ final class GroupMembers {
       return null;
     }
     Groups groups = members.grouping();
-    List<Atom> keys = new ArrayList<>();
-    for (Atom key : groups.memberKeys()) {
-      keys.add((Atom) rows.adopt(key, outer.focus()));
-    }
+    List<Atom> keys = new ArrayList<>(adopted(rows, groups.memberKeys(), outer));
     keys.add(Sequences.anyOne(rows, body).here());
     Groups pairs = new Groups(rows.where(keys.getLast().present()), keys);
     Lookup<BigDecimal> counts =

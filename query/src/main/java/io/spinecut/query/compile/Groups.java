@@ -25,15 +25,8 @@ final class Groups {
   private final List<Grouping.Aggregate> requested = new ArrayList<>();
   private final int foreseen;
   private final Grouping sink;
-  private final List<SortKey> order;
 
   Groups(Context members, List<Atom> keys) {
-    this(members, keys, List.of());
-  }
-
-  /** The members may be sorted. */
-  Groups(Context members, List<Atom> keys, List<SortKey> order) {
-    this.order = order;
     this.members = members;
     this.keys = keys.stream().map(Atom::here).toList();
     this.fields = this.keys.stream().map(key -> Fields.key(members, key)).toList();
@@ -44,11 +37,6 @@ final class Groups {
 
   Context members() {
     return members;
-  }
-
-  /** The order of a group's members, in which no two tie. */
-  List<SortKey> memberOrder() {
-    return SortKey.then(order, members.naturalOrder());
   }
 
   /** The keys on the members' rows. */

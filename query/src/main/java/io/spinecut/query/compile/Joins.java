@@ -38,7 +38,7 @@ final class Joins {
     if (Sequences.isAtMostOne(atoms)) {
       return Atoms.string(Sequences.anyOne(context, atoms).here());
     }
-    if (atoms instanceof Arranged(Value items, Arranged.Kind kind)
+    if (atoms instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
       return join(context, items, !backward);
     }
@@ -80,7 +80,10 @@ final class Joins {
         switch (atoms) {
           case Each each -> inDocumentOrder(context, each, backward);
           case Members members -> ofMembers(context, members, backward);
-          case Arranged(Value values, _) -> distinct(context, values, backward);
+          case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
+              when kind == Arranged.Kind.SORTED ->
+              inOrder(context, each, keys, backward);
+          case Arranged arranged -> distinct(context, arranged.items(), backward);
           default -> throw Words.refuse();
         };
     sets.checked(
@@ -98,9 +101,12 @@ final class Joins {
   }
 
   private ItemSets inDocumentOrder(Context context, Each each, boolean backward) {
+    return inOrder(context, each, List.of(SortKey.DOCUMENT_ORDER), backward);
+  }
+
+  private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {
     Context inner = context.enter(each.over());
-    return placed(
-            inner, List.of(SortKey.DOCUMENT_ORDER), join(inner, each.body(), backward), backward)
+    return placed(inner, order, join(inner, each.body(), backward), backward)
         .along(each.over().route());
   }
 
@@ -110,7 +116,7 @@ final class Joins {
     ItemSets sets =
         members.inDocumentOrder() && members.body() instanceof Each each
             ? inDocumentOrder(inner, each, backward)
-            : placed(inner, groups.memberOrder(), join(inner, members.body(), backward), backward);
+            : placed(inner, members.order(), join(inner, members.body(), backward), backward);
     Carried<ItemSet> gather = new Carried<>(sets.union());
     return new ItemSets(
         sets.union(), gather.keep(members.groups(), gather.grouped(groups, sets.cells())));

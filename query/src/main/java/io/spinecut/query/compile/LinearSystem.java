@@ -7,6 +7,7 @@ import io.spinecut.query.fold.Semiring;
 import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.plan.Operator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -25,9 +26,7 @@ final class LinearSystem {
 
   private record Signed(Term.Over over, int sign) {}
 
-  /**
-   * A total over children. It has several parts if it is the sum of sums over different children.
-   */
+  /** A total over children. It has several parts if it is the sum of sums. */
   private record Total(List<Signed> parts) {
     boolean isSum() {
       return parts.getFirst().over.kind() == Kind.SUM;
@@ -180,15 +179,30 @@ final class LinearSystem {
 
   /** What a row gives to a total of its parent. To a sum it always gives something, if only 0. */
   private Form termOf(Total total) {
+    if (!maxPlus || !total.isSum()) {
+      Signed only = total.parts.getFirst();
+      return form(only.over.body(), only.sign).where(only.over.children());
+    }
+    // A row gives one of the parts of a layer at most, and the sum of what it gives the layers.
+    List<List<Signed>> layers = new ArrayList<>();
+    for (Signed part : total.parts) {
+      if (layers.isEmpty()
+          || !new Total(layers.getLast()).children().and(part.over.children()).isNone()) {
+        layers.add(new ArrayList<>());
+      }
+      layers.getLast().add(part);
+    }
+    return layers.stream().map(this::termOfLayer).reduce(this::multiply).orElseThrow();
+  }
+
+  private Form termOfLayer(List<Signed> parts) {
     Form form = Form.of(CONSTANT, Amounts.NONE);
     Mask giving = Mask.NONE;
-    for (Signed part : total.parts) {
+    for (Signed part : parts) {
       form = add(form, form(part.over.body(), part.sign).where(part.over.children()));
-      if (maxPlus && total.isSum()) {
-        giving = giving.or(part.over.children().and(presence.of(part.over.body())));
-      }
+      giving = giving.or(part.over.children().and(presence.of(part.over.body())));
     }
-    return maxPlus && total.isSum() ? orZero(form, giving) : form;
+    return orZero(form, giving);
   }
 
   private Form orZero(Form form, Mask present) {
@@ -300,13 +314,17 @@ final class LinearSystem {
     }
     Total a = totals.get(left);
     Total b = totals.get(right);
-    if (!a.isSum() || !b.isSum() || !a.children().and(b.children()).isNone()) {
+    if (!a.isSum() || !b.isSum() || !Collections.disjoint(a.parts, b.parts)) {
       throw Cycle.refusal(
           "two results of the same child can be added here, inside a recursion that also takes a"
               + " maximum or minimum, so it isn't linear in that child. Compute one of them in a"
               + " function of its own that doesn't call this one, as a diameter does with heights");
     }
-    return indexOf(new Total(Stream.concat(a.parts.stream(), b.parts.stream()).toList()));
+    return indexOf(
+        new Total(
+            Stream.concat(a.parts.stream(), b.parts.stream())
+                .sorted(Comparator.comparingInt(part -> totals.indexOf(new Total(List.of(part)))))
+                .toList()));
   }
 
   private static Amounts plus(Amounts left, Amounts right) {

@@ -1,5 +1,12 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.walk.WalkTotal;
 import io.spinecut.query.walk.Walker;
 import java.util.Arrays;
 import java.util.List;
@@ -26,9 +33,31 @@ sealed interface Link {
   }
 
   /** Wherever an automaton can walk, each target once. There may be known to be at most one. */
-  record Walk(Course course, Walker walker, List<Mask> guards, boolean single) implements Link {
+  record Walk(Course course, Walker walker, List<Mask> guards, boolean single)
+      implements Link, Carrier {
+    @Override
+    public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
+      return new WalkTotal<>(
+          walker, guards.stream().map(Mask::operator).toList(), combiner, values);
+    }
+
     Walk reversed() {
       return new Walk(course, walker.reversed(), guards, false);
+    }
+  }
+
+  /** To the target of another route, without picks, that comes first by keys in which none tie. */
+  record Best(Route among, Ordering order, List<Field> keys) implements Link, Carrier {
+    /** Only nodes can be picked: a fragment has the position of another row. */
+    Mask candidates() {
+      return Mask.of(among.labelsFrom(Labels.ROWS).and(Labels.NODES));
+    }
+
+    @Override
+    public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
+      var earliest = new Carried<>(new Combiner.Earliest<>(combiner, order, keys.size()));
+      return Carrying.unplaced(
+          among.backward(earliest, Carrying.placed(candidates().operator(), keys, values)));
     }
   }
 

@@ -25,8 +25,25 @@ final class Mask {
   private final List<Factor> factors;
   private @Nullable Operator<long[]> operator;
 
-  /** An operator, the labels that its rows are known to have, and the mask it negates, if any. */
-  private record Factor(Operator<long[]> operator, Labels implied, @Nullable Mask negated) {
+  /** A range in which a column of positions lies. */
+  record Place(Operator<?> positions, PositionRange range) {
+    private boolean excludes(@Nullable Place other) {
+      return other != null
+          && (range.high() < other.range.low() || other.range.high() < range.low())
+          && alike(positions, other.positions, 3 * LIKENESS_DEPTH);
+    }
+  }
+
+  /**
+   * An operator, and what is known of its rows: their labels, and perhaps the mask that it negates
+   * and their place.
+   */
+  private record Factor(
+      Operator<long[]> operator, Labels implied, @Nullable Mask negated, @Nullable Place place) {
+    boolean excludes(List<Factor> others) {
+      return place != null && others.stream().anyMatch(other -> place.excludes(other.place));
+    }
+
     boolean isIn(List<Factor> others) {
       return others.stream().anyMatch(other -> alike(operator, other.operator, LIKENESS_DEPTH));
     }
@@ -53,7 +70,7 @@ final class Mask {
     if (operator.equals(Logic.TRUE) || operator.equals(Logic.FALSE)) {
       return of(operator.equals(Logic.TRUE));
     }
-    return new Mask(implied, List.of(new Factor(operator, implied, null)));
+    return new Mask(implied, List.of(new Factor(operator, implied, null, null)));
   }
 
   static Mask hasAttribute(String name) {
@@ -96,8 +113,22 @@ final class Mask {
     other.factors.stream().filter(factor -> !factor.isIn(factors)).forEach(both::add);
     Mask all = new Mask(labels.and(other.labels), List.copyOf(both));
     boolean contradictory =
-        both.stream().anyMatch(factor -> factor.negated != null && all.implies(factor.negated));
+        both.stream()
+            .anyMatch(factor ->
+                (factor.negated != null && all.implies(factor.negated)) || factor.excludes(both));
     return all.isNone() || contradictory ? NONE : all;
+  }
+
+  /** The same rows, known to be just those in a place, so that none of them is in another. */
+  Mask at(Place place) {
+    Mask negated = factors.size() == 1 ? factors.getFirst().negated : null;
+    return factors.isEmpty()
+        ? this
+        : new Mask(
+            labels,
+            List.of(
+                new Factor(
+                    operator(), labels, labels.equals(Labels.ROWS) ? negated : null, place)));
   }
 
   Mask or(Mask other) {
@@ -119,7 +150,8 @@ final class Mask {
     if (original != null && labels.equals(Labels.ROWS)) {
       return original;
     }
-    return new Mask(Labels.ROWS, List.of(new Factor(Logic.not(operator()), Labels.ROWS, this)));
+    return new Mask(
+        Labels.ROWS, List.of(new Factor(Logic.not(operator()), Labels.ROWS, this, null)));
   }
 
   /** The rows that see one of these on an axis. */

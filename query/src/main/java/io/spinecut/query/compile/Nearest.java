@@ -66,9 +66,9 @@ abstract class Nearest implements Gather<Operator<Picks>> {
   }
 
   @Override
-  public Operator<Picks> walked(Link.Walk walk, Operator<Picks> values) {
+  public Operator<Picks> carried(Carrier carrier, Operator<Picks> values) {
     PickCombiner combiner = last ? PickCombiner.LAST : PickCombiner.FIRST;
-    return PickCombiner.picks(new Carried<>(combiner).walked(walk, PickCombiner.cells(values)));
+    return PickCombiner.picks(carrier.carry(combiner, PickCombiner.cells(values)));
   }
 
   /** Finds the first or last target of a route that has no picks of its own. */

@@ -75,6 +75,17 @@ final class Paths {
   }
 
   private Value slash(Context context, Value left, Expr right) {
+    if (left instanceof Nodes one
+        && Sequences.staysInPlace(one)
+        && !(right instanceof Expr.Step)
+        && context.isUsedBy(right)) {
+      Value each =
+          Sequences.bind(
+              context,
+              one,
+              (inner, item, place) -> translator.translate(inner.withItem(item, place), right));
+      return Sequences.isNodes(each) ? Sequences.nodes(context, each) : each;
+    }
     if (right instanceof Expr.Step step && !(left instanceof Members)) {
       Nodes from = Sequences.nodes(context, left);
       return context.compilation().at(step.position(), () -> step(context, from, step));
@@ -101,7 +112,13 @@ final class Paths {
       boolean overlapping =
           members.overlapping() || !(members.single() || (isOwn(body) && isOwn(each)));
       return new Members(
-          members.grouping(), each, members.groups(), overlapping, true, members.single());
+          members.grouping(),
+          each,
+          members.groups(),
+          members.order(),
+          overlapping,
+          true,
+          members.single());
     }
     // Values come in the order of the left side, with its duplicates. Nodes come as a set.
     Value each =

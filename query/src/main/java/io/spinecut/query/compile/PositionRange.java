@@ -61,6 +61,15 @@ record PositionRange(boolean fromEnd, int low, int high) {
     return bound(predicate);
   }
 
+  /** The one position that a predicate such as {@code [position() != 2]} leaves out, or null. */
+  static @Nullable PositionRange excludedBy(Expr predicate) {
+    return predicate instanceof Expr.Comparison(_, Relation relation, _, Expr left, Expr right)
+            && relation == Relation.NOT_EQUAL
+            && isCall(left, "position")
+        ? bound(right)
+        : null;
+  }
+
   private static boolean isTest(Expr expr) {
     return expr instanceof Expr.Comparison || expr instanceof Expr.And;
   }
@@ -106,7 +115,7 @@ record PositionRange(boolean fromEnd, int low, int high) {
   }
 
   /** The value of a small whole literal, or -1. */
-  private static int constant(Expr expr) {
+  static int constant(Expr expr) {
     return expr instanceof Expr.NumberLiteral(_, BigDecimal value)
             && value.stripTrailingZeros().scale() <= 0
             && value.compareTo(BigDecimal.valueOf(LARGEST_CONSTANT)) <= 0
@@ -114,7 +123,7 @@ record PositionRange(boolean fromEnd, int low, int high) {
         : -1;
   }
 
-  private static boolean isCall(Expr expr, String name) {
+  static boolean isCall(Expr expr, String name) {
     return expr instanceof Expr.Call call && call.name().equals(name) && call.arguments().isEmpty();
   }
 }

@@ -28,6 +28,12 @@ final class Positions {
     return others == null ? null : others.orZero().plus(Amounts.ONE);
   }
 
+  /** Whether a target's position depends on more than the target. */
+  static boolean dependOnStart(Route route) {
+    Route open = route.from(route.functionalPrefix());
+    return open.absolute() == null && !open.isDownByLevels();
+  }
+
   /** The targets whose start has others, or null if that depends on more than the target. */
   static @Nullable Mask accompanied(Route route) {
     Mask before = others(route, false, Gathers.ANY, mask -> mask);
@@ -38,6 +44,9 @@ final class Positions {
   /** For each target, the total over the targets before it or after it. */
   private static <T> @Nullable T others(
       Route route, boolean after, Gather<T> gather, Function<Mask, T> unit) {
+    if (dependOnStart(route)) {
+      return null;
+    }
     Route open = route.from(route.functionalPrefix());
     if (open.links().isEmpty()) {
       return unit.apply(Mask.NONE);
@@ -45,9 +54,6 @@ final class Positions {
     Jump jump = open.absolute();
     if (jump != null) {
       return (after ? Reach.AFTER : Reach.BEFORE).gather(gather, unit.apply(jump.rows()));
-    }
-    if (!open.isDownByLevels()) {
-      return null;
     }
     List<T> below = new ArrayList<>(List.of(unit.apply(open.from(1).forward(Mask.ALL))));
     while (below.size() < open.moves().size()) {
@@ -91,7 +97,7 @@ final class Positions {
    * The first target is a pick, the rest are a set operation, and the second is a pick among those.
    */
   private static @Nullable Route onAnyRoute(Route route, PositionRange range, boolean fromLast) {
-    Route among = route.anyLink(Pick.class::isInstance) ? Walks.whole(route) : route;
+    Route among = route.hasPicks() ? Walks.whole(route) : route;
     if (among == null || range.low() > 2 || (range.high() > 2 && range.isBounded())) {
       return null;
     }
@@ -131,7 +137,7 @@ final class Positions {
         kept = kept.and(position.compare(Relation.LESS_OR_EQUAL, Amounts.of(range.high())));
       }
     }
-    Route narrowed = route.keep(kept);
+    Route narrowed = route.keep(kept.at(new Mask.Place(position.operator(), range)));
     if (!range.isSingle() || narrowed.moves().size() != 1) {
       return narrowed;
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Filters sequences, by position or by truth. */
 final class Predicates {
@@ -28,6 +29,15 @@ final class Predicates {
       return select(context, items, range, reverse);
     }
     if (items instanceof Nodes nodes) {
+      Route selected =
+          Positions.dependOnStart(nodes.route()) ? byForm(nodes.route(), predicate, reverse) : null;
+      if (selected != null) {
+        return nodes.along(selected);
+      }
+      if (Sequences.staysInPlace(nodes) && context.isUsedBy(predicate)) {
+        Context inner = context.where(nodes.route().exists()).withItem(nodes, _ -> Amounts.ONE);
+        return nodes.where(verdict(inner, translator.translate(inner, predicate)));
+      }
       Context inner = context.enter(nodes).withItem(nodes.each(), place(nodes.route(), reverse));
       return nodes.along(
           nodes.route().keep(verdict(inner, translator.translate(inner, predicate))));
@@ -39,6 +49,26 @@ final class Predicates {
           Context inner = each.withItem(item, place);
           return item.where(verdict(inner, translator.translate(inner, predicate)));
         });
+  }
+
+  /** The targets that pass a test of position that is no range, or null if it has no known form. */
+  private static @Nullable Route byForm(Route route, Expr predicate, boolean reverse) {
+    PeriodicPositions periodic = PeriodicPositions.of(predicate);
+    if (periodic != null) {
+      return periodic.select(route, reverse);
+    }
+    PositionRange unwanted = PositionRange.excludedBy(predicate);
+    if (unwanted == null) {
+      return null;
+    }
+    boolean fromLast = unwanted.fromEnd() ^ reverse;
+    Route near = Positions.select(route, new PositionRange(false, 1, unwanted.low() - 1), fromLast);
+    Route far =
+        Positions.select(
+            route,
+            new PositionRange(false, unwanted.high() + 1, PositionRange.UNBOUNDED),
+            fromLast);
+    return near == null || far == null ? null : SetOperations.fork(List.of(near, far), true);
   }
 
   /** The position of each of a route's targets, from the first or the last. */
@@ -75,9 +105,11 @@ final class Predicates {
         }
         yield nodes.along(route);
       }
-      case Each(Nodes over, Value body) when Sequences.isAtMostOne(body) -> {
+      case Each(Nodes over, Value body) when Sequences.isAtMostOne(body) || range.high() == 1 -> {
         Nodes giving = over.along(over.route().keep(Sequences.exists(context.enter(over), body)));
-        yield new Each((Nodes) select(context, giving, range, false), body);
+        Value own =
+            Sequences.isAtMostOne(body) ? body : select(context.enter(over), body, range, false);
+        yield new Each((Nodes) select(context, giving, range, false), own);
       }
       case Items(List<Value> items, boolean exclusive) when exclusive ->
           new Items(items.stream().map(item -> select(context, item, range, false)).toList(), true);
@@ -101,8 +133,9 @@ final class Predicates {
       }
       case Words words when range.isSingle() -> words.at(context, range);
       case Table table -> Tables.window(context, table, range);
-      case Members members when Sequences.isAtMostOne(members.body()) ->
-          GroupMembers.select(context, members, range);
+      case Members members -> GroupMembers.select(context, members, range);
+      case Arranged sorted when sorted.kind() == Arranged.Kind.SORTED ->
+          OwnOrder.select(context, sorted, range);
       case Arranged arranged ->
           Tables.reverse(select(context, arranged.unordered(true), range.mirrored(), false));
       default ->

@@ -6,6 +6,8 @@ import io.spinecut.query.compile.Link.Jump;
 import io.spinecut.query.compile.Link.Keep;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.ItemSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -122,6 +124,8 @@ record Route(List<Link> links) {
     for (Link link : links) {
       if (link instanceof Pick pick) {
         size += pick.among().size();
+      } else if (link instanceof Link.Best best) {
+        size += best.among().size();
       } else if (link instanceof Fork fork) {
         size += fork.branches().stream().mapToInt(Route::size).sum();
       }
@@ -141,7 +145,7 @@ record Route(List<Link> links) {
 
   static boolean isFunctional(Link link) {
     return switch (link) {
-      case Keep _, Pick _ -> true;
+      case Keep _, Pick _, Link.Best _ -> true;
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
       case Link.Walk walk -> walk.single();
@@ -154,6 +158,10 @@ record Route(List<Link> links) {
     return moves().stream().allMatch(link -> link.is(Reach.CHILD));
   }
 
+  boolean hasPicks() {
+    return anyLink(link -> link instanceof Pick || link instanceof Link.Best);
+  }
+
   /** Whether every target is the start or lies below it. */
   boolean staysInside() {
     return !anyLink(link -> !staysInside(link));
@@ -162,7 +170,8 @@ record Route(List<Link> links) {
   private static boolean staysInside(Link link) {
     return link instanceof Pick pick
         ? pick.among().staysInside()
-        : link instanceof Keep
+        : (link instanceof Link.Best best && best.among().staysInside())
+            || link instanceof Keep
             || link instanceof Descend
             || link.is(Reach.CHILD, Reach.DESCENDANT, Reach.DESCENDANT_OR_SELF);
   }
@@ -190,7 +199,7 @@ record Route(List<Link> links) {
                 fork.branches().stream()
                     .map(branch -> branch.labelsFrom(before))
                     .reduce(Labels.NONE, Labels::or);
-            case Move _, Descend _, Link.Walk _ -> Labels.ROWS;
+            case Move _, Descend _, Link.Walk _, Link.Best _ -> Labels.ROWS;
           };
     }
     return labels;
@@ -208,6 +217,7 @@ record Route(List<Link> links) {
   private static Mask forward(Link link, Mask starts) {
     return switch (link) {
       case Pick pick -> forward(pick, starts);
+      case Link.Best best -> forward(best, starts);
       case Fork fork ->
           fork.branches().stream()
               .map(branch -> branch.forward(starts))
@@ -226,6 +236,17 @@ record Route(List<Link> links) {
     Amounts picked = pick.among().backward(earliest, Amounts.RANK).where(starts);
     Amounts claimed = pick.among().spread(latest, picked);
     return Mask.of(pick.among().labelsFrom(starts.labels())).and(claimed.equalTo(Amounts.RANK));
+  }
+
+  /** As for a pick, with the keys in place of the position. */
+  private static Mask forward(Link.Best best, Mask starts) {
+    var earliest = new ItemSet.Union(best.order(), best.keys().size(), 1);
+    var latest = new ItemSet.Union(best.order().reversed(), best.keys().size(), 1);
+    var own = earliest.singletons(best.candidates().operator(), best.keys());
+    var picked =
+        Carrying.where(starts.operator(), best.among().backward(new Carried<>(earliest), own));
+    var claimed = best.among().spread(new Carried<>(latest), ItemSet.reordered(latest, picked));
+    return best.candidates().and(Mask.of(ItemSet.meet(claimed, own)));
   }
 
   /** Gives each target the total over the starts that reach it. It has no picks. */
@@ -247,8 +268,9 @@ record Route(List<Link> links) {
               .map(branch -> branch.spread(gather, values))
               .reduce(gather::join)
               .orElseThrow();
-      case Link.Walk walk -> gather.walked(walk.reversed(), values);
-      case Pick _, Descend _ -> throw new IllegalStateException("can't spread over " + link);
+      case Link.Walk walk -> gather.carried(walk.reversed(), values);
+      case Pick _, Link.Best _, Descend _ ->
+          throw new IllegalStateException("can't spread over " + link);
     };
   }
 
@@ -270,7 +292,8 @@ record Route(List<Link> links) {
       case Move move -> move.reach().gather(gather, values);
       case Jump jump -> gather.whole(gather.keep(jump.rows(), values));
       case Pick pick -> gather.picked(pick, values);
-      case Link.Walk walk -> gather.walked(walk, values);
+      case Link.Walk walk -> gather.carried(walk, values);
+      case Link.Best best -> gather.carried(best, values);
       case Descend(Mask barriers, boolean orSelf) ->
           orSelf
               ? gather.join(values, gather.descend(barriers, gather.keep(barriers.not(), values)))

@@ -50,9 +50,12 @@ final class Sequences {
         var place = alone ? Predicates.place(nodes.route(), false) : UNKNOWN_PLACE;
         yield new Each(nodes, mapper.map(context.enter(nodes), nodes.each(), place));
       }
-      case Each(Nodes over, Atom body) when alone -> {
-        var place = Predicates.place(over.route().keep(body.present()), false);
-        yield new Each(over, mapOne(context.enter(over), body, body.present(), mapper, place));
+      case Each(Nodes over, Value body) when alone && isAtMostOne(body) -> {
+        Context rows = context.enter(over);
+        Function<Boolean, Amounts> place =
+            fromLast ->
+                Predicates.place(over.route().keep(exists(rows, body)), false).apply(fromLast);
+        yield new Each(over, mapAt(rows, body, mapper, place));
       }
       case Each(Nodes over, Value body) ->
           new Each(over, map(context.enter(over), body, mapper, false));
@@ -61,31 +64,38 @@ final class Sequences {
       case Items items -> mapItems(context, items, mapper, alone);
       case Table table -> {
         Context rows = context.enter(table.rows());
-        Mapper placed =
-            (inner, item, _) ->
-                mapper.map(
-                    inner,
-                    item,
-                    fromLast -> inner.adopt(Tables.place(context, table, fromLast), rows));
-        boolean numbered = alone && isAtMostOne(table.body());
         yield new Table(
             table.rows(),
             table.order(),
-            map(rows, table.body(), numbered ? placed : mapper, false));
+            alone && isAtMostOne(table.body())
+                ? mapAt(
+                    rows, table.body(), mapper, fromLast -> Tables.place(context, table, fromLast))
+                : map(rows, table.body(), mapper, false));
       }
       case Members members ->
           members.with(map(members.enter(context), members.body(), mapper, false));
+      case Arranged reversed when reversed.kind() == Arranged.Kind.REVERSED -> {
+        // What each item gives is turned round twice, and so keeps its own order.
+        Mapper mirrored =
+            (inner, item, place) ->
+                Tables.reverse(mapper.map(inner, item, fromLast -> place.apply(!fromLast)));
+        yield reversed.with(map(context, reversed.items(), mirrored, alone));
+      }
       case Arranged arranged ->
-          new Arranged(
-              map(
-                  context,
-                  arranged.unordered(true),
-                  (inner, item, place) ->
-                      mapper.map(inner, item, fromLast -> place.apply(!fromLast)),
-                  alone),
-              arranged.kind());
+          arranged.with(map(context, arranged.unordered(true), mapper, false));
       case Words _ -> throw Words.refuse();
     };
+  }
+
+  /** Maps at most one item, whose place is that of the row in hand. */
+  private static Value mapAt(
+      Context rows, Value item, Mapper mapper, Function<Boolean, Amounts> place) {
+    return map(
+        rows,
+        item,
+        (inner, one, _) ->
+            mapper.map(inner, one, fromLast -> inner.adopt(place.apply(fromLast), rows)),
+        false);
   }
 
   private static Value mapOne(
@@ -99,15 +109,16 @@ final class Sequences {
     for (int i = 0; i < items.size(); i++) {
       Items before = new Items(items.subList(0, i), false);
       Items after = new Items(items.subList(i + 1, items.size()), false);
-      results.add(
-          alone && !all.exclusive() && items.get(i) instanceof Atom atom
-              ? mapOne(
-                  context,
-                  atom,
-                  atom.present(),
-                  mapper,
-                  fromLast -> count(context, fromLast ? after : before).plus(Amounts.ONE))
-              : map(context, items.get(i), mapper, alone && all.exclusive()));
+      Mapper offset =
+          (inner, item, place) ->
+              mapper.map(
+                  inner,
+                  item,
+                  fromLast ->
+                      place
+                          .apply(fromLast)
+                          .plus(inner.adopt(count(context, fromLast ? after : before), context)));
+      results.add(map(context, items.get(i), all.exclusive() ? mapper : offset, alone));
     }
     return new Items(List.copyOf(results), all.exclusive());
   }
@@ -117,14 +128,18 @@ final class Sequences {
    * body can still see the row in hand.
    */
   static Value bind(Context context, Value value, Mapper body) {
-    if (value instanceof Nodes nodes
-        && nodes.route().isFunctional()
-        && !nodes.isConstant()
-        && !nodes.route().isDownByLevels()) {
+    if (value instanceof Nodes nodes && staysInPlace(nodes)) {
       Mask present = nodes.route().exists();
       return mapOne(context, nodes, present, body, _ -> Amounts.ONE);
     }
     return map(context, value, body);
+  }
+
+  /**
+   * Whether there is at most one node, to whose row the values of the row in hand can't be taken.
+   */
+  static boolean staysInPlace(Nodes nodes) {
+    return nodes.route().isFunctional() && !nodes.isConstant() && !nodes.route().isDownByLevels();
   }
 
   /** One value on the rows of the mask, and another elsewhere. */
@@ -212,7 +227,7 @@ final class Sequences {
     if (value instanceof Words words) {
       return words.count(context);
     }
-    if (value instanceof Arranged(Value atoms, Arranged.Kind kind)
+    if (value instanceof Arranged(Value atoms, Arranged.Kind kind, _)
         && kind == Arranged.Kind.DISTINCT) {
       return Tables.countDistinct(context, atoms);
     }
@@ -451,7 +466,7 @@ final class Sequences {
       case Table(Context rows, _, Value body) ->
           Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
       case Arranged arranged -> anyOne(context, arranged.items());
-      case Members(Groups groups, Value body, Mask kept, _, _, _) ->
+      case Members(Groups groups, Value body, Mask kept, _, _, _, _) ->
           switch (anyOne(context.where(kept).enter(groups.members()), body).here()) {
             case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
                 new Numeric(

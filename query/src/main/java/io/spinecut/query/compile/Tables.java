@@ -83,7 +83,7 @@ final class Tables {
     if (Sequences.isAtMostOne(value)) {
       return value;
     }
-    return value instanceof Arranged(Value items, Arranged.Kind kind)
+    return value instanceof Arranged(Value items, Arranged.Kind kind, _)
             && kind == Arranged.Kind.REVERSED
         ? items
         : new Arranged(value, Arranged.Kind.REVERSED);

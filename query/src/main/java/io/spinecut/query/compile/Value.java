@@ -141,6 +141,7 @@ sealed interface Value
   /**
    * For each group, what the body is on the rows of its members.
    *
+   * @param order of the members, in which no two tie
    * @param overlapping whether several members may give an item that the sequence has only once
    * @param inDocumentOrder whether a path has put the nodes that the body starts with in that
    *     order, rather than in the order of the members
@@ -150,12 +151,17 @@ sealed interface Value
       Groups grouping,
       Value body,
       Mask groups,
+      List<SortKey> order,
       boolean overlapping,
       boolean inDocumentOrder,
       boolean single)
       implements Value {
     Members with(Value other) {
-      return new Members(grouping, other, groups, overlapping, inDocumentOrder, single);
+      return new Members(grouping, other, groups, order, overlapping, inDocumentOrder, single);
+    }
+
+    Members sorted(List<SortKey> keys) {
+      return new Members(grouping, body, groups, keys, overlapping, false, single);
     }
 
     /** The context of the members, given that of the groups. */
@@ -165,7 +171,8 @@ sealed interface Value
 
     @Override
     public Value where(Mask rows) {
-      return new Members(grouping, body, groups.and(rows), overlapping, inDocumentOrder, single);
+      return new Members(
+          grouping, body, groups.and(rows), order, overlapping, inDocumentOrder, single);
     }
 
     @Override
@@ -179,11 +186,22 @@ sealed interface Value
     }
   }
 
-  /** A sequence in another order, or with its values once each and ascending. */
-  record Arranged(Value items, Kind kind) implements Value {
+  /** A sequence in another order. Only one that is sorted has keys. */
+  record Arranged(Value items, Kind kind, List<SortKey> keys) implements Value {
     enum Kind {
       REVERSED,
-      DISTINCT
+      /** Each value once, ascending. */
+      DISTINCT,
+      /** An {@link Each}, by keys on the rows of its nodes. */
+      SORTED
+    }
+
+    Arranged(Value items, Kind kind) {
+      this(items, kind, List.of());
+    }
+
+    Arranged with(Value other) {
+      return new Arranged(other, kind, keys);
     }
 
     /** The items, for what neither their order nor their number matters to. */
@@ -202,7 +220,7 @@ sealed interface Value
 
     @Override
     public Value where(Mask rows) {
-      return new Arranged(items.where(rows), kind);
+      return with(items.where(rows));
     }
 
     @Override
@@ -212,7 +230,7 @@ sealed interface Value
 
     @Override
     public Value via(Route route) {
-      return new Arranged(items.via(route), kind);
+      return with(items.via(route));
     }
   }
 }

@@ -55,7 +55,7 @@ final class WalkerBuilder {
   static boolean follows(Link link) {
     return switch (link) {
       case Keep _, Move _, Jump _ -> true;
-      case Descend _ -> false;
+      case Descend _, Link.Best _ -> false;
       case Link.Walk walk -> !(walk.course() instanceof Course.Combined);
       case Fork fork ->
           fork.branches().stream()
@@ -64,7 +64,10 @@ final class WalkerBuilder {
           among.moves().size() == 1
               && among.links().getFirst() instanceof Move(Reach reach, _)
               && (reach.isReverse() == last
-                  || among.links().getFirst().is(Reach.DESCENDANT, Reach.DESCENDANT_OR_SELF))
+                  || among
+                      .links()
+                      .getFirst()
+                      .is(Reach.DESCENDANT, Reach.DESCENDANT_OR_SELF, Reach.PRECEDING))
               && reach != Reach.PARENT
               && reach != Reach.CHILD;
     };
@@ -113,7 +116,7 @@ final class WalkerBuilder {
       case Fork fork -> either(fork.branches().stream().map(this::leg).toArray(Leg[]::new));
       case Link.Walk walk -> leg(walk.course());
       case Pick pick -> pick(pick);
-      case Descend _ -> throw new IllegalStateException("a route that already counts once");
+      case Descend _, Link.Best _ -> throw new IllegalStateException("can't follow " + link);
     };
   }
 
@@ -143,7 +146,7 @@ final class WalkerBuilder {
     Reach reach = ((Move) pick.among().links().getFirst()).reach();
     Mask kept = pick.among().from(1).forward(Mask.ALL);
     if (reach == Reach.PRECEDING) {
-      return nearPreceding(kept, new PositionRange(false, 1, 1));
+      return leg(new Course.Preceding(kept, new PositionRange(false, 1, 1), pick.last()));
     }
     Leg onward =
         switch (reach) {

@@ -47,6 +47,10 @@ public final class Members {
     if (scratch.isWithin(following, members)) {
       return true;
     }
+    // A member that holds the hole is a holder itself, whose close would pass for its parent's.
+    if (!scratch.isEmpty(scratch.and(members, shape.seenFromHole(Axis.PARENT)))) {
+      return false;
+    }
     int length = 2 * shape.rows();
     long[] tokens = shape.parentheses();
     long[] held = shape.scans().tokensOf(holders());

@@ -6,11 +6,13 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Bits;
+import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -151,18 +153,22 @@ public final class Carrying {
         });
   }
 
-  /** Each row of the mask with its position, whether or not it has an object. */
+  /** Each row of the mask with its keys, whether or not it has an object. */
   public static <V> Operator<Cells<Combiner.Placed<V>>> placed(
-      Operator<long[]> mask, Operator<Cells<V>> input) {
+      Operator<long[]> mask, List<Field> keys, Operator<Cells<V>> input) {
+    List<Operator<?>> inputs = new ArrayList<>(List.of(mask, input));
+    inputs.addAll(FieldReader.inputs(keys));
     return Operator.local(
         "candidates",
-        List.of("cells"),
-        List.of(mask, input, Nodes.POSITION),
+        FieldReader.forms(keys),
+        inputs,
         frame -> {
           Cells<V> cells = frame.get(input);
+          long[] rows = rows(frame, mask);
+          List<FieldReader> readers = FieldReader.all(frame, keys, rows);
           return new Cells<>(
-              frame.get(mask),
-              row -> new Combiner.Placed<>(Nodes.positionOf(frame, row), cells.get(row)));
+              rows,
+              row -> new Combiner.Placed<>(FieldReader.readAll(readers, row), cells.get(row)));
         });
   }
 

@@ -39,7 +39,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
     for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
       total = combiner.merge(total, cells.get(row));
     }
-    return Optional.ofNullable(total);
+    return Optional.ofNullable(total).map(combiner::detach);
   }
 
   @Override

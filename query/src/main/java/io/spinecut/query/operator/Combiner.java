@@ -7,6 +7,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,30 +58,37 @@ public interface Combiner<V> extends Codec<V> {
     }
   }
 
-  /** A node's position, and the value that it has, if any. */
-  record Placed<V>(long position, @Nullable V value) {}
+  /** A node's sort keys, in which it ties with no other, and the value that it has, if any. */
+  record Placed<V>(List<Datum> keys, @Nullable V value) {}
 
-  /** Keeps the first or the last node in document order. */
-  record Outermost<V>(Combiner<V> values, boolean last) implements Combiner<Placed<V>> {
+  /** Keeps the node that comes first by so many keys. */
+  record Earliest<V>(Combiner<V> values, Ordering order, int keys) implements Combiner<Placed<V>> {
     @Override
     public Placed<V> combine(Placed<V> left, Placed<V> right) {
-      return left.position() > right.position() == last ? left : right;
+      return order.compare(left.keys(), right.keys()) <= 0 ? left : right;
+    }
+
+    @Override
+    public Placed<V> detach(Placed<V> placed) {
+      return placed.value() == null
+          ? placed
+          : new Placed<>(placed.keys(), values.detach(placed.value()));
     }
 
     @Override
     public String title() {
-      return last ? "last" : "first";
+      return "first by " + order;
     }
 
     @Override
     public void write(Placed<V> placed, DataOutput out) throws IOException {
-      Wire.writeLong(out, placed.position());
+      Datum.writeAll(placed.keys(), out);
       values.writeOptional(placed.value(), out);
     }
 
     @Override
     public Placed<V> read(DataInput in) throws IOException {
-      return new Placed<>(Wire.readLong(in), values.readOptional(in));
+      return new Placed<>(Datum.readAll(keys, in), values.readOptional(in));
     }
   }
 

@@ -72,16 +72,16 @@ public sealed interface Datum extends Comparable<Datum> {
 
   @Override
   default int compareTo(Datum other) {
-    int byKind = Integer.compare(rank(), other.rank());
-    if (byKind != 0) {
-      return byKind;
+    if (this instanceof Plain one && other instanceof Plain two && one.type == two.type) {
+      return compareCodePoints(one.text, two.text);
     }
-    return switch (this) {
-      case Plain plain -> compareCodePoints(plain.text, other.text());
-      case Decimal(BigDecimal number) -> number.compareTo(((Decimal) other).number);
-      case Reference(Answer.Node node) ->
-          Long.compare(node.position(), ((Reference) other).node.position());
-    };
+    if (this instanceof Decimal one && other instanceof Decimal two) {
+      return one.number.compareTo(two.number);
+    }
+    int byKind = Integer.compare(rank(), other.rank());
+    return byKind == 0 && this instanceof Reference one && other instanceof Reference two
+        ? Long.compare(one.node.position(), two.node.position())
+        : byKind;
   }
 
   private int rank() {

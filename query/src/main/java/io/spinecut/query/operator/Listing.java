@@ -36,12 +36,14 @@ public final class Listing extends Sink<Shortlist> {
 
   private final Output.Part part;
   private final List<Field> keys;
+  private final Ordering order;
   private final int keep;
 
   public Listing(Output.Part part, int keep) {
     super("list", parameters(part, keep), inputs(part));
     this.part = part;
     this.keys = keys(part);
+    this.order = Ordering.of(part.order());
     this.keep = keep;
   }
 
@@ -112,7 +114,7 @@ public final class Listing extends Sink<Shortlist> {
         keep,
         FieldReader.forms(part.fields()),
         FieldReader.forms(keys(part)),
-        part.order().stream().map(it -> List.of(it.descending(), it.emptyGreatest())).toList());
+        Ordering.of(part.order()));
   }
 
   private static List<Operator<?>> inputs(Output.Part part) {
@@ -134,21 +136,8 @@ public final class Listing extends Sink<Shortlist> {
   }
 
   private int compare(Entry left, Entry right) {
-    for (int at = 0; at < keys.size(); at++) {
-      Datum a = left.keys().get(at);
-      Datum b = right.keys().get(at);
-      Output.Order order = part.order().get(at);
-      int sign =
-          order.emptyGreatest() && (isVoid(a) || isVoid(b)) ? b.compareTo(a) : a.compareTo(b);
-      if (sign != 0) {
-        return order.descending() ? -sign : sign;
-      }
-    }
-    return Long.compare(left.position(), right.position());
-  }
-
-  private static boolean isVoid(Datum datum) {
-    return datum.equals(Datum.Plain.EMPTY) || datum.equals(Datum.Plain.NAN);
+    int sign = order.compare(left.keys(), right.keys());
+    return sign != 0 ? sign : Long.compare(left.position(), right.position());
   }
 
   @Override

@@ -119,10 +119,9 @@ final class Wiring<V> {
       Flood flood = new Flood(layout, parts);
       flood.from(pin);
       exits.add(shared(flood.exits));
-      Arrays.setAll(flood.reached, part -> shared(flood.reached[part]));
       reached.add(flood.reached);
     }
-    Heap.expect(100L * exits.size());
+    Heap.expect(100L * exits.size() * parts.size());
     List<Map<BitSet, BitSet>> entries = new ArrayList<>();
     parts.forEach(_ -> entries.add(new IdentityHashMap<>(2)));
     return new Connection(

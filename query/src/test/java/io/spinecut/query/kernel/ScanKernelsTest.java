@@ -124,14 +124,21 @@ class ScanKernelsTest {
         : Optional.empty();
   }
 
-  /** Rows at random, or else leaves that are first children or last ones, as fields often are. */
+  /**
+   * Rows at random, or else leaves that are first children or last ones, as fields often are, with
+   * or without the hole's parent.
+   */
   private int[] someRows(RandomTile tile) {
     double density = DENSITIES[random.nextInt(DENSITIES.length)];
     int[] depths = Arrays.copyOf(tile.depths(), tile.rows() + 1);
     IntPredicate placed =
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
           case 0 -> row -> depths[row + 1] <= depths[row] && tile.parents()[row] == row - 1;
           case 1 -> row -> depths[row + 1] < depths[row];
+          case 2 ->
+              row ->
+                  tile.hole() >= 0 && row == tile.parents()[tile.hole()]
+                      || depths[row + 1] < depths[row] - 1;
           default -> _ -> true;
         };
     return rows(

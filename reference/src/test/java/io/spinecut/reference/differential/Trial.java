@@ -16,6 +16,7 @@ import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -100,8 +101,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict(SLOW, "");
     }
     if (actual instanceof Failure failure) {
-      // Whether two paths can be compared in linear time may show only on the document.
-      if (LIMITS.contains(failure.code()) || failure.message().contains("in linear time")) {
+      if (LIMITS.contains(failure.code())) {
         return new Verdict(REFUSED + failure.code(), both);
       }
       if (query.text().startsWith("declare function") && isStricterInFolds(failure, expected)) {
@@ -115,9 +115,21 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict("doesn't raise " + failure.code(), both);
     }
     List<List<Cell>> rows = ((Rows) expected).rows().stream().limit(Page.MAX_LIMIT).toList();
-    return matches(rows, ((Rows) actual).rows())
+    return matches(rows, pagedOn(query, (Rows) actual, rows.size()))
         ? new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "")
         : new Verdict("wrong answer", both);
+  }
+
+  /** A page ends early if its rows are large, and the next one starts where it ended. */
+  private List<List<Cell>> pagedOn(Query query, Rows first, int expected) {
+    List<List<Cell>> rows = new ArrayList<>(first.rows());
+    while (rows.size() < expected
+        && cuts.getFirst().run(query, new Page(rows.size(), expected - rows.size()))
+            instanceof Rows next
+        && !next.rows().isEmpty()) {
+      rows.addAll(next.rows());
+    }
+    return rows;
   }
 
   /** A recursion has no NaN, and looks for errors on nodes that it might not have reached. */

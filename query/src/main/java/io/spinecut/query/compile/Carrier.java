@@ -1,0 +1,13 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.plan.Operator;
+
+/**
+ * A link that has no kernel for masks or numbers, and so carries whatever is totalled as objects.
+ */
+interface Carrier {
+  /** Gives each row the total over its targets. */
+  <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values);
+}

@@ -1,0 +1,73 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Value.Arranged;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.plan.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * {@code order by} over each node's or group's own sequence. Nothing is sorted: the keys stay with
+ * the sequence, for whatever takes its first item, joins it or lists it.
+ */
+final class OwnOrder {
+  /** Translates the clauses after the {@code for}, given an item, and tells the keys. */
+  interface Rest {
+    Value at(Context context, Value item, Function<Boolean, Amounts> place, List<SortKey> keys);
+  }
+
+  private OwnOrder() {}
+
+  static Value sort(Context context, Value source, Rest rest) {
+    List<SortKey> keys = new ArrayList<>();
+    if (source instanceof Members members
+        && !members.inDocumentOrder()
+        && isOnItsRow(members.body())) {
+      Context inner = members.enter(context);
+      Mask present = Sequences.exists(inner, members.body());
+      Value body = rest.at(inner.where(present), members.body(), Sequences.UNKNOWN_PLACE, keys);
+      return members.with(body.where(present)).sorted(SortKey.then(keys, members.order()));
+    }
+    if (!(source instanceof Nodes nodes)) {
+      throw Refusal.unsupported(
+          "inside a node or a group, 'for' has to range over a path or the group's members to sort");
+    }
+    Value body =
+        rest.at(context.enter(nodes), nodes.each(), Predicates.place(nodes.route(), false), keys);
+    List<SortKey> order = SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER));
+    return new Arranged(new Each(nodes, body), Arranged.Kind.SORTED, order);
+  }
+
+  private static boolean isOnItsRow(Value item) {
+    return item instanceof Atom || (item instanceof Nodes nodes && nodes.route().moves().isEmpty());
+  }
+
+  /** The first or the last item of a node's sorted sequence. */
+  static Value select(Context context, Arranged sorted, PositionRange range) {
+    Each each = (Each) sorted.items();
+    Context all = context.enter(each.over());
+    if (range.high() != 1 || !Sequences.isAtMostOne(each.body())) {
+      throw Refusal.unsupported(
+          "a node's own sorted sequence takes [1] and [last()]. For more, sort the whole document"
+              + " and then use 'group by', after which $p[position() <= 3] is accepted");
+    }
+    Mask giving = Sequences.exists(all, each.body());
+    Route among = each.over().route().keep(giving);
+    Route plain = among.hasPicks() ? Walks.whole(among) : among;
+    if (plain == null) {
+      throw Refusal.ambiguousPath();
+    }
+    List<SortKey> order = range.fromEnd() ? SortKey.reversed(sorted.keys()) : sorted.keys();
+    List<Field> keys =
+        order.stream().map(key -> Fields.key(all.where(giving), key.value())).toList();
+    Route best = Route.SELF.then(new Link.Best(plain, SortKey.ordering(order), keys));
+    Mask labels = Mask.of(among.labelsFrom(Labels.ROWS));
+    Nodes first = each.over().along(best.keep(labels));
+    return each.body() instanceof Nodes nodes
+        ? nodes.via(first.route())
+        : new Each(first, each.body());
+  }
+}
