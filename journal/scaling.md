@@ -1,19 +1,13 @@
 # Following the bottleneck
 
-**What we meant to measure, and didn't.** The plan was 4, 16 and 64 machines, 256 cores, and 1,000 workers
-on 32 hosts with two of them destroyed. The scripts were rehearsed on one host, following
-docs/deployment.md without systemd, the `spinecut` user or TLS on the API. Then no machines could be had: a
-request for 256 was turned down, and so was one for 94 ten minutes later. So the speed-up, 64-machine,
-1,000-worker and host-loss targets are **unmeasured**, and the deployment guide has not been followed on real machines.
-
-Everything here ran on a 32-core AMD EPYC VM, at a load average that fell from about 140 to about 45 between the
-first run and the last. That alone may explain much of any gain in time, so trust the profiles more.
+[Scaling](../docs/scaling.md) has today's figures. This page has what limited them, in the order that we found it.
 
 ## Full size without the data
 
 A 4 TB document is 59,605 chunks of 64 MB. Rather than invent manifests, we cut a 120 MB document into
 2 KB chunks. The real planner then makes a skeleton of the right size, real tasks give outputs that can be
-recorded and replayed, and the answers can be checked. `bench full-size` is that.
+recorded and replayed, and the answers can be checked. `bench full-size` is that. Steps 1 to 3 ran on a
+32-core VM at a load average that fell from about 140 to about 45, so trust their profiles more than their times.
 
 **A wrong guess.** We expected manifests and skeleton solving to be the limit. A manifest is 1.3 MB, and
 `Solver` had under 7% of the samples. The limit was bookkeeping: for each chunk, and for each open call.
@@ -34,32 +28,68 @@ recorded and replayed, and the answers can be checked. `bench full-size` is that
 3. **Hedging against its own lag.** That moved the time into `hedge`: a coordinator that is behind sees
    every call as slow or silent. It now hedges no slow call past 4,000 open ones, and waits out a silence
    of most of a large superstep's calls. The overloaded run then ended, but it still hedged 458,000 tasks,
-   and even at 4 queries/s 62,000, with no fault at all. That is not solved.
+   and even at 4 queries/s 62,000, with no fault at all. Step 4 found why.
 
-## Where it is now
+4. **Setting up under the lock.** On a quiet 8-core VM with 500 workers, 20 queries/s had a p50 of 4.7 s and 319,000
+   hedges. The profile was flat, about 0.4 µs a chunk at each of eight places, nearly all of it cache misses. But 30% was under
+   the scheduler's lock, and while one query built and balanced 60,000 slots no other query's results were read. They then looked
+   late. `Assignment` now does that outside the lock. A first pass's inputs are the same for every query, so they are kept,
+   and outputs cross to the query's thread in batches. On two shared cores, one run each:
 
-One coordinator spends 280 to 440 ms of CPU on a full-size query, about half of it under the scheduler's
-lock. It keeps up with 4 queries/s and not with 20. More coordinators divide the load, but not the 150 to
-200 ms that one pass over 60,000 chunks takes, which is as long as the modelled work of Q1 to Q4.
+   | | p50 ms at 4 queries/s | at 8 | hedged at 4 | CPU ms a query at 8 |
+   |---|---|---|---|---|
+   | before | 343 | 1,849 | 35,316 | 288 |
+   | after | 209 | 520 | 2,992 | 188 |
 
-Not tried, in the order we would:
+   We did not build scheduling by placement group. A worker leads only 8 groups, too few to share out among machines that differ
+   threefold, and the driver's and the protocol's objects for each chunk would remain.
 
-- **Schedule placement groups, not chunks.** There are 8 for each worker, so 4,000 tasks in place of 60,000
-  on 500 machines. It needs no change of format.
-- **Larger chunks on large workers.** The 64 MB cap is there for 256 MB heaps.
-- **Combining on the workers** needs neighbouring chunks on one worker, which placement avoids on purpose.
+## The first runs on separate machines
 
-The simulation leaves out gRPC and the healer. The healer surveys every group each 5 s, and there would be 320,000
-of them. We expect that to be the next limit, and have not measured it.
+These ran on 5a5f30b and f04a592, before the kernels were rewritten. We asked for 64 one-core machines and got 52, and for 32
+of 8 cores and got 22. An earlier day's requests for 256 and 94 machines had been turned down outright.
+
+| Q1 on a chain, median ms | 4 machines | 16 | 52 | 20 of 8 cores |
+|---|---|---|---|---|
+| a megabyte for each worker | 25 | 34 | 33 | 26 |
+| 5 GB, 325 million deep | 252 | 109 | 53 | 40 |
+| 33 GB, 300 million deep | 1,041 | | 191 | |
+
+Depth cost nothing: no deep shape was over 1.18 times the balanced one on Q1 to Q4. The speed-up was poor, for two reasons.
+
+**The floor.** A query on next to nothing takes 25 ms or more, and about half of that is recording its answer in the catalog.
+After 1,600 queries it was still 25 ms, so it isn't cold code. Linear speed-up on the 5 GB chain would need 16 ms on 64 machines.
+
+**Unequal machines.** At 33 GB, 52 machines did half as much each as 4 had. One query's timeline had a worker end 13 tasks in
+the time that another ended 91. We guessed that the slow ones had never compiled their kernels. Their profiles were the same as the
+fast ones', and a plain Python loop took 0.23 to 0.67 s on six of them: the VMs differ. `Balancer` was right to give them less,
+and most workers ended within 25% of one another. Our four machines had been lucky ones. Later runs time that loop on every machine first,
+and take the 4, the 16 and the 64 evenly from the ranking.
+
+**A false alarm.** An upload ran at about 100 MB/s however many workers there were, and we looked for a window that was too small.
+A bare TCP stream beside it got 104 MiB/s. Uploaders now run on the coordinators' machines.
+
+## 1,000 workers
+
+We expected the catalog leader, the heartbeats or the fan-out to give way. On 22 hosts, all had joined 55 s after the first command.
+Under the busy hour, with two hosts just lost, the leader used 7% of a core. Fan-out cost about 0.04 ms a worker.
+
+**The compiler was the limit.** The first Q1 on 100 GB took over 20 s, the second 1.4 s, the 25th 400 ms and the 150th 270 ms.
+Each JVM had by then spent 20 CPU seconds compiling, 45 JVMs shared 8 cores, and a third of a host's time still went there. A cluster with one worker
+on each machine pays this once, in its warm-up.
+
+**Then the chunks.** A piped source of unknown length aimed at 16 chunks a worker with every doubling, so 100 GB had 35,835,
+each under a millisecond of work. The coordinator's time grows with their number and the wait for the last task with their size, so the best
+number goes with the square root of the document, whatever the cluster. That is now a floor in `SliceSizes`, and gives 8,700. With
+`bench full-size --workers 1000 --task-millis 0` on two shared cores, twice each, Q1 took 238 and 229 ms on 36,000 chunks, and 90 and 91 on 7,000.
+
+**Repair** is the coordinator's largest cost while it runs: `Healer.pass` had half of the samples of 1.8 cores, with 94,000 chunks. It
+didn't hold the repair up, so we left it.
 
 ## The model
 
-It was meant to be fitted on 4 machines and checked on 16, 64 and 256 cores. It was fitted on 4 workers and
-checked on 8, on the same busy host: 35 of 36 runs within 25%. The tiny documents that fix the overhead ran on both
-sizes, so only the sharing of the work is really tested.
+The first model was fitted on 4 and 8 workers of one busy host. It put a worker's cost in a pass at 1.9 ms, which was contention for cores:
+separate machines give 0.04. It also charged every pass alike, but Q6's floor is twice Q1's, so each class now has its own.
 
-The fit also shows how little that is worth. The cost of a worker in a pass came out at 1.9 ms, which on 1,000
-workers would be 1.9 s; [hedging](hedging.md) measured 236 to 314 ms for a whole query on that many. The slope is
-contention for cores. We left the fit alone and print the extrapolation for an assumed 0.1 ms beside it. The busy-hour p99 at
-full size is 1.2 s with that and 3.9 s with the fit, so the model does not settle whether the 2 s target is met.
-One result holds under both: 20 queries/s on these documents is 2.5 times what 8,000 cores can do.
+Fitted to the 16 machines above and the floor on 1,000 workers, it was within 25% on all 30 runs on 52 machines, 20 of 24 on 160 cores
+and 8 of 12 on 1,000 workers. On the four lucky machines it was within 25% on only 5 of 30, and up to 110% too slow.

@@ -32,7 +32,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** Plays a busy hour against a cluster. */
-final class BusyHour {
+public final class BusyHour {
   private static final int ANALYSTS = 250;
 
   private static final double LATE_SECONDS = 0.1;
@@ -99,6 +99,11 @@ final class BusyHour {
     if (options.trace != null) {
       Files.write(options.trace, trace.stream().map(JsonObject::write).toList());
     }
+  }
+
+  /** Each document's shape and format, from the most popular down. */
+  public static List<String> labels() {
+    return BY_POPULARITY.stream().map(kind -> kind.shape() + "." + kind.notation()).toList();
   }
 
   /** Sizes fall evenly, by ratio, to a quarter of the largest. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Random;
 
 /** Draws the arrivals of a busy hour before it starts: Poisson in time, Zipf over documents. */
-final class Schedule {
+public final class Schedule {
   /** At four queries a second a fault could meet none, so these many arrive around each. */
   private static final int WITNESSES = 6;
 
@@ -63,16 +63,16 @@ final class Schedule {
   }
 
   private Arrival arrival(double time) {
-    Specimen specimen = byPopularity.get(zipfRank());
+    Specimen specimen = byPopularity.get(zipfRank(random, byPopularity.size()));
     List<QueryClass> classes = classes(specimen);
     QueryClass queryClass = classes.get(random.nextInt(classes.size()));
     return new Arrival(time, specimen, supply.next(specimen, queryClass));
   }
 
   /** Rank r, from 0, in proportion to 1 / (r + 1). */
-  private int zipfRank() {
+  public static int zipfRank(Random random, int ranks) {
     while (true) {
-      int rank = random.nextInt(byPopularity.size());
+      int rank = random.nextInt(ranks);
       if (random.nextInt(rank + 1) == 0) {
         return rank;
       }

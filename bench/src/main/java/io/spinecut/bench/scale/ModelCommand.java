@@ -1,22 +1,24 @@
 package io.spinecut.bench.scale;
 
+import io.spinecut.bench.load.BusyHour;
 import io.spinecut.bench.load.Waits;
 import io.spinecut.bench.scale.Plot.Point;
 import io.spinecut.bench.scale.Plot.Style;
+import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
+import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.output.TextTable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,9 +30,7 @@ import picocli.CommandLine.Parameters;
     description = "Fit a model of the wait to measured runs, check it on others, and extrapolate.",
     footer = "  spinecut bench model docs/scaling/runs.csv --plots docs/scaling")
 public final class ModelCommand extends BaseCommand {
-  private static final int DOCUMENTS = 40;
-  private static final int QUERIES = 200_000;
-  private static final double CHUNK_GIGABYTES = (64 << 20) / 1e9;
+  private static final List<String> PLOTTED = List.of("Q1", "Q3", "Q6");
 
   @Parameters(paramLabel = "FILE", description = "The measured runs.")
   private Path file = Path.of("");
@@ -38,8 +38,21 @@ public final class ModelCommand extends BaseCommand {
   @Option(names = "--plots", paramLabel = "DIR", description = "Write SVG plots there.")
   private @Nullable Path plots;
 
-  @Option(names = "--machines", paramLabel = "N", description = "Of 16 cores. Default: 500.")
+  @Option(names = "--machines", paramLabel = "N", description = "To extrapolate to. Default: 500.")
   private int machines = 500;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Of each machine. Default: 16.")
+  private int cores = SimulatedWorker.CORES;
+
+  @Option(names = "--documents", paramLabel = "N", description = "Default: 40.")
+  private int documents = 40;
+
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Of the largest document; the smallest is a quarter. Default: 4000GB.")
+  private long bytes = 4_000_000_000_000L;
 
   @Option(
       names = "--chunk-micros",
@@ -53,46 +66,39 @@ public final class ModelCommand extends BaseCommand {
       description = "Bytes read from a cold disk, over source bytes. Default: 0.15.")
   private double storedShare = 0.15;
 
-  @Option(names = "--disk", paramLabel = "MB/S", description = "Of each machine. Default: 2000.")
-  private double diskSpeed = 2_000;
-
-  @Option(
-      names = "--worker-millis",
-      paramLabel = "X",
-      description = "Extrapolate with this cost of a worker in a pass. Default: the fitted one.")
-  private @Nullable Double workerMillis;
-
   public ModelCommand(Terminal terminal) {
     super(terminal);
   }
 
   @Override
   protected void run() throws IOException {
+    if (machines < 1 || cores < 1 || documents < 1 || bytes < 1) {
+      throw new UsageException("--machines, --cores, --documents and --size must be positive");
+    }
     List<Run> runs = Run.read(file);
     CostModel model = new CostModel(runs, chunkMicros / 1e3);
     terminal.println(
         String.format(
             Locale.ROOT,
-            "A pass costs %.1f ms, and %.3f ms for each worker.\n",
-            model.passMillis(),
-            model.workerMillis()));
-    var checks =
-        groups(
-            runs.stream().filter(run -> run.use() == Run.Use.CHECK).toList(),
-            ModelCommand::setting);
+            "Q1 costs %.1f ms, and a pass %.3f ms for each worker. A cold disk gives %.0f MB/s.\n",
+            model.fixedMillis("Q1"),
+            model.workerMillis(),
+            model.diskMegabytesPerSecond()));
+    var checks = groups(Run.usedFor(Run.Use.CHECK, runs), ModelCommand::setting);
     check(model, checks);
-    List<Run> kinds = runs.stream().filter(run -> run.use() == Run.Use.WORK).toList();
-    CostModel large = workerMillis == null ? model : model.withWorkerMillis(workerMillis);
-    extrapolate(large, kinds);
-    busyHour(large, kinds);
+    List<Run> kinds = Run.usedFor(Run.Use.WORK, runs);
+    Deployment cluster = new Deployment(machines, cores);
+    extrapolate(model, kinds, cluster);
+    busyHour(new QueueModel(model, kinds, cluster, documents, bytes / 1e9));
     if (plots != null) {
-      plotSpeedUp(runs, kinds, plots.resolve("speed-up.svg"));
+      plotSpeedUp(runs, plots.resolve("speed-up.svg"));
       plotCheck(model, checks, plots.resolve("model.svg"));
     }
   }
 
   private static String setting(Run run) {
-    return run.workers() + " workers, " + Math.round(run.gigabytes()) + " GB";
+    return "%d workers, %d cores%s"
+        .formatted(run.workers(), run.cores(), run.coldMegabytes() > 0 ? ", cold" : "");
   }
 
   private static Map<String, List<Run>> groups(List<Run> runs, Function<Run, String> key) {
@@ -106,7 +112,7 @@ public final class ModelCommand extends BaseCommand {
     checks.forEach((setting, runs) -> {
       double[] errors =
           runs.stream()
-              .mapToDouble(run -> 100 * (model.warmMillis(run) / run.millis() - 1))
+              .mapToDouble(run -> 100 * (model.millis(run) / run.millis() - 1))
               .sorted()
               .toArray();
       double least = errors[0];
@@ -121,91 +127,71 @@ public final class ModelCommand extends BaseCommand {
     table.print(terminal);
   }
 
-  private Run atFullSize(Run kind, double gigabytes) {
-    return new Run(
-        Run.Use.CHECK,
-        machines,
-        machines * SimulatedWorker.CORES,
-        kind.shape(),
-        gigabytes,
-        (int) (gigabytes / CHUNK_GIGABYTES),
-        kind.query(),
-        kind.supersteps(),
-        Double.NaN);
-  }
-
-  private void extrapolate(CostModel model, List<Run> kinds) throws IOException {
+  /** The largest document, in the shapes of the busy hour's two most popular. */
+  private void extrapolate(CostModel model, List<Run> kinds, Deployment cluster)
+      throws IOException {
     var table =
-        new TextTable("modelled, 4 TB", "shape", "overhead ms", "work ms", "warm ms", "cold ms");
-    for (Run kind : kinds) {
-      Run run = atFullSize(kind, 4_000);
-      table.row(
-          run.query(),
-          run.shape(),
-          Math.round(model.overheadMillis(run)),
-          Math.round(model.workMillis(run)),
-          Math.round(model.warmMillis(run)),
-          Math.round(model.coldMillis(run, storedShare, diskSpeed)));
+        new TextTable("modelled", "shape", "k", "overhead ms", "work ms", "warm ms", "cold ms");
+    for (String shape : BusyHour.labels().subList(0, 2)) {
+      for (Run kind : kinds.stream().filter(run -> run.shape().equals(shape)).toList()) {
+        Run run = cluster.scale(kind, bytes / 1e9, storedShare);
+        table.row(
+            run.query(),
+            run.shape(),
+            Math.round(model.workMillis(run) * run.cores() / run.gigabytes()),
+            Math.round(model.overheadMillis(run)),
+            Math.round(model.workMillis(run)),
+            Math.round(model.warmMillis(run)),
+            Waits.format(model.millis(run)));
+      }
     }
     terminal.println("");
     table.print(terminal);
   }
 
-  /**
-   * Every query uses all the workers, so they are one queue. Documents fall from 4 TB to 1 TB, the
-   * largest is the most popular, and every shape and class of query is equally likely.
-   */
-  private void busyHour(CostModel model, List<Run> kinds) throws IOException {
+  private void busyHour(QueueModel queue) throws IOException {
     var table = new TextTable("modelled, queries/s", "workers busy %", "p50 ms", "p99 ms");
-    for (double rate : List.of(1.0, 2.0, 4.0, 20.0)) {
-      Random random = new Random(0);
-      double[] waits = new double[QUERIES];
-      double backlog = 0;
-      double work = 0;
-      for (int query = 0; query < QUERIES; query++) {
-        double rank = Math.floor(Math.pow(DOCUMENTS + 1, random.nextDouble())) - 1;
-        Run run =
-            atFullSize(
-                kinds.get(random.nextInt(kinds.size())),
-                4_000 * Math.pow(0.25, rank / (DOCUMENTS - 1)));
-        backlog =
-            Math.max(0, backlog - random.nextExponential() * 1e3 / rate) + model.workMillis(run);
-        work += model.workMillis(run);
-        waits[query] = backlog + model.overheadMillis(run);
-      }
-      double busy = work / QUERIES * rate / 1e3;
-      Waits all = new Waits(Arrays.stream(waits));
+    for (double rate : List.of(1.0, 2.0, 4.0, 10.0, 20.0)) {
+      QueueModel.Hour hour = queue.play(rate);
+      boolean stable = hour.busyShare() < 1;
       table.row(
           rate,
-          Math.round(100 * busy),
-          busy < 1 ? Waits.format(all.median()) : "unbounded",
-          busy < 1 ? Waits.format(all.percentile(99)) : "unbounded");
+          Math.round(100 * hour.busyShare()),
+          stable ? Waits.format(hour.waits().median()) : "unbounded",
+          stable ? Waits.format(hour.waits().percentile(99)) : "unbounded");
     }
     terminal.println("");
     table.print(terminal);
   }
 
-  private static void plotSpeedUp(List<Run> runs, List<Run> kinds, Path file) throws IOException {
+  /** Has a line for each query and size of chain that more than two clusters ran. */
+  private static void plotSpeedUp(List<Run> runs, Path file) throws IOException {
+    List<Run> chains =
+        runs.stream()
+            .filter(run -> run.shape().equals("chain.xml") && run.coldMegabytes() == 0)
+            .filter(run -> PLOTTED.contains(run.query()))
+            .sorted(Comparator.comparingInt(Run::cores))
+            .toList();
     Plot plot = new Plot();
-    List<Point> ideal = new ArrayList<>();
-    for (Run base : kinds.stream().filter(run -> run.shape().equals("chain")).toList()) {
-      List<Run> same =
-          runs.stream()
-              .filter(run -> run.shape().equals(base.shape()) && run.query().equals(base.query()))
-              .filter(run -> run.gigabytes() == base.gigabytes())
-              .sorted(Comparator.comparingInt(Run::cores))
-              .toList();
-      plot.add(
-          base.query(),
-          Style.LINE,
-          same.stream().map(run -> new Point(run.cores(), base.millis() / run.millis())).toList());
-      ideal =
-          same.stream()
-              .map(run -> new Point(run.cores(), (double) run.cores() / base.cores()))
-              .toList();
+    List<Point> ideal = List.of();
+    for (var line : groups(chains, run -> run.query() + ", " + size(run)).entrySet()) {
+      Run base = line.getValue().getFirst();
+      if (line.getValue().size() > 2) {
+        plot.add(
+            line.getKey(), Style.LINE, points(line.getValue(), r -> base.millis() / r.millis()));
+        ideal = points(line.getValue(), run -> (double) run.cores() / base.cores());
+      }
     }
     plot.add("linear", Style.GUIDE, ideal);
     plot.write(file, "Measured speed-up on a chain", "cores", "speed-up over the smallest cluster");
+  }
+
+  private static String size(Run run) {
+    return Math.round(run.gigabytes()) + " GB";
+  }
+
+  private static List<Point> points(List<Run> runs, ToDoubleFunction<Run> speedUp) {
+    return runs.stream().map(run -> new Point(run.cores(), speedUp.applyAsDouble(run))).toList();
   }
 
   private static void plotCheck(CostModel model, Map<String, List<Run>> checks, Path file)
@@ -215,7 +201,7 @@ public final class ModelCommand extends BaseCommand {
         plot.add(
             setting,
             Style.DOTS,
-            runs.stream().map(run -> new Point(run.millis(), model.warmMillis(run))).toList()));
+            runs.stream().map(run -> new Point(run.millis(), model.millis(run))).toList()));
     var range =
         checks.values().stream().flatMap(List::stream).mapToDouble(Run::millis).summaryStatistics();
     for (int percent : List.of(25, -25)) {

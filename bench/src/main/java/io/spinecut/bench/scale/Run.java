@@ -10,6 +10,8 @@ import java.util.List;
  * One cell of {@code bench shapes} on some cluster.
  *
  * @param use what the model may take from it
+ * @param shape with its format, as in {@code chain.xml}
+ * @param coldMegabytes the size of one stored copy if none of it was in memory, or else 0
  */
 record Run(
     Use use,
@@ -20,15 +22,18 @@ record Run(
     int chunks,
     String query,
     int supersteps,
+    double coldMegabytes,
     double millis) {
   private static final String HEADING =
-      "use,workers,cores,shape,gigabytes,chunks,query,supersteps,millis";
+      "use,workers,cores,shape,gigabytes,chunks,query,supersteps,coldMegabytes,millis";
 
   enum Use {
     /** A document so small that the wait is all overhead. */
     OVERHEAD,
     /** A cluster so small that the wait is nearly all work. */
     WORK,
+    /** The first query on a document that is only on the disks. */
+    DISK,
     /** Nothing: the model is checked against it. */
     CHECK
   }
@@ -39,6 +44,10 @@ record Run(
       throw new UsageException(file + " must start with " + HEADING);
     }
     return lines.stream().skip(1).map(Run::parse).toList();
+  }
+
+  static List<Run> usedFor(Use use, List<Run> runs) {
+    return runs.stream().filter(run -> run.use == use).toList();
   }
 
   private static Run parse(String line) {
@@ -53,7 +62,8 @@ record Run(
           Integer.parseInt(cells[5]),
           cells[6],
           Integer.parseInt(cells[7]),
-          Double.parseDouble(cells[8]));
+          Double.parseDouble(cells[8]),
+          Double.parseDouble(cells[9]));
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new UsageException("not a run: " + line);
     }
@@ -62,5 +72,10 @@ record Run(
   /** A pass is a superstep on the workers and one in the driver. */
   int passes() {
     return supersteps / 2;
+  }
+
+  /** Each pass calls each worker. */
+  int calls() {
+    return passes() * workers;
   }
 }
