@@ -60,7 +60,7 @@ Columns whose values average 8 KiB or more therefore keep zstd, and the history 
 | touching the heap in advance; larger inlining limits; keeping rare paths out of line | within the noise; dropped |
 | one counter for a label's rows and children; a census lookup once for each label; a table for JSON types | within the noise on the random shape; kept, as they do less work |
 
-## Where it stands: the target is still missed
+## Where that left it
 
 One run of `spinecut bench ingest --size 32MB`:
 
@@ -73,4 +73,4 @@ One run of `spinecut bench ingest --size 32MB`:
 The shallow plain shapes are no faster than before. A chain was profiled again after the first columns, and no method took
 over 8%; on text, LZ4 takes 21 to 28%. On the random shape, encoding tiles is 25 to 33% of the time, so even a free encoder would
 leave JSON short of 1. What is left to try is a tokenizer that finds all of a block's tokens with vector masks and fills the rows
-in bulk, in place of one call into the sink for each.
+in bulk, in place of one call into the sink for each. [The next round](ingest-in-bulk.md) took that up, and replaced the runs' layout.

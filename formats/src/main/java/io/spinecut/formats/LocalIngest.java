@@ -14,7 +14,6 @@ import io.spinecut.tree.Manifest;
 import io.spinecut.tree.Run;
 import io.spinecut.tree.SpinePlan;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -37,6 +36,7 @@ public final class LocalIngest {
   private final int threads;
   private final SliceChain chain;
   private final List<Draft> drafts = new ArrayList<>();
+  private final Scratch runScratch = new Scratch.InMemory();
 
   private LocalIngest(IngestOptions options) {
     this.options = options;
@@ -82,6 +82,7 @@ public final class LocalIngest {
       throws IOException {
     try (source;
         draftScratch;
+        runScratch;
         InputStream unpacked = Compression.unpack(source)) {
       tokenize(
           Splitter.open(unpacked, options.format(), options.dtd(), options.chunkBytes()),
@@ -134,9 +135,12 @@ public final class LocalIngest {
   private List<MemorySegment> incoming(ChunkPlan share) {
     List<MemorySegment> runs = new ArrayList<>();
     for (Run run : share.incoming()) {
-      var out = new ByteArrayOutputStream();
-      drafts.get(run.source()).extract(run, out);
-      runs.add(MemorySegment.ofArray(out.toByteArray()));
+      Written<Run> moved =
+          runScratch.write(out -> {
+            drafts.get(run.source()).extract(run, out);
+            return run;
+          });
+      runs.add(moved.bytes());
     }
     return runs;
   }

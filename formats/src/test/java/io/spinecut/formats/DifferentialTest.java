@@ -7,10 +7,12 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The tokenizers against Woodstox and Jackson, and against themselves under other cuts. */
@@ -69,6 +71,39 @@ class DifferentialTest {
       assertThat(ranges.refuted()).isZero();
       Cuts.assertSame(Outcome.of(Outcome.exported(source, options), options), expected, "export");
     }
+  }
+
+  /** Small tiles and many names make the quick loops hand over at cuts, spills and prunings. */
+  @ParameterizedTest
+  @CsvSource({"XML, 1", "XML, 40", "XML, 32768", "JSON, 1", "JSON, 40", "JSON, 32768"})
+  void aLongWalkUpAndDownMatchesThePeer(Format format, int tileRows) {
+    byte[] source = walk(format == Format.XML, tileRows == 1 ? 5_000 : 150_000).getBytes(UTF_8);
+    IngestOptions options = Outcome.whole(format).withTileRows(tileRows);
+    Cuts.assertSame(
+        Cuts.at(source, options, source.length / 5), Peers.read(source, format), "peer");
+  }
+
+  /** Mostly downwards for half of its steps, and then mostly upwards. Half of the names are new. */
+  private static String walk(boolean xml, int steps) {
+    String[] values = {"", "7", "-12", "007", "1.50", "word", "12345678", "a longer value, é"};
+    Random random = new Random(steps);
+    var text = new StringBuilder(xml ? "<r>" : "{\"r\":0");
+    var ends = new ArrayDeque<String>();
+    for (int step = 0; step < steps; step++) {
+      String name = random.nextBoolean() ? "n" + step : "common-name".substring(random.nextInt(6));
+      String value = values[random.nextInt(values.length)];
+      int choice = random.nextInt(10) + (step < steps / 2 ? 0 : 3);
+      if (choice < 4) {
+        text.append((xml ? "<%s v='%s'>" : ",\"%s\":[{\"v\":\"%s\"").formatted(name, value));
+        ends.push(xml ? "</" + name + ">" : "}]");
+      } else if (choice < 9 || ends.isEmpty()) {
+        text.append((xml ? "<%1$s>%2$s</%1$s>%2$s" : ",\"%s\":\"%s\"").formatted(name, value));
+      } else {
+        text.append(ends.pop());
+      }
+    }
+    ends.forEach(text::append);
+    return text.append(xml ? "</r>" : "}").toString();
   }
 
   /** Found by fuzzing. */

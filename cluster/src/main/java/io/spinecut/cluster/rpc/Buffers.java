@@ -11,11 +11,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * Recycles the large arrays in which a process moves slices, runs and files. Left to the collector,
  * they live long enough to be promoted, and then cost full collections, which stop queries. An
- * array that nobody has wanted for a few seconds is let go.
+ * array that nobody has wanted for ten seconds is let go.
  */
 public final class Buffers {
   public static final Buffers SHARED =
-      new Buffers(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(2));
+      new Buffers(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(10));
 
   /** Smaller arrays die young, at no cost. */
   private static final int SMALLEST_BYTES = 64 << 10;
@@ -96,7 +96,7 @@ public final class Buffers {
     trim();
     sweeping = !idle.isEmpty();
     if (sweeping) {
-      CompletableFuture.delayedExecutor(lifeNanos, TimeUnit.NANOSECONDS, Runnable::run)
+      CompletableFuture.delayedExecutor(lifeNanos / 4, TimeUnit.NANOSECONDS, Runnable::run)
           .execute(this::sweep);
     }
   }
