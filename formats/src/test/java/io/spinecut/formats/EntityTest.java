@@ -36,6 +36,21 @@ class EntityTest {
   }
 
   @Test
+  void trimsTheDefaultOfATokenizedAttribute() {
+    String source = "<!DOCTYPE a [<!ATTLIST a b NMTOKENS 'x y ' c (p|q) 'p\n' d CDATA 'x '>]><a/>";
+    assertThat(Outcome.of(bytes(source), XML)).isEqualTo("(a @b='x y' @c='p' @d='x ')");
+  }
+
+  @Test
+  void seesNoReferenceInAnEntitysCdataCommentOrInstruction() {
+    String declaration = "<!DOCTYPE a [<!ENTITY e '<![CDATA[&e;]]><!--&e;--><?p &e;?>%s'>]>";
+    assertThat(Cuts.everywhere(declaration.formatted("") + "<a>&e;</a>", Format.XML))
+        .isEqualTo("(a '&e;' #'&e;' ?p'&e;')");
+    assertThat(Cuts.everywhere(declaration.formatted("&e;") + "<a>&e;</a>", Format.XML))
+        .startsWith("!ENTITY_EXPANSION");
+  }
+
+  @Test
   void neverOpensAFileThatTheDocumentNames(@TempDir Path folder) throws IOException {
     String named = Files.writeString(folder.resolve("e.dtd"), "<!ENTITY e 'read'>").toUri() + "";
     assertThat(Outcome.of(bytes("<!DOCTYPE a SYSTEM '" + named + "'><a/>"), XML)).isEqualTo("(a)");

@@ -104,12 +104,21 @@ public final class Dtd {
     // Meeting this entry again on the way down means recursion.
     entities.put(name, new Entity(name, text, utf8.length, BOUNDLESS));
     long size = utf8.length;
-    for (int at = 0; (at = Bytes.indexOf(text, at, utf8.length, '&')) < utf8.length; at++) {
-      size += measure(referencedName(text, at), nesting + 1);
+    for (int at = 0; at < utf8.length; at = Math.max(at + 1, sectionEnd(text, at, utf8.length))) {
+      if (text[at] == '&') {
+        size += measure(referencedName(text, at), nesting + 1);
+      }
     }
     size = Math.min(size, BOUNDLESS);
     entities.put(name, new Entity(name, text, utf8.length, size));
     return size;
+  }
+
+  /** Passes over a CDATA section, comment or instruction, in which nothing is a reference. */
+  private static int sectionEnd(byte[] text, int at, int length) {
+    return Bytes.startsWith(text, at, "<![CDATA[")
+        ? Bytes.indexOf(text, at, length, "]]>")
+        : XmlHeader.skipNote(text, at, length);
   }
 
   /** The name between the ampersand here and its semicolon, or "". */

@@ -146,7 +146,9 @@ final class DtdReader extends DefaultHandler2 {
       String element, String name, String type, String mode, @Nullable String value)
       throws SAXException {
     boolean tokenized = !type.equals("CDATA");
-    byte[] fallback = value == null ? null : value.getBytes(UTF_8);
+    // The JDK's parser leaves a last space on a tokenized value that has no other to remove.
+    byte[] fallback =
+        value == null ? null : (tokenized ? value.replaceFirst(" \\z", "") : value).getBytes(UTF_8);
     if (fallback != null
         && defaultBytes.merge(element, name.length() + fallback.length, Integer::sum)
             > Limits.DEFAULT_ATTRIBUTE_BYTES) {

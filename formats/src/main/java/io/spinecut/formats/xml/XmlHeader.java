@@ -112,7 +112,8 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     return at;
   }
 
-  private static int skipNote(byte[] bytes, int at, int limit) {
+  /** Passes over the comment or processing instruction here, if there is one. */
+  static int skipNote(byte[] bytes, int at, int limit) {
     if (Bytes.startsWith(bytes, at, "<!--")) {
       return Bytes.indexOf(bytes, at + 4, limit, "-->") + 3;
     }
