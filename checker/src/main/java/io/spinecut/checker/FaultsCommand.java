@@ -45,6 +45,16 @@ final class FaultsCommand extends RecordingCommand {
   int restMillis = 200;
 
   @Option(
+      names = "--scale",
+      description = "Multiplies the sizes of documents and chunks. Default: 1.")
+  int scale = 1;
+
+  @Option(
+      names = "--operate",
+      description = "Also retire workers and replace voters, amid the faults.")
+  boolean operate;
+
+  @Option(
       names = "--isolate",
       description =
           "Give each machine its own network, file system and clock, for partitions, power loss, full"
@@ -67,12 +77,17 @@ final class FaultsCommand extends RecordingCommand {
   @Override
   void record(Path folder, History history) throws IOException, InterruptedException {
     List<Fault> kinds =
-        only.isEmpty() ? Stream.of(Fault.values()).filter(Fault::isPossible).toList() : only;
-    try (Rig rig = new Rig(folder, SMALL_SLICE_BYTES, history)) {
+        only.isEmpty()
+            ? Stream.of(Fault.values())
+                .filter(kind -> kind.isPossible() && (operate || !kind.isOperation()))
+                .toList()
+            : only;
+    try (Rig rig = new Rig(folder, SMALL_SLICE_BYTES * scale, history)) {
       if (!awaitStart(rig)) {
         return;
       }
-      try (Workload workload = new Workload(rig.api(), seed, Duration.ofMillis(restMillis))) {
+      try (Workload workload =
+          new Workload(rig.api(), seed, Duration.ofMillis(restMillis), scale)) {
         Nemesis nemesis = new Nemesis(rig, workload, kinds, seed);
         Deadline.Trouble empty =
             () ->

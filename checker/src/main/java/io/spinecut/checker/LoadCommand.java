@@ -31,10 +31,13 @@ final class LoadCommand extends RecordingCommand {
       description = "How long to go on. End the faults before that. Default: 300.")
   int seconds = 300;
 
+  @Option(names = "--scale", description = "Multiplies the documents' sizes. Default: 1.")
+  int scale = 1;
+
   @Override
   void record(Path folder, History history) throws IOException, InterruptedException {
     try (Api api = new Api(urls, secrets, history);
-        Workload workload = new Workload(api, seed, Duration.ofMillis(200))) {
+        Workload workload = new Workload(api, seed, Duration.ofMillis(200), scale)) {
       Thread.sleep(Duration.ofSeconds(seconds));
       workload.finish(Deadline.LIMIT);
       for (String url : urls) {

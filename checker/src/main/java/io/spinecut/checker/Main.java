@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
       FaultsCommand.class,
       PairsCommand.class,
       StragglersCommand.class,
+      OldDiskCommand.class,
+      RestoreCommand.class,
       LoadCommand.class,
       VerifyCommand.class
     })

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,7 @@ abstract class RecordingCommand implements Callable<Integer> {
         Promise.RECOVERS_UNATTENDED,
         "an ingest of " + document + " ends",
         Deadline.LIMIT,
-        () -> client.ingest(document, UUID.randomUUID().toString(), recipe).ifPresent(saved::add));
+        () -> client.ingest(document, Client.newId(), recipe).ifPresent(saved::add));
     return saved.stream().findFirst();
   }
 }

@@ -14,6 +14,8 @@ public enum Promise {
   BACK_TO_THREE_COPIES,
   RECOVERS_UNATTENDED,
   ONLY_LOST_TASKS_RUN_AGAIN,
+  OPERATIONS_END,
+  RESTORE_IS_SAFE,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
   RUN_IS_MEANINGFUL;
 

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -199,6 +200,15 @@ public final class Api implements AutoCloseable {
   /** Not recorded. */
   public Reply status(String url) throws InterruptedException {
     return send(url, request(url, "/v1/status"), PATIENCE);
+  }
+
+  /** A request under {@code /v1/admin}. Not recorded. */
+  Reply administer(String url, String method, String path, Map<String, String> body)
+      throws InterruptedException {
+    var text =
+        HttpRequest.BodyPublishers.ofString(
+            body.isEmpty() ? "" : JSON.valueToTree(body).toString());
+    return send(url, request(url, "/v1/admin" + path).method(method, text), INGEST_PATIENCE);
   }
 
   /** The coordinator's status, unless it says that no data is at risk. */

@@ -6,15 +6,20 @@ import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Table;
 import io.spinecut.checker.model.Tree;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * One user, who does as the docs say: sends a request again, under the same ID and to any
  * coordinator, until its reply is final.
  */
 public final class Client {
+  private static final int FURTHEST_SORTED_PAGE = 99_000;
+
   private final Api api;
   private final Random random;
 
@@ -80,13 +85,22 @@ public final class Client {
         : reply;
   }
 
-  /** The first third, the last and then the middle, each through any coordinator. */
+  /**
+   * The first third, the last and then the middle, or those two at once, each through any
+   * coordinator.
+   */
   private Reply uploadInThirds(Api.Upload upload, String path, byte[] text)
       throws InterruptedException {
     int lastThird = text.length * 2 / 3;
     Reply reply = range(anyUrl(), upload, path, text, 0, text.length / 3);
     if (isOpen(reply) && reply.body().path("splittable").asBoolean()) {
-      reply = range(anyUrl(), upload, path, text, lastThird, text.length);
+      int middle = firstGap(reply);
+      reply =
+          middle < lastThird && random.nextBoolean()
+              ? sideBySide(
+                  url -> range(url, upload, path, text, middle, lastThird),
+                  url -> range(url, upload, path, text, lastThird, text.length))
+              : range(anyUrl(), upload, path, text, lastThird, text.length);
     }
     if (isOpen(reply) && reply.body().path("saved").size() > 1) {
       reply =
@@ -99,6 +113,15 @@ public final class Client {
               reply.body().at("/saved/1/start").asInt());
     }
     return reply;
+  }
+
+  /** Returns the second's reply, once both have ended. */
+  private Reply sideBySide(Attempt first, Attempt second) throws InterruptedException {
+    String url = anyUrl();
+    try (ExecutorService beside = Executors.newSingleThreadExecutor()) {
+      var _ = beside.submit(() -> first.at(url));
+      return second.at(anyUrl());
+    }
   }
 
   private Reply range(String url, Api.Upload upload, String path, byte[] text, int offset, int stop)
@@ -130,12 +153,10 @@ public final class Client {
 
   /** Reads a table's first page and two others, each through any coordinator. */
   void browse(Saved saved) throws InterruptedException {
-    var paging =
-        new Api.Paging(
-            saved, UUID.randomUUID().toString(), Table.draw(random), random.nextInt(1, 60));
+    var paging = new Api.Paging(saved, newId(), Table.draw(random), random.nextInt(1, 60));
     int total = persist(url -> api.page(url, paging, 0)).body().at("/answer/total").asInt();
     for (int i = 0; i < 2 && total > 1; i++) {
-      int offset = random.nextInt(1, total);
+      int offset = random.nextInt(1, Math.min(total, FURTHEST_SORTED_PAGE));
       persist(url -> api.page(url, paging, offset));
     }
   }
@@ -154,11 +175,25 @@ public final class Client {
     }
   }
 
+  /** Sends an administrator's request until its reply is final. */
+  public Reply administer(String method, String path, Map<String, String> body)
+      throws InterruptedException {
+    return persist(url -> api.administer(url, method, path, body));
+  }
+
   public Reply list(String document) throws InterruptedException {
     return persist(url -> api.list(url, document));
   }
 
   public static Ask newAsk(String document, boolean json, Question question, long version) {
-    return new Ask(UUID.randomUUID().toString(), document, json, question, version);
+    return new Ask(newId(), document, json, question, version);
+  }
+
+  /** A UUID of version 7, which a restored catalog accepts if it was made after the restore. */
+  public static String newId() {
+    UUID random = UUID.randomUUID();
+    long high =
+        System.currentTimeMillis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xfff);
+    return new UUID(high, random.getLeastSignificantBits()).toString();
   }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -38,14 +37,19 @@ public final class Workload implements AutoCloseable {
 
   private final Api api;
   private final Duration pause;
+  private final int scale;
   private final List<Document> documents;
   private final Shelf shelf = new Shelf();
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
   private volatile boolean stopping;
 
-  /** Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. */
-  public Workload(Api api, long seed, Duration pause) {
+  /**
+   * Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. A
+   * document has 3,000 to 12,000 nodes, times {@code scale}.
+   */
+  public Workload(Api api, long seed, Duration pause, int scale) {
+    this.scale = scale;
     this.api = api;
     this.pause = pause;
     documents =
@@ -96,14 +100,11 @@ public final class Workload implements AutoCloseable {
         new Recipe(
             any(List.of(Recipe.Shape.values()), random),
             document.json(),
-            random.nextInt(3_000, 12_000),
+            random.nextInt(3_000, 12_000) * scale,
             random.nextLong());
     var upload =
         new Api.Upload(
-            document.name(),
-            UUID.randomUUID().toString(),
-            recipe,
-            condition(client, document, random));
+            document.name(), Client.newId(), recipe, condition(client, document, random));
     int style = random.nextInt(8);
     if (style == 0) {
       byte[] text = new Tree(recipe).text();

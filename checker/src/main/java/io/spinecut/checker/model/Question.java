@@ -10,13 +10,27 @@ import java.util.stream.IntStream;
  * that is missing, counted twice or taken from another version changes the answer.
  */
 public record Question(Kind kind, int threshold) {
-  /** In a template, N is a node's name, W its weight and K the threshold. */
+  /**
+   * In a template, N is a node's name, W its weight, C the path to its children, R the root and K
+   * the threshold.
+   */
   public enum Kind {
     FILTER("sum(//N[W > K]/t)"),
     UNDER_ANCESTOR("sum(//N[W > K]//N/t)"),
     HEAVIEST_PATH("max(//N/sum(ancestor-or-self::N[W > K]/t))"),
     UP_AND_DOWN("sum(//N[sum(descendant::N/W) > sum(ancestor::N/W) + K]/t)"),
-    UP_THEN_DOWN("sum(//N/count(ancestor::N[sum(descendant::N/W) > K]))");
+    UP_THEN_DOWN("sum(//N/count(ancestor::N[sum(descendant::N/W) > K]))"),
+    AFTER_SIBLING("sum(//N[preceding-sibling::N[W > K] or following::N[1]/W > K]/t)"),
+    PATTERN("sum(//N[W > K][matches(t, '^[1-4].*7.?$')]/t)"),
+    DISTINCT("count(distinct-values(//N[W > K]/number(t)))"),
+    INDEPENDENT_SET(
+        "declare function local:take($n) { $n/t + K + sum($n/C/local:skip(.)) };"
+            + " declare function local:skip($n) { sum($n/C/max((local:take(.), local:skip(.)))) };"
+            + " max((local:take(R), local:skip(R)))"),
+    /** Depends on the order of children: the first is added, and the others are subtracted. */
+    BALANCE(
+        "declare function local:f($n) { $n/t + K + sum(for $c in $n/C return"
+            + " if ($c/preceding-sibling::N) then -local:f($c) else local:f($c)) }; local:f(R)");
 
     private final String template;
 
@@ -36,6 +50,8 @@ public record Question(Kind kind, int threshold) {
 
   static String fill(String template, boolean json, int threshold) {
     return template
+        .replace("R", json ? "/json/_" : "/n")
+        .replace("C", json ? "k/_" : "n")
         .replace("N", json ? "_" : "n")
         .replace("W", json ? "w" : "@w")
         .replace("K", Integer.toString(threshold));
@@ -71,8 +87,60 @@ public record Question(Kind kind, int threshold) {
                       Arrays.stream(tree.below(weight))
                           .map(below -> below > threshold ? 1 : 0)
                           .toArray()));
+          case AFTER_SIBLING -> sum(keep(tail, besideHeavy(tree, heavy)));
+          case PATTERN -> sum(keep(tail, heavy.and(node -> fitsPattern(tail[node]))));
+          case DISTINCT ->
+              IntStream.range(0, tail.length)
+                  .filter(heavy)
+                  .mapToLong(node -> tail[node])
+                  .distinct()
+                  .count();
+          case INDEPENDENT_SET -> independentSet(tree);
+          case BALANCE -> balance(tree);
         };
     return Long.toString(answer);
+  }
+
+  /**
+   * The nodes with a heavy earlier sibling, or whose subtree is directly followed by a heavy node.
+   */
+  private static IntPredicate besideHeavy(Tree tree, IntPredicate heavy) {
+    int size = tree.parent.length;
+    long[] ones = new long[size];
+    Arrays.fill(ones, 1);
+    long[] descendants = tree.below(ones);
+    boolean[] hasHeavyChild = new boolean[size];
+    boolean[] found = new boolean[size];
+    for (int node = 1; node < size; node++) {
+      int next = node + 1 + (int) descendants[node];
+      found[node] = hasHeavyChild[tree.parent[node]] || (next < size && heavy.test(next));
+      hasHeavyChild[tree.parent[node]] |= heavy.test(node);
+    }
+    return node -> found[node];
+  }
+
+  private static boolean fitsPattern(long tail) {
+    return Long.toString(tail).charAt(0) <= '4'
+        && ((tail >= 10 && tail % 10 == 7) || (tail >= 100 && tail / 10 % 10 == 7));
+  }
+
+  private long independentSet(Tree tree) {
+    long[] taken = Arrays.stream(tree.tail).map(tail -> tail + threshold).toArray();
+    long[] skipped = new long[taken.length];
+    for (int node = taken.length - 1; node > 0; node--) {
+      taken[tree.parent[node]] += skipped[node];
+      skipped[tree.parent[node]] += Math.max(taken[node], skipped[node]);
+    }
+    return Math.max(taken[0], skipped[0]);
+  }
+
+  private long balance(Tree tree) {
+    long[] values = Arrays.stream(tree.tail).map(tail -> tail + threshold).toArray();
+    for (int node = values.length - 1; node > 0; node--) {
+      int parent = tree.parent[node];
+      values[parent] += node == parent + 1 ? values[node] : -values[node];
+    }
+    return values[0];
   }
 
   private static long[] keep(long[] values, IntPredicate kept) {

@@ -2,9 +2,11 @@ package io.spinecut.checker.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +18,14 @@ public record Table(Kind kind, int threshold) {
     IN_ORDER("for $x in //N[W > K] return [number($x/t), sum($x/ancestor::N/W)]"),
     SORTED(
         "for $x in //N[W > K] order by number($x/W) descending return [number($x/W), number($x/t)]"),
-    GROUPED("for $x in //N[W > K] group by $g := number($x/W) order by $g return [$g, sum($x/t)]");
+    GROUPED("for $x in //N[W > K] group by $g := number($x/W) order by $g return [$g, sum($x/t)]"),
+    /** Nearly as many groups as nodes, so that most are in one chunk and some in several. */
+    MANY_GROUPS(
+        "for $x in //N[W > K] group by $g := $x/t mod 50000 return [$g, count($x), sum($x/t), max($x/W)]"),
+    /** Keyed by strings, and ranked by a sum that needs every chunk. */
+    HEAVIEST_GROUPS(
+        "for $x in //N[W > K] group by $g := substring($x/t, 1, 3) order by sum($x/t) descending, $g"
+            + " return [$g, sum($x/t)]");
 
     private final String template;
 
@@ -48,17 +57,44 @@ public record Table(Kind kind, int threshold) {
               .sorted(Comparator.comparingLong(node -> -weight[node]))
               .map(node -> row(weight[node], tail[node]))
               .toList();
-      case GROUPED -> {
-        Map<Long, Long> sums =
-            heavy.collect(
-                Collectors.toMap(
-                    node -> weight[node], node -> tail[node], Long::sum, TreeMap::new));
-        yield sums.entrySet().stream().map(group -> row(group.getKey(), group.getValue())).toList();
-      }
+      case GROUPED ->
+          group(heavy, node -> weight[node])
+              .map(group -> row(group.getKey(), statistics(group.getValue(), tail).getSum()))
+              .toList();
+      case MANY_GROUPS ->
+          group(heavy, node -> tail[node] % 50_000)
+              .map(group -> {
+                LongSummaryStatistics tails = statistics(group.getValue(), tail);
+                return row(
+                    group.getKey(),
+                    tails.getCount(),
+                    tails.getSum(),
+                    statistics(group.getValue(), weight).getMax());
+              })
+              .toList();
+      case HEAVIEST_GROUPS ->
+          group(heavy, node -> "%.3s".formatted(tail[node]))
+              .map(group -> Map.entry(group.getKey(), statistics(group.getValue(), tail).getSum()))
+              .sorted(Comparator.comparingLong(group -> -group.getValue()))
+              .map(group -> row(group.getKey(), group.getValue()))
+              .toList();
     };
   }
 
-  private static List<String> row(long first, long second) {
-    return List.of(Long.toString(first), Long.toString(second));
+  /** In the order of the keys. */
+  private static <K extends Comparable<K>> Stream<Map.Entry<K, List<Integer>>> group(
+      Stream<Integer> nodes, Function<Integer, K> key) {
+    return nodes
+        .collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream();
+  }
+
+  private static LongSummaryStatistics statistics(List<Integer> nodes, long[] values) {
+    return nodes.stream().mapToLong(node -> values[node]).summaryStatistics();
+  }
+
+  private static List<String> row(Object... cells) {
+    return Stream.of(cells).map(String::valueOf).toList();
   }
 }

@@ -25,7 +25,11 @@ public enum Fault {
   POWER_LOSS(true),
   FULL_DISK(true),
   CLOCK_JUMP(true),
-  POWER_CUT_ALL(true);
+  POWER_CUT_ALL(true),
+  /** An operator drains the worker, forgets it, and starts an empty one. */
+  RETIRE_WORKER(false),
+  /** The voter is destroyed, and an operator gives its seat to an empty one at a new address. */
+  REPLACE_VOTER(false);
 
   private final boolean needsIsolation;
 
@@ -35,6 +39,15 @@ public enum Fault {
 
   public boolean isPossible() {
     return !needsIsolation || Isolation.isActive();
+  }
+
+  public boolean isOperation() {
+    return this == RETIRE_WORKER || this == REPLACE_VOTER;
+  }
+
+  /** Whether copies go missing or bad before the cluster can know it. */
+  boolean spoilsCopies() {
+    return this == WIPE || this == ROLL_BACK || this == FLIP_WORKER_BITS;
   }
 
   boolean hitsAll() {

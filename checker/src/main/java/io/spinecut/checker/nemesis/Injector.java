@@ -28,9 +28,11 @@ final class Injector {
   record Injected(boolean fired, String evidence, Deadline.Work repair) {}
 
   private final Rig rig;
+  private final Operator operator;
   private final Random random;
 
-  Injector(Rig rig, Random random) {
+  Injector(Rig rig, Operator operator, Random random) {
+    this.operator = operator;
     this.rig = rig;
     this.random = random;
   }
@@ -57,6 +59,8 @@ final class Injector {
       case POWER_CUT_ALL -> cutPower(rig.machines());
       case FULL_DISK -> fill(machine);
       case CLOCK_JUMP -> jumpClock(machine);
+      case RETIRE_WORKER -> operator.retireWorker(machine);
+      case REPLACE_VOTER -> operator.replaceVoter(machine);
     };
   }
 
@@ -79,7 +83,7 @@ final class Injector {
         });
   }
 
-  private static Injected pause(List<Node> nodes) throws IOException, InterruptedException {
+  static Injected pause(List<Node> nodes) throws IOException, InterruptedException {
     boolean fired = true;
     for (Node node : nodes) {
       fired &= node.pause();
@@ -151,12 +155,16 @@ final class Injector {
         machine::start);
   }
 
-  private Injected flipWorkerBits(Machine machine) throws IOException, InterruptedException {
-    // A worker that was away has given up its copies, and gets new ones only by and by.
+  /** A worker that was away has given up its copies, and gets new ones only by and by. */
+  static List<Path> awaitFiles(Machine machine) throws IOException, InterruptedException {
     for (int tries = 0; tries < 60 && Copies.storedFiles(machine).size() < 6; tries++) {
       Thread.sleep(500);
     }
-    List<Path> files = new ArrayList<>(Copies.storedFiles(machine));
+    return Copies.storedFiles(machine);
+  }
+
+  private Injected flipWorkerBits(Machine machine) throws IOException, InterruptedException {
+    List<Path> files = new ArrayList<>(awaitFiles(machine));
     Collections.shuffle(files, new Random(random.nextLong()));
     int flipped = flip(files.subList(0, Math.ceilDiv(files.size(), 3)), Long.MAX_VALUE);
     return new Injected(flipped > 0, "a bit flipped in " + flipped + " files in use", () -> {});
@@ -175,11 +183,17 @@ final class Injector {
         flipped > 0,
         "a bit flipped in " + flipped + " logs and snapshots",
         () -> {
-          voter.kill();
-          Shell.run("rm", "-rf", voter.dir());
-          settle(voter.dir().resolveSibling(""));
+          destroy(voter);
           voter.start();
         });
+  }
+
+  /** Kills the node and deletes its folder. Returns whether it was running. */
+  static boolean destroy(Node node) throws IOException, InterruptedException {
+    boolean ran = node.kill();
+    Shell.run("rm", "-rf", node.dir());
+    settle(node.dir().resolveSibling(""));
+    return ran;
   }
 
   /** Flips one bit of each file in place, within its first bytes. Returns how many it changed. */

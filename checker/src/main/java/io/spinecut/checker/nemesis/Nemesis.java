@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Nemesis {
   private final Workload workload;
   private final History history;
   private final Random random;
+  private final Operator operator;
   private final Injector injector;
   private final List<Fault> kinds;
   private final Deque<Fault> deck = new ArrayDeque<>();
@@ -47,7 +49,8 @@ public final class Nemesis {
     this.kinds = List.copyOf(kinds);
     history = rig.api().history();
     random = new Random(seed);
-    injector = new Injector(rig, new Random(random.nextLong()));
+    operator = new Operator(rig, workload.shelf(), new Random(seed));
+    injector = new Injector(rig, operator, new Random(random.nextLong()));
   }
 
   /** Returns early, with false, if the cluster doesn't recover from a round. */
@@ -90,6 +93,7 @@ public final class Nemesis {
     if (kinds.contains(Fault.ROLL_BACK)) {
       injector.snapshot(machines.getLast());
     }
+    operator.expectIntactCopies(faults.stream().noneMatch(Fault::spoilsCopies));
     List<Blow> blows = new ArrayList<>();
     List<String> titles = new ArrayList<>();
     for (int i = 0; i < faults.size(); i++) {
@@ -125,6 +129,8 @@ public final class Nemesis {
   private void holdAndRepair(List<Blow> blows) throws IOException, InterruptedException {
     boolean isLong = blows.stream().anyMatch(blow -> blow.fault() == Fault.LONG_PAUSE);
     Thread.sleep(random.nextLong(2_000, 10_000) + (isLong ? 63_000 : 0));
+    // An operation goes on while the other fault lasts, but need not end before it does.
+    blows.sort(Comparator.comparing(blow -> blow.fault().isOperation()));
     for (Blow blow : blows) {
       Injector.Injected injected = blow.injected();
       injected.repair().run();

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,9 +39,11 @@ public final class Rig implements AutoCloseable {
   private final int sliceBytes;
   private final boolean isolated = Isolation.isActive();
   private final List<Machine> machines = new ArrayList<>();
+  private final List<String> voters = new ArrayList<>();
   private final Set<Integer> ports = new HashSet<>();
   private final Thread stopAtExit = new Thread(this::killAll, "stop-nodes");
   private final Api api;
+  private int moves;
 
   /** Makes a new cluster in the folder and starts it. {@link #trouble} tells when it is ready. */
   public Rig(Path folder, int sliceBytes, History history)
@@ -51,7 +54,6 @@ public final class Rig implements AutoCloseable {
       Isolation.buildNetwork(MACHINES);
     }
     List<String> hosts = new ArrayList<>();
-    List<String> voters = new ArrayList<>();
     for (int i = 1; i <= MACHINES; i++) {
       hosts.add(isolated ? Isolation.address(i) : "127.0.0.1");
       voters.add("c" + i + "@" + hosts.getLast() + ":" + port(7401));
@@ -61,7 +63,7 @@ public final class Rig implements AutoCloseable {
         spinecut("init", secrets.toString(), "--host", String.join(",", Set.copyOf(hosts)))
             .toArray());
     for (int i = 1; i <= MACHINES; i++) {
-      machines.add(define(i, hosts.get(i - 1), String.join(",", voters)));
+      machines.add(define(i, hosts.get(i - 1)));
     }
     api = new Api(machines.stream().map(Machine::url).toList(), secrets, history);
     Runtime.getRuntime().addShutdownHook(stopAtExit);
@@ -70,8 +72,7 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  private Machine define(int number, String host, String voters)
-      throws IOException, InterruptedException {
+  private Machine define(int number, String host) throws IOException, InterruptedException {
     Path disk = Files.createDirectory(dir.resolve("m" + number));
     Path clock = Files.writeString(dir.resolve("m" + number + ".clock"), "+0\n");
     if (isolated) {
@@ -79,7 +80,8 @@ public final class Rig implements AutoCloseable {
     }
     int apiPort = port(7400);
     String common =
-        "machine=m%d\nsecrets=secrets\ncatalog=%s\nwarmup=off\n".formatted(number, voters);
+        "machine=m%d\nsecrets=secrets\ncatalog=%s\nwarmup=off\n"
+            .formatted(number, String.join(",", voters));
     Node voter = node("c" + number, number, clock, common + "role=catalog\napi.port=" + apiPort);
     Node worker =
         node(
@@ -138,6 +140,32 @@ public final class Rig implements AutoCloseable {
         ports.add(port);
       }
     }
+  }
+
+  /** Gives the voter a new port in every node's settings, and returns its new address. */
+  public String moveVoter(Machine machine) throws IOException {
+    String old = voters.get(machine.number() - 1);
+    String moved = old.substring(0, old.indexOf(':') + 1) + port(7_500 + moves++);
+    voters.set(machine.number() - 1, moved);
+    for (Machine each : machines) {
+      for (Node node : each.nodes()) {
+        Path config = config(node.toString());
+        Path next =
+            Files.writeString(
+                dir.resolve("next.properties"), Files.readString(config).replace(old, moved));
+        Files.move(next, config, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    return moved.substring(moved.indexOf('@') + 1);
+  }
+
+  /** Runs {@code spinecut catalog} with a voter's settings, and returns what it prints. */
+  public String catalog(Machine machine, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> words = spinecut("catalog");
+    words.addAll(List.of(arguments));
+    words.addAll(List.of("--config", config(machine.voter().toString()).toString()));
+    return Shell.run(words.toArray());
   }
 
   public List<Machine> machines() {

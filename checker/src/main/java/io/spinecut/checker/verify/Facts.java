@@ -31,7 +31,7 @@ final class Facts {
       new LinkedHashMap<>(16, 0.75f, true) {
         @Override
         protected boolean removeEldestEntry(Map.Entry<Recipe, Tree> eldest) {
-          return size() > 64;
+          return size() > 32;
         }
       };
 
