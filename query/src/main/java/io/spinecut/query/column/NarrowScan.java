@@ -3,10 +3,10 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.LongScans;
-import io.spinecut.query.kernel.Members;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.kernel.SoleChildren;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class NarrowScan {
   private final long outside;
   private final long inside;
   private final long identity;
-  private @Nullable Members members;
+  private @Nullable SoleChildren members;
 
   NarrowScan(Shape shape, Axis axis, boolean sum, Narrow numbers, long outside, long inside) {
     this.shape = shape;
@@ -41,7 +41,7 @@ final class NarrowScan {
 
   /** The sums, given a bound on them. */
   Narrow sums(long bound) {
-    if (numbers.isConstant() && findMembers() instanceof Members single) {
+    if (numbers.isConstant() && findMembers() instanceof SoleChildren single) {
       long[] seeHole = shape.seeingBeyond(axis, false, inside != 0);
       long each = numbers.constantValue();
       if (inside == 0
@@ -72,12 +72,12 @@ final class NarrowScan {
     return sum ? numbers.nonZero() : numbers.valid();
   }
 
-  private @Nullable Members findMembers() {
-    return axis == Axis.CHILD ? Members.of(shape, given()) : null;
+  private @Nullable SoleChildren findMembers() {
+    return axis == Axis.CHILD ? SoleChildren.of(shape, given(), inside != identity) : null;
   }
 
   private long[] needed() {
-    if (findMembers() instanceof Members found && found.isOrdered()) {
+    if (findMembers() instanceof SoleChildren found && found.isOrdered()) {
       members = found;
       return found.holders().mask();
     }
@@ -92,7 +92,7 @@ final class NarrowScan {
     return LongScans.scan(scratch, shape.forest(rows), axis, sum, values, outside, inside);
   }
 
-  private long[] fromMembers(Members single, Selection rows) {
+  private long[] fromMembers(SoleChildren single, Selection rows) {
     long[] totals = single.toParents(numbers.values(single.selection()), rows);
     int parent = inside == identity ? -1 : scratch.next(shape.seenFromHole(Axis.PARENT), 0);
     if (parent < 0) {

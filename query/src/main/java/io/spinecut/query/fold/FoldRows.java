@@ -27,11 +27,15 @@ final class FoldRows {
   private final long[][] kinds;
 
   /** The columns are at the fold's scale, and one that stands twice is the same object. */
-  FoldRows(Matrices matrices, Shape shape, List<Narrow> columns) {
+  FoldRows(Matrices matrices, Shape shape, List<Narrow> columns, long[] omitted) {
     scratch = shape.scratch();
     List<List<Integer>> sources = new ArrayList<>();
     this.matrices = matrices;
-    selection = scratch.atLeast(shape.needed(Axis.PARENT, contributing(columns)));
+    long[] needed = shape.needed(Axis.PARENT, contributing(columns));
+    selection =
+        scratch.isEmpty(omitted)
+            ? scratch.atLeast(needed)
+            : scratch.exactly(scratch.andNot(needed, omitted));
     long[] real = scratch.and(selection.mask(), shape.real());
     List<long[]> masks = matrices.totals() > FEW_TOTALS ? split(real, columns) : List.of(real);
     cells = new long[columns.size()][];

@@ -70,7 +70,12 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
 
   @Override
   public Matrix summarize(Frame frame) {
-    NarrowFold narrow = NarrowFold.of(matrices, frame.shape(), columns(frame), empty);
+    List<Numbers> columns = columns(frame);
+    if (Relays.summarize(matrices, frame.shape(), columns) instanceof Matrix summary) {
+      return summary;
+    }
+    NarrowFold narrow =
+        NarrowFold.of(matrices, frame.shape(), columns, empty, frame.scratch().none());
     return narrow != null
         ? narrow.summarize()
         : foldWide(frame, hole, new Matrix[frame.shape().rows()]);
@@ -79,7 +84,8 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
   @Override
   public List<Numbers> evaluate(Frame frame) {
     Matrix inside = frame.boundary(this).inside();
-    NarrowFold narrow = NarrowFold.of(matrices, frame.shape(), columns(frame), inside);
+    NarrowFold narrow =
+        NarrowFold.of(matrices, frame.shape(), columns(frame), inside, frame.scratch().none());
     if (narrow != null) {
       return narrow.apply();
     }

@@ -53,9 +53,9 @@ final class NarrowFold {
     }
   }
 
-  /** Null if some number is too wide. */
+  /** Null if some number is too wide. The children of the omitted rows count as their parents'. */
   static @Nullable NarrowFold of(
-      Matrices matrices, Shape shape, List<Numbers> columns, Matrix inside) {
+      Matrices matrices, Shape shape, List<Numbers> columns, Matrix inside, long[] omitted) {
     int scale = 0;
     for (int cell = 0; cell < columns.size(); cell++) {
       if (!(columns.get(cell) instanceof Narrow narrow)) {
@@ -95,7 +95,7 @@ final class NarrowFold {
       }
     }
     return new NarrowFold(
-        matrices, shape, scale, bound, inHole, new FoldRows(matrices, shape, scaled));
+        matrices, shape, scale, bound, inHole, new FoldRows(matrices, shape, scaled, omitted));
   }
 
   private static int scaleOf(Matrices matrices, int scale, int cell) {

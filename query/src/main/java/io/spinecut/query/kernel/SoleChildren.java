@@ -9,29 +9,34 @@ import org.jspecify.annotations.Nullable;
  * parents below its own, the numbers are in the parents' order already. If each comes after them,
  * they are in the parents' postorder.
  */
-public final class Members {
+public final class SoleChildren {
   private final Shape shape;
   private final Scratch scratch;
   private final long[] members;
   private final long[] parents;
+  private final long[] seeingHole;
 
   /** If the members come last, which of the holders, in postorder, have one. */
   private long @Nullable [] inPostorder;
 
-  private Members(Shape shape, long[] members, long[] parents) {
+  private SoleChildren(Shape shape, long[] members, long[] parents, long[] seeingHole) {
     this.shape = shape;
     this.scratch = shape.scratch();
     this.members = members;
     this.parents = parents;
+    this.seeingHole = seeingHole;
   }
 
   /** Null if two of the rows share a parent. Those at the top, which have none, are left out. */
-  public static @Nullable Members of(Shape shape, long[] rows) {
+  public static @Nullable SoleChildren of(Shape shape, long[] rows, boolean holeGives) {
     Scratch scratch = shape.scratch();
     long[] parents = shape.seeing(Axis.CHILD, rows);
     int count = scratch.count(parents);
     long[] members = scratch.count(rows) == count ? rows : scratch.andNot(rows, shape.roots());
-    return scratch.count(members) == count ? new Members(shape, members, parents) : null;
+    return scratch.count(members) == count
+        ? new SoleChildren(
+            shape, members, parents, shape.seeingBeyond(Axis.CHILD, false, holeGives))
+        : null;
   }
 
   public long[] parents() {
@@ -48,7 +53,7 @@ public final class Members {
       return true;
     }
     // A member that holds the hole is a holder itself, whose close would pass for its parent's.
-    if (!scratch.isEmpty(scratch.and(members, shape.seenFromHole(Axis.PARENT)))) {
+    if (!scratch.isEmpty(scratch.and(members, seeingHole))) {
       return false;
     }
     int length = 2 * shape.rows();
@@ -69,9 +74,12 @@ public final class Members {
     return true;
   }
 
-  /** The parents, the hole and its parent: what the next scan is likely to need too. */
+  /**
+   * The parents, the hole, and its parent if it gives anything: what the next scan is likely to
+   * need too.
+   */
   public Selection holders() {
-    return scratch.exactly(shape.withHole(scratch.or(parents, shape.seenFromHole(Axis.PARENT))));
+    return scratch.exactly(shape.withHole(scratch.or(parents, seeingHole)));
   }
 
   /** The rows for which {@link #toParents} wants the numbers packed. */
