@@ -73,6 +73,8 @@ None of this is enough for the busy hour at 1 GB a core. Four queries a second l
 the queue grows without end, and the mix costs more than that. We did that sum for the p99 of one query, and
 not for the load, until the benchmark showed it.
 
+A fourth round replaced the scans themselves: see [scans by words](scans-by-words.md).
+
 ## Tile size
 
 We suspected that five columns of 32,768 longs overflow a core's 1 MB cache. Smaller tiles gained nothing
