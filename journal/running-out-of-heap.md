@@ -8,7 +8,7 @@ query that exhausts a heap could take down every worker that it touches.
 Each limit bounds one thing, and memory is their product. Four queries inside every limit ended a 128 MB
 process with four threads: 100 products of an attribute in one predicate, 240,000 groups with 20 sums each,
 a `replace` that makes a 250 KB string 250 times as long, and 100,000 sums of 7,800 digits.
-A coordinator also holds every chunk's partial groups or sorted rows until the last has come.
+A coordinator also held every chunk's partial groups or sorted rows until the last had come.
 
 ## Options
 
@@ -28,8 +28,21 @@ again, alone. Only if that fails too, and a third of the old generation is free 
 query refused for good. This also answers a query that fits on one thread but not on eight. A coordinator
 stops the query that has received the most.
 
+## Merging as results arrive
+
+A slot's one result now goes straight to the query's thread, which merges it, and the driver refuses a second result for a
+task. So a coordinator holds the merged groups, not every chunk's.
+
+Hundreds of workers can still outrun one merging thread. Three ways to hold them back were weighed on paper:
+
+| Option | Verdict |
+|---|---|
+| gRPC's flow control | a held-back call looks silent and gets hedged, and the results pile up on the workers |
+| always sending tasks in waves | a further round trip for every grouping query, however small its results |
+| calling off the remaining tasks once an eighth of the heap is waiting, then waves of the size that fitted | chosen: it costs nothing until it is needed, and then only the tasks in flight |
+
 ## What it costs
 
-`QUERY_OUT_OF_MEMORY` depends on the heap's size and on the cut, unlike every other error of a query. The
-ledger still gives an ID one outcome. Merging partial results as they arrive would let a coordinator
-answer some queries that it now refuses; that isn't built.
+`QUERY_OUT_OF_MEMORY` depends on the heap's size, unlike every other error of a query. It depends on the cut only through one
+task's needs and the pieces' summaries. The ledger still gives an ID one outcome. A million groups with two totals, sorted,
+were refused by a coordinator of 256 MB, and answered by `eval` in 384 MB.
