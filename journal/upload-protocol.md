@@ -66,3 +66,7 @@ These are single runs, and the host's load differed between them.
 None of these was run at 20 GB, for lack of disk.
 
 One trial found a mistake. An export held its version for an hour, so `rm` after `export` freed nothing. The hold is now a minute, and renewed.
+
+## Niceness is inherited
+
+A Linux thread starts with the niceness of the thread that started it, and can't lower it. Waking a virtual thread may start a carrier, so an ingest thread that finished its work could leave a carrier, and every call that later ran on it, at niceness 10. A small program that kept the existing carrier busy showed this; a 200 MB ingest on three workers did not. Callers are now woken by an ordinary thread, and give their slice's memory back themselves. In that program the new carrier then had niceness 0. An ingest thread that leaves `RightOfWay`'s lock can still wake a virtual thread.

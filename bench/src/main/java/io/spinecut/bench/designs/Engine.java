@@ -3,26 +3,24 @@ package io.spinecut.bench.designs;
 import io.spinecut.bench.engine.Answers;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
+import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor;
-import io.spinecut.query.TaskRunner;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Layout;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Spinecut's own engine on one document and one thread, with its costs counted. */
 final class Engine implements SuperstepExecutor {
-  private final TaskRunner runner = new TaskRunner();
   private final Layout layout;
-  private final List<? extends Chunk> chunks;
+  private final SerialExecutor tasks;
   private double workerMillis;
   private long bytes;
 
   Engine(Layout layout, List<? extends Chunk> chunks) {
     this.layout = layout;
-    this.chunks = chunks;
+    tasks = new SerialExecutor(chunks);
   }
 
   /** Parses and runs the query, and throws if the answer is wrong. */
@@ -42,13 +40,11 @@ final class Engine implements SuperstepExecutor {
   @Override
   public List<byte[]> run(Superstep superstep) {
     double start = Cpu.millis();
-    List<byte[]> outputs = new ArrayList<>();
-    for (Superstep.Task task : superstep.tasks()) {
-      outputs.add(
-          runner.run(superstep.shared(), chunks.get(task.chunk()), task.input(), () -> false));
-      bytes += task.input().length + outputs.getLast().length;
-    }
+    List<byte[]> outputs = tasks.run(superstep);
     workerMillis += Cpu.millis() - start;
+    for (int task = 0; task < outputs.size(); task++) {
+      bytes += superstep.tasks().get(task).input().length + outputs.get(task).length;
+    }
     return outputs;
   }
 }

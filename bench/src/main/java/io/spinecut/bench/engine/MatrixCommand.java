@@ -8,8 +8,7 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
-import io.spinecut.query.SuperstepExecutor;
-import io.spinecut.query.TaskRunner;
+import io.spinecut.query.SerialExecutor;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.reference.workload.Workload;
@@ -33,7 +32,6 @@ import picocli.CommandLine.Option;
     description = "Time every query class on every shape and format, on one core with no cluster.",
     footer = "  spinecut bench matrix --formats json --shapes balanced,chain --queries Q3,Q6")
 public final class MatrixCommand extends BaseCommand {
-  private final TaskRunner runner = new TaskRunner();
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
   @Option(names = "--megabytes", paramLabel = "N", description = "Of each document. Default: 256.")
@@ -84,25 +82,19 @@ public final class MatrixCommand extends BaseCommand {
         new StringBuilder("%-12s%-5s".formatted(source.shape(), source.notation()));
     try (InputStream bytes = source.open();
         LocalDocument document = LocalIngest.onDisk(bytes, options)) {
+      SerialExecutor oneCore = new SerialExecutor(document.chunks());
       for (QueryClass queryClass : classes.chosen()) {
         line.append(
-            workload.has(queryClass) ? cell(document, workload, queryClass) : " ".repeat(11));
+            workload.has(queryClass)
+                ? cell(document, oneCore, workload, queryClass)
+                : " ".repeat(11));
       }
     }
     terminal.println(line.toString().stripTrailing());
   }
 
-  private String cell(LocalDocument document, Workload workload, QueryClass queryClass) {
-    SuperstepExecutor oneCore =
-        superstep ->
-            superstep.tasks().stream()
-                .map(task ->
-                    runner.run(
-                        superstep.shared(),
-                        document.chunks().get(task.chunk()),
-                        task.input(),
-                        () -> false))
-                .toList();
+  private String cell(
+      LocalDocument document, SerialExecutor oneCore, Workload workload, QueryClass queryClass) {
     double[] millis = new double[runs];
     int supersteps = 0;
     for (int run = 0; run < runs; run++) {

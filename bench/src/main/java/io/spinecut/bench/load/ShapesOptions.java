@@ -31,8 +31,7 @@ final class ShapesOptions {
       description = "Elements in each document, in place of --size.")
   @Nullable Long items;
 
-  @Option(names = "--depth", paramLabel = "N", description = "At most N levels in the deep shapes.")
-  long depth = SyntheticDocument.NATURAL_DEPTH;
+  @Mixin DepthOption depth = new DepthOption();
 
   @Option(
       names = "--shapes",
@@ -80,7 +79,7 @@ final class ShapesOptions {
     List<SyntheticDocument> documents = new ArrayList<>();
     for (Notation notation : notations) {
       for (Shape shape : shapes) {
-        long levels = shape.isDeep() ? depth : SyntheticDocument.NATURAL_DEPTH;
+        long levels = depth.of(shape);
         if (shape.supports(notation)) {
           documents.add(
               items != null

@@ -1,5 +1,6 @@
 package io.spinecut.bench.peers;
 
+import io.spinecut.bench.load.DepthOption;
 import io.spinecut.bench.load.Testbed;
 import io.spinecut.bench.load.TestbedOptions;
 import io.spinecut.cli.ByteSize;
@@ -59,8 +60,7 @@ public final class PeersCommand extends BaseCommand {
       description = "Elements a document. Default: 5000000.")
   long items = 5_000_000;
 
-  @Option(names = "--depth", paramLabel = "N", description = "At most N levels in the deep shapes.")
-  long depth = SyntheticDocument.NATURAL_DEPTH;
+  @Mixin DepthOption depth = new DepthOption();
 
   @Option(
       names = "--shapes",
@@ -117,7 +117,7 @@ public final class PeersCommand extends BaseCommand {
     try (Testbed testbed = new Testbed(terminal, cluster)) {
       terminal.println("These cores read memory at " + ByteSize.format((long) bandwidth) + "/s.");
       for (Shape shape : shapes) {
-        long levels = shape.isDeep() ? depth : SyntheticDocument.NATURAL_DEPTH;
+        long levels = depth.of(shape);
         var document = new SyntheticDocument(shape, Notation.XML, items, levels, testbed.seed());
         compare(testbed, testbed.store(List.of(document)).getFirst(), bandwidth);
         testbed.removeStored();

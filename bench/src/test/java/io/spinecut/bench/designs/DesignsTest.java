@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -92,7 +93,7 @@ class DesignsTest {
     Workload workload = Workload.of(source);
     SharedScan scan = new SharedScan(smallTiles(source));
     List<CheckedQuery> queries =
-        workload.classes().stream().map(queryClass -> workload.query(queryClass, 0)).toList();
+        Stream.of(QueryClass.values()).map(queryClass -> workload.query(queryClass, 0)).toList();
     assertThat(scan.run(queries)).hasSize(QueryClass.values().length);
 
     CheckedQuery wrong = new CheckedQuery(QueryClass.Q1, queries.getFirst().text(), "-1");

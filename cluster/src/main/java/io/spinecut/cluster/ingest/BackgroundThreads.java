@@ -23,12 +23,26 @@ public final class BackgroundThreads implements IngestWorker.Compute {
   /** About a tenth of a core when a query wants all of it. */
   private static final int NICENESS = Integer.getInteger("spinecut.storage.ingestNiceness", 10);
 
+  /**
+   * Wakes the callers. Waking a virtual thread may start a carrier, and a thread inherits its
+   * starter's niceness for good, so no ingest thread may do it.
+   */
+  private static final ThreadPoolExecutor WAKER =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("ingest-waker").daemon().factory());
+
   private final ThreadPoolExecutor pool;
   private final Runnable pause;
 
   /** The threads end when they have been idle for a while, so there is nothing to close. */
   public BackgroundThreads(int threads, Runnable pause) {
     this.pause = pause;
+    WAKER.prestartCoreThread();
     var factory = Thread.ofPlatform().name("ingest-", 0).daemon().factory();
     pool =
         new ThreadPoolExecutor(
@@ -49,7 +63,9 @@ public final class BackgroundThreads implements IngestWorker.Compute {
   @Override
   public byte[] run(Supplier<byte[]> work) {
     try {
-      return CompletableFuture.supplyAsync(work, pool).join();
+      return CompletableFuture.supplyAsync(work, pool)
+          .whenCompleteAsync((_, _) -> {}, WAKER)
+          .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

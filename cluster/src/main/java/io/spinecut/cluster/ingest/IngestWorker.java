@@ -75,11 +75,8 @@ public final class IngestWorker {
         request.getTarget(),
         FileName.Kind.DRAFT,
         slice.from().offset(),
-        out -> {
-          byte[] report = prolog.tokenize(slice, out, tiles).toBytes();
-          read.run();
-          return report;
-        });
+        out -> prolog.tokenize(slice, out, tiles).toBytes(),
+        read);
   }
 
   public void extract(ExtractRequest request, OutputStream out) {
@@ -126,7 +123,7 @@ public final class IngestWorker {
       byte[] report = compute.run(() -> sealer.apply(OutputStream.nullOutputStream()));
       product = Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
     } else {
-      product = produce(target, FileName.Kind.CHUNK, plan.chunk(), sealer);
+      product = produce(target, FileName.Kind.CHUNK, plan.chunk(), sealer, () -> {});
     }
     fetched.forEach(Buffers.SHARED::give);
     return product;
@@ -162,16 +159,22 @@ public final class IngestWorker {
 
   /** Only the writer takes a turn at computing, so the next one starts while this file syncs. */
   private Product produce(
-      Target target, FileName.Kind kind, long number, Function<OutputStream, byte[]> writer) {
+      Target target,
+      FileName.Kind kind,
+      long number,
+      Function<OutputStream, byte[]> writer,
+      Runnable written) {
     Product.Builder product = Product.newBuilder();
     FileName file =
         store.write(
             target,
             kind,
             number,
-            out ->
-                product.setReport(
-                    ByteString.copyFrom(compute.run(() -> writer.apply(givingWay(out))))));
+            out -> {
+              product.setReport(
+                  ByteString.copyFrom(compute.run(() -> writer.apply(givingWay(out)))));
+              written.run();
+            });
     return product.setFile(file.toString()).build();
   }
 

@@ -5,7 +5,7 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.Dispatcher;
 import io.spinecut.cluster.scheduler.HedgePolicy;
-import io.spinecut.cluster.scheduler.Locations;
+import io.spinecut.cluster.scheduler.OnOneWorker;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.formats.IngestOptions;
@@ -125,7 +125,8 @@ final class Warmup {
       do {
         for (int sample = 0; sample < samples.size(); sample++) {
           for (String template : samples.get(sample).queries()) {
-            var executor = dispatcher.executor("warm-up", new Here(Integer.toString(sample)));
+            var executor =
+                dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
             var _ =
                 Query.parse(template.formatted(990 - 47 * round))
                     .run(documents.get(sample).manifest(), Page.FIRST, executor);
@@ -142,22 +143,5 @@ final class Warmup {
     return LocalIngest.inMemory(
         sample.source(),
         IngestOptions.of(sample.format()).withChunkBytes(course.chunkBytes).withThreads(1));
-  }
-
-  private record Here(String upload) implements Locations {
-    @Override
-    public int checksum(int chunk) {
-      return 0;
-    }
-
-    @Override
-    public long cost(int chunk) {
-      return 1;
-    }
-
-    @Override
-    public List<Holder> holders(int chunk) {
-      return List.of(new Holder("here", 1));
-    }
   }
 }

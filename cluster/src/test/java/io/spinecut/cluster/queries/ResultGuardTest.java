@@ -9,7 +9,7 @@ import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.Dispatcher;
 import io.spinecut.cluster.scheduler.HedgePolicy;
-import io.spinecut.cluster.scheduler.Locations;
+import io.spinecut.cluster.scheduler.OnOneWorker;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.Superstep;
@@ -33,8 +33,8 @@ class ResultGuardTest {
             new Dispatcher(
                 _ -> ClientInterceptors.intercept(channels.get(server.address()), guard),
                 HedgePolicy.DEFAULT)) {
-      ClusterExecutor small = dispatcher.executor("small", new OneWorker());
-      ClusterExecutor large = dispatcher.executor("large", new OneWorker());
+      ClusterExecutor small = dispatcher.executor("small", new OnOneWorker("upload"));
+      ClusterExecutor large = dispatcher.executor("large", new OnOneWorker("upload"));
 
       List<byte[]> results =
           guard.watch(
@@ -62,27 +62,5 @@ class ResultGuardTest {
         1,
         new byte[0],
         IntStream.range(0, tasks).mapToObj(at -> new Superstep.Task(at, new byte[0])).toList());
-  }
-
-  private static final class OneWorker implements Locations {
-    @Override
-    public String upload() {
-      return "upload";
-    }
-
-    @Override
-    public int checksum(int chunk) {
-      return 0;
-    }
-
-    @Override
-    public long cost(int chunk) {
-      return 1;
-    }
-
-    @Override
-    public List<Holder> holders(int chunk) {
-      return List.of(new Holder("w1", 1));
-    }
   }
 }

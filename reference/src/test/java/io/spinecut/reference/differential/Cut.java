@@ -6,8 +6,7 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
-import io.spinecut.query.SuperstepExecutor;
-import io.spinecut.query.TaskRunner;
+import io.spinecut.query.SerialExecutor;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.SpinecutException;
@@ -25,7 +24,7 @@ final class Cut {
 
   private final IngestOptions options;
   private final LocalDocument document;
-  private final TaskRunner runner = new TaskRunner();
+  private final SerialExecutor oneThread;
 
   Cut(byte[] text, Notation notation, int chunkBytes, TileLimits tiles) {
     options =
@@ -34,6 +33,7 @@ final class Cut {
             .withTiles(tiles)
             .withThreads(1);
     document = LocalIngest.inMemory(text, options);
+    oneThread = new SerialExecutor(document.chunks());
   }
 
   static Cut of(byte[] text, Notation notation, int chunkBytes) {
@@ -63,16 +63,6 @@ final class Cut {
   }
 
   Outcome run(Query query, Page page) {
-    SuperstepExecutor oneThread =
-        superstep ->
-            superstep.tasks().stream()
-                .map(task ->
-                    runner.run(
-                        superstep.shared(),
-                        document.chunks().get(task.chunk()),
-                        task.input(),
-                        () -> false))
-                .toList();
     try {
       return Outcome.of(query.run(document.manifest(), page, oneThread).answer());
     } catch (SpinecutException e) {

@@ -1,0 +1,22 @@
+package io.spinecut.query;
+
+import io.spinecut.tree.Chunk;
+import java.util.List;
+
+/** Runs every task on the calling thread, in order, so that a run can be timed or replayed. */
+public final class SerialExecutor implements SuperstepExecutor {
+  private final TaskRunner runner = new TaskRunner();
+  private final List<? extends Chunk> chunks;
+
+  public SerialExecutor(List<? extends Chunk> chunks) {
+    this.chunks = chunks;
+  }
+
+  @Override
+  public List<byte[]> run(Superstep superstep) {
+    return superstep.tasks().stream()
+        .map(task ->
+            runner.run(superstep.shared(), chunks.get(task.chunk()), task.input(), () -> false))
+        .toList();
+  }
+}
