@@ -45,8 +45,7 @@ class BenchTest {
   void measuresARunningClusterThroughAFaultAndLeavesItAsItWas()
       throws IOException, InterruptedException {
     var quickStart =
-        new JvmSizing(
-            2, 0, JvmSizing.DEFAULT_WORKER_HEAP_BYTES, List.of("-XX:TieredStopAtLevel=1"));
+        new JvmSizing(2, 0, JvmSizing.AUTOMATIC_HEAP, List.of("-XX:TieredStopAtLevel=1"));
     ClusterPlan plan = ClusterPlan.ofWorkers(4).withSizing(quickStart).withoutWarmup();
     try (var temporary = TemporaryCluster.start(folder, plan)) {
       Path dir = temporary.cluster().group().dir();

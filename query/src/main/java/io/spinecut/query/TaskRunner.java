@@ -83,6 +83,7 @@ public final class TaskRunner {
   }
 
   private byte[] runAlone(byte[] shared, Supplier<byte[]> task) {
+    long allocated = Heap.allocatedByThisThread();
     heap.writeLock().lock();
     try {
       forget();
@@ -92,7 +93,7 @@ public final class TaskRunner {
         throw e;
       }
       forget();
-      SpinecutException refusal = Heap.blame();
+      SpinecutException refusal = Heap.blame(allocated);
       refused.put(shared, refusal);
       throw refusal;
     } finally {

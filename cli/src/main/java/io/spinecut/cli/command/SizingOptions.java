@@ -5,6 +5,8 @@ import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.JvmSizing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How much of this host the nodes that a command starts may use. */
@@ -21,8 +23,9 @@ public final class SizingOptions {
       names = "--worker-heap",
       paramLabel = "SIZE",
       converter = ByteSize.class,
-      description = "Each worker's largest heap. Default: 256MiB.")
-  long workerHeap = JvmSizing.DEFAULT_WORKER_HEAP_BYTES;
+      description =
+          "Each worker's largest heap. Default: 512MiB a thread, or down to 256MiB where memory is short.")
+  @Nullable Long workerHeap;
 
   @Option(
       names = "--jvm-option",
@@ -31,9 +34,13 @@ public final class SizingOptions {
   List<String> flags = new ArrayList<>();
 
   public JvmSizing sizing() {
-    if (cores < 1 || workerHeap < SMALLEST_HEAP_BYTES) {
+    if (cores < 1 || (workerHeap != null && workerHeap < SMALLEST_HEAP_BYTES)) {
       throw new UsageException("--cores is at least 1, and --worker-heap at least 32MiB");
     }
-    return new JvmSizing(cores, JvmSizing.forThisHost().memoryBytes(), workerHeap, flags);
+    return new JvmSizing(
+        cores,
+        JvmSizing.forThisHost().memoryBytes(),
+        Objects.requireNonNullElse(workerHeap, JvmSizing.AUTOMATIC_HEAP),
+        flags);
   }
 }

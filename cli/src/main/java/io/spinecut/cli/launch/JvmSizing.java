@@ -10,11 +10,15 @@ import java.util.List;
  * Shares a host among node processes. Left alone, each JVM would size its heap, its collector and
  * its thread pools as if it had the whole host.
  *
+ * @param workerHeapBytes {@link #AUTOMATIC_HEAP} to go by the threads and the host's memory
  * @param extraFlags go last on each node's command line, so they override the others
  */
 public record JvmSizing(
     int cores, long memoryBytes, long workerHeapBytes, List<String> extraFlags) {
-  public static final long DEFAULT_WORKER_HEAP_BYTES = 256L << 20;
+  public static final long AUTOMATIC_HEAP = 0;
+
+  private static final long LEAST_HEAP_MEGABYTES = 256;
+  private static final long HEAP_MEGABYTES_PER_THREAD = 512;
 
   static final List<String> COMMON =
       List.of(
@@ -22,6 +26,10 @@ public record JvmSizing(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseSerialGC",
+          // A heap that grows only as far as it must has a full collection each second of an
+          // ingest.
+          "-XX:MinHeapFreeRatio=75",
+          "-XX:MaxHeapFreeRatio=90",
           "-XX:+UseCompactObjectHeaders",
           "-XX:MetaspaceSize=256m",
           "-XX:+ExitOnOutOfMemoryError",
@@ -31,7 +39,7 @@ public record JvmSizing(
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return new JvmSizing(
-        Runtime.getRuntime().availableProcessors(), memory, DEFAULT_WORKER_HEAP_BYTES, List.of());
+        Runtime.getRuntime().availableProcessors(), memory, AUTOMATIC_HEAP, List.of());
   }
 
   /** Each worker's fair share of the cores, rounded up so that none idles. */
@@ -39,12 +47,23 @@ public record JvmSizing(
     return Math.ceilDiv(cores, Math.max(1, workers));
   }
 
+  /** Most of the host's memory is left to the page cache. */
+  private long workerHeapMegabytes(int workers) {
+    return workerHeapBytes != AUTOMATIC_HEAP
+        ? workerHeapBytes >> 20
+        : Math.clamp(
+            (memoryBytes >> 20) / 8 / Math.max(1, workers),
+            LEAST_HEAP_MEGABYTES,
+            HEAP_MEGABYTES_PER_THREAD * threadsPerWorker(workers));
+  }
+
   /** The flags for one node, on a host with this many workers. */
   List<String> flags(Role role, int workers) {
     List<String> flags = new ArrayList<>(COMMON);
     if (role == Role.WORKER) {
-      flags.add("-Xms" + Math.min(workerHeapBytes >> 20, workers > 100 ? 8 : 64) + "m");
-      flags.add("-Xmx" + (workerHeapBytes >> 20) + "m");
+      long heap = workerHeapMegabytes(workers);
+      flags.add("-Xms" + Math.min(heap, workers > 100 ? 8 : 64) + "m");
+      flags.add("-Xmx" + heap + "m");
       flags.add("-XX:ActiveProcessorCount=" + threadsPerWorker(workers));
     } else {
       flags.add("-Xms64m");

@@ -54,7 +54,7 @@ public final class WorkerStorage implements AutoCloseable {
             address -> new RemoteIngest(peers.apply(address), settings.callTimeout()),
             new BackgroundThreads(Runtime.getRuntime().availableProcessors(), rightOfWay::giveWay),
             TileLimits.DEFAULT);
-    long memoryBytes = Runtime.getRuntime().maxMemory() / 3;
+    long memoryBytes = Runtime.getRuntime().maxMemory() / 4;
     var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
     services = List.of(new StorageEndpoint(files), () -> slices);
     scrub =

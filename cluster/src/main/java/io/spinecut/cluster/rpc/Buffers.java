@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Buffers {
   public static final Buffers SHARED =
-      new Buffers(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(10));
+      new Buffers(Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(10));
 
   /** Smaller arrays die young, at no cost. */
   private static final int SMALLEST_BYTES = 64 << 10;

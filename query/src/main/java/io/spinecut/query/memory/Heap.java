@@ -1,5 +1,6 @@
 package io.spinecut.query.memory;
 
+import com.sun.management.ThreadMXBean;
 import io.spinecut.tree.SpinecutException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -74,6 +75,20 @@ public final class Heap {
             ("the query needs more memory than a heap of "
                     + (Runtime.getRuntime().maxMemory() >> 20))
                 + " MB has; filter first, ask for fewer groups, rows or columns, or raise the heap");
+  }
+
+  /**
+   * The same for work that ran on this thread alone. If it allocated little, something else filled
+   * the heap, such as an ingest, and may have let go since.
+   *
+   * @param allocatedBefore what {@link #allocatedByThisThread} gave when it began
+   */
+  public static SpinecutException blame(long allocatedBefore) {
+    return allocatedByThisThread() - allocatedBefore < CAPACITY / 4 ? full() : blame();
+  }
+
+  public static long allocatedByThisThread() {
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getCurrentThreadAllocatedBytes();
   }
 
   /** Where the old generation is only a part of the heap, the rest is a margin already. */
