@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -23,6 +24,8 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.DataQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,7 @@ final class Appender extends LogAppenderBase {
   private final VoteGate gate;
   private final Admissions admissions;
   private final String peer;
+  private final DataQueue<?> batch;
   private boolean reachable = true;
 
   Appender(
@@ -56,6 +60,13 @@ final class Appender extends LogAppenderBase {
     this.gate = gate;
     this.admissions = admissions;
     peer = follower.getId().toString();
+    try {
+      Field buffer = LogAppenderBase.class.getDeclaredField("buffer");
+      buffer.setAccessible(true);
+      batch = (DataQueue<?>) buffer.get(this);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This release of Ratis gathers its batches elsewhere", e);
+    }
   }
 
   /**
@@ -69,7 +80,8 @@ final class Appender extends LogAppenderBase {
         takeTurn();
       } catch (IOException | RuntimeException e) {
         if (isRunning()) {
-          LOGGER.warn("Cannot send to voter {}, so this leader resigns", peer, e);
+          // Ratis ignores a voter that has yet to take its seat, so that one is just tried again.
+          LOGGER.warn("Cannot send to voter {}; if it has a seat, this leader resigns", peer, e);
           deposedBy(admissions.term() + 1);
         }
       }
@@ -145,6 +157,25 @@ final class Appender extends LogAppenderBase {
         newAppendEntriesRequest(CallId.getAndIncrement(), !reachable);
     if (request != null) {
       append(request);
+    }
+  }
+
+  /**
+   * Returns null if the entries have just been purged, which makes a snapshot due. After any
+   * failure Ratis would keep the part of the batch that it had read, and refuse to make another.
+   */
+  @Override
+  public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+      throws RaftLogIOException {
+    try {
+      return super.newAppendEntriesRequest(callId, heartbeat);
+    } catch (RaftLogIOException e) {
+      if (getFollower().getNextIndex() < getRaftLog().getStartIndex()) {
+        return null;
+      }
+      throw e;
+    } finally {
+      batch.clear();
     }
   }
 
