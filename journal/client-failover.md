@@ -11,7 +11,7 @@ The extra wait may be 3 s at most, and the goal is 1.5 s.
 | Very short long-polls, and treat a late 202 as death | Works, but a waiting query repeats its request several times a second |
 | **Probe `/health` while a reply is late** | Chosen. It asks the right question, costs no catalog work, and one probe serves all of a client's requests |
 
-The probe starts after 0.2 s of silence. After 0.6 s with no sign of life, the request also goes to the
+The probe starts after 0.2 s of silence, and repeats every 0.3 s (it was 0.1 s, which is 2,000 a second from 200 waiting clients). After 0.6 s with no sign of life, the request also goes to the
 next coordinator. The first attempt stays open, so a false alarm, such as a long collection pause, costs
 one duplicate run and no waiting; the ledger keeps it to one answer.
 

@@ -76,3 +76,31 @@ after 19 s. Q1 on 3,905 chunks took 236 to 314 ms (medians of 20) at a load aver
 
 We planted the obvious bug, letting a second result for a slot count toward the barrier. The first seed
 caught it under `EveryQueryEnds`: the count stepped past the number of tasks and the superstep never ended.
+
+## Busy is not slow
+
+The simulation's workers never collect garbage or share cores. Real ones had 40 to 70 tasks a query hedged with
+no fault. `bench busy-hour --trace` showed four causes, on 8 vCPUs of a shared AMD EPYC VM (family 26):
+
+| Cause | Remedy |
+|---|---|
+| Waiting in a worker's line looked like slowness | Batches say whether the worker is busy or stalled. A sound worker is relieved only by an idle one |
+| One pause inside a 1 ms task spoiled the learned speed, and so did tiny chunks. One of four equal workers got 51 tasks and another 212 | A geometric mean weighted by cost, and no action on differences under 15% |
+| Full collections of 100 to 200 ms looked like silence | [A larger heap](giving-way.md), and patience that follows a worker's recent pauses |
+| With 200 queries waiting, every call's batches and every query's lease renewals starved the workers | Calls vouch for one another, and renewals are paced. A replay at 10 queries/s then hedged 1% of its tasks, and left the tasks 74% of the CPU |
+
+**A wrong guess: work stealing.** Traces showed workers idle for two thirds of a superstep, so we let any idle worker take
+tasks from the end of another's call. Workers then did finish together. But we gave two coordinators of one cluster the
+two policies, and sent each the same 93 queries in turn, at 1 GB a core:
+
+| | Mean ms | p90 | Worst | Tasks hedged, of 61,998 |
+|---|---|---|---|---|
+| no relief of sound workers | 213 | 446 | 773 | 0 |
+| eager relief | 217 | 474 | 949 | 3,719 |
+
+With twice as many task threads as cores the means were 198 and 211 ms. The imbalance had come from the learned speeds, and
+once they were mended there was nothing to gain. Relief now waits until a call looks set to take 2.25 times the median's time. In the simulation above that costs
+the row of slow spells: 174 and 451 ms, against 149 and 360.
+
+**Heavy queries are the p99.** A call with over 200 ms of work left used to yield to later ones. At 1 GB a core that is every
+query that sets the p99, so the limit is now 1 s. This was reasoned, not measured apart.

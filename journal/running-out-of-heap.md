@@ -28,6 +28,9 @@ again, alone. Only if that fails too, and a third of the old generation is free 
 query refused for good. This also answers a query that fits on one thread but not on eight. A coordinator
 stops the query that has received the most.
 
+That rule once blamed three ordinary queries in 495: an ingest had filled the heap, and let go just in time. Now the
+task must also have allocated a quarter of the old generation itself, by the JVM's count for its thread.
+
 ## Merging as results arrive
 
 A slot's one result now goes straight to the query's thread, which merges it, and the driver refuses a second result for a

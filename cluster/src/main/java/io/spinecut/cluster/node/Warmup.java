@@ -11,11 +11,17 @@ import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.Splitter;
+import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class Warmup {
   private static final Duration LONGEST = Duration.ofSeconds(60);
   private static final int LEDGER_CALLS = 400;
+  private static final int SLICE_BYTES = 16 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
   /** How large a document to query, and how often. */
@@ -110,6 +117,7 @@ final class Warmup {
   static int exercise(NodeIdentity identity, Course course, IntPredicate goOn) {
     List<WarmupSample> samples = WarmupSample.ofSize(course.elements);
     List<LocalDocument> documents = samples.stream().map(each -> ingest(each, course)).toList();
+    List<WarmupSample> uploads = WarmupSample.ofSize(Course.WORKER.elements);
     TaskRunner runner = new TaskRunner();
     TaskService.Engine engine =
         (upload, task, shared, cancelled) -> {
@@ -123,6 +131,9 @@ final class Warmup {
             new Dispatcher(_ -> channels.get(server.address()), HedgePolicy.DEFAULT)) {
       int round = 0;
       do {
+        if (round > 0) {
+          uploads.forEach(upload -> rehearseUpload(upload, course));
+        }
         for (int sample = 0; sample < samples.size(); sample++) {
           for (String template : samples.get(sample).queries()) {
             var executor =
@@ -136,6 +147,25 @@ final class Warmup {
       return round;
     } finally {
       documents.forEach(LocalDocument::close);
+    }
+  }
+
+  /** An upload through cold code takes several times the CPU, and takes it from queries. */
+  private static void rehearseUpload(WarmupSample sample, Course course) {
+    if (course == Course.WORKER) {
+      ingest(sample, course).close();
+      return;
+    }
+    IngestOptions options = IngestOptions.of(sample.format());
+    var source = new ByteArrayInputStream(sample.source().getBytes(StandardCharsets.UTF_8));
+    try {
+      Splitter splitter = Splitter.open(source, sample.format(), options.dtd(), SLICE_BYTES);
+      SourceSlice slice;
+      do {
+        slice = splitter.next();
+      } while (slice != null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -2,18 +2,18 @@ package io.spinecut.cluster.scheduler;
 
 /**
  * How long background work must wait for queries. It waits out a spell of them, but under a load
- * that doesn't let up it runs for a fifth of the time. This has no clock or lock of its own.
+ * that doesn't let up it runs for a tenth of the time. This has no clock or lock of its own.
  *
  * <p>The wait lingers after a spell, since the query is not over: other workers, perhaps on this
  * host, are still at its tasks, and its next superstep may follow.
  */
 final class Holdup {
   private static final long LONGEST_NANOS = 2_000_000_000;
-  private static final long TURN_NANOS = 50_000_000;
+  private static final long TURN_NANOS = 25_000_000;
   private static final long LONGEST_LINGER_NANOS = 60_000_000;
 
   /** Running for a nanosecond makes up for this many of waiting. */
-  private static final int EXCHANGE_RATE = 4;
+  private static final int EXCHANGE_RATE = 9;
 
   private boolean busy;
   private long spellStartNanos;

@@ -41,12 +41,12 @@ class HoldupTest {
   }
 
   @Test
-  void aLoadThatNeverLetsUpLeavesAFifth() {
-    assertThat(letThrough(_ -> true)).isBetween(MINUTE / 6, MINUTE / 5);
+  void aLoadThatNeverLetsUpLeavesATenth() {
+    assertThat(letThrough(_ -> true)).isBetween(MINUTE / 12, MINUTE / 10);
   }
 
   @Test
   void briefGapsDoNotCountAsRelief() {
-    assertThat(letThrough(time -> time % 700 != 0)).isGreaterThan(MINUTE / 6);
+    assertThat(letThrough(time -> time % 700 != 0)).isGreaterThan(MINUTE / 13);
   }
 }
