@@ -25,9 +25,9 @@ That costs pipelining: one batch is in flight per follower. It buys one place to
 | a paused leader's "linearizable" read is stale | early probe | every fresh read is a log entry |
 | an empty folder is formatted without complaint | early probe | our `seat` file; an empty folder joins under a new ID |
 | a rolled-back follower never catches up under the same leader | early probe | the appender believes the follower's next index |
-| 150 to 300 ms timeouts flap | early probe | 400 to 800 ms, and heartbeats go on during a slow fsync |
+| 150 to 300 ms timeouts flap | early probe | 400 to 800 ms, [stretching](election-timeouts.md) under delay, and heartbeats go on during a slow fsync |
 | with no previous entry, a follower commits one too many | early probe | the appender lowers the commit index that it sends |
-| a pause of 60 s closes the server | early probe | threshold raised; the process exits if the server ever closes |
+| a pause of 60 s closes the server | early probe | threshold raised; the voter restarts a server that closes, or exits |
 | a server accepts appends meant for another peer ID at its address | source | each call names its addressee |
 | a received snapshot is not synced before the log is dropped | source | synced before it is put in place |
 | a torn last entry stops a start | source | the log is cut there, and the gate treats it as an old disk |

@@ -95,11 +95,10 @@ Three short runs before the code was final (24 faults) found nothing. The full r
 [promises.md](../docs/promises.md#the-latest-check). No separate machines could be had, so up to eleven clusters shared one 32-core VM at a
 load average of 100 to 280, and time ran out at 275 of the 300 faults intended.
 
-- **Open: a rollback across a wipe** (seeds 66 and 67). In both, the voter's folder had been emptied after flipped bits, it had taken
+- **A rollback across a wipe** (seeds 66 and 67). In both, the voter's folder had been emptied after flipped bits, it had taken
   its seat under a new ID, and the rollback brought back the old ID. The leader writes only to the new one, and a voter asks for a seat
   only if it believes that it has none. One waited for the full three minutes; the other exited when Ratis shut it down during an election.
-  This is read from the logs and the code, and has no test of its own yet. The likely fix is for a voter that learns from a leader that
-  its seat is taken to set its folder aside and join as an empty one. That discards a log, so it belongs in the gate's model first.
+  It has since been [fixed](lost-seats.md).
 - **Open: hedges under overload.** `stragglers` ran while the load was highest, and sent a whole superstep's worth of hedges, which is the
   budget's burst. It had passed three times on earlier code and quieter hosts. It was not run again, so load and code aren't told apart.
 - **Three runs broke off** (seeds 63, 64 and 69), with the checker's own exception: a paused node was gone when it was to be woken.

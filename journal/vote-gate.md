@@ -53,7 +53,7 @@ AMD EPYC VM. States are remembered by 64-bit fingerprints.
 - Its second was real. We had claimed that four tolerate one old disk *at a time*. But one voter can roll
   back, vote, and be admitted, and a second roll back and vote, all within one ballot, which then holds two
   votes from old disks. A second round of confirmation would close that. We narrowed the claim instead: a
-  disk stays old until any ballot that it voted in has ended. A ballot's calls have a deadline of 1.6 s, and
+  disk stays old until any ballot that it voted in has ended. A ballot's calls have a deadline of 1.6 s (16 s at most on starved machines), and
   two voters would have to restart on old disks, one after the other, within it.
 - The first override test failed: the command skipped voters whose connections were still reopening.
 

@@ -103,6 +103,9 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
       ballot = new Ballot(request.getCandidateTerm(), request.getPreVote(), gate);
       ballot.ask(request.getCandidateTerm(), request.getPreVote(), peer);
       ballots++;
+      if (request.getPreVote()) {
+        timeouts.observeCampaign();
+      }
     }
     if (!request.getPreVote()) {
       campaignTerm = Math.max(campaignTerm, request.getCandidateTerm());

@@ -72,6 +72,9 @@ final class RaftEndpoint {
     // repeat the vote, and two different entries could then have one term and index.
     boolean usedTerm =
         !request.getPreVote() && request.getCandidateTerm() <= division.getInfo().getCurrentTerm();
+    if (!request.getPreVote() && !usedTerm) {
+      timeouts.observeCampaign();
+    }
     if (!usedTerm && isNewerStranger(request)) {
       return voteForStranger(request);
     }

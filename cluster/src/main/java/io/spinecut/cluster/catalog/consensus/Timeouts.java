@@ -3,6 +3,7 @@ package io.spinecut.cluster.catalog.consensus;
 import java.lang.reflect.Field;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
@@ -13,8 +14,9 @@ import org.apache.ratis.util.TimeDuration;
  * Election timeouts that are short on a healthy machine, and stretch while this voter sees delays.
  * With fixed ones, starved cores or a slow disk depose each leader and outlast each campaign.
  *
- * <p>Only the upper timeout stretches. It is how long a leader goes without replies, and it bounds
- * the random waits of followers and candidates. The lower one also sets the pace of heartbeats.
+ * <p>Only the upper timeout stretches. It is how long a leader goes without replies, which delays
+ * no election. It also bounds the random waits of followers and candidates, so for them it
+ * stretches only once elections have come thick and fast.
  */
 final class Timeouts implements DivisionProperties {
   /** Ratis's default, 150 ms, flaps on busy cores. */
@@ -28,19 +30,31 @@ final class Timeouts implements DivisionProperties {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(LOWER_MILLIS);
   private static final double HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** More campaigns than one change of leader takes, even with a split vote. */
+  private static final double CHURN = 4;
+
+  private static final long CAUTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final LongSupplier nanos;
+  private volatile BooleanSupplier leads = () -> false;
+  private double campaigns;
+  private long campaignAt;
+  private long cautiousUntil;
   private double peakMillis = USUAL_UPPER_MILLIS;
   private long peakAt;
 
   Timeouts(LongSupplier nanos) {
     this.nanos = nanos;
     peakAt = nanos.getAsLong();
+    campaignAt = peakAt;
+    cautiousUntil = peakAt;
   }
 
   /**
    * Ratis reads its timeouts from an interface, except in its first election, but has no setter.
    */
   void installIn(RaftServer.Division division) {
+    leads = division.getInfo()::isLeader;
     try {
       field(division, "divisionProperties").set(division, this);
       ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
@@ -70,6 +84,15 @@ final class Timeouts implements DivisionProperties {
     }
   }
 
+  /** Notes a campaign of this voter's, or another's request for its vote. */
+  synchronized void observeCampaign() {
+    campaigns = decayed(campaigns, campaignAt) + 1;
+    campaignAt = nanos.getAsLong();
+    if (campaigns > CHURN) {
+      cautiousUntil = campaignAt + CAUTION_NANOS;
+    }
+  }
+
   @Override
   public TimeDuration minRpcTimeout() {
     return TimeDuration.valueOf(LOWER_MILLIS, TimeUnit.MILLISECONDS);
@@ -77,7 +100,9 @@ final class Timeouts implements DivisionProperties {
 
   @Override
   public synchronized TimeDuration maxRpcTimeout() {
-    return TimeDuration.valueOf(Math.round(upperMillis()), TimeUnit.MILLISECONDS);
+    boolean stretches = leads.getAsBoolean() || cautiousUntil - nanos.getAsLong() > 0;
+    long millis = stretches ? Math.round(upperMillis()) : USUAL_UPPER_MILLIS;
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -91,7 +116,10 @@ final class Timeouts implements DivisionProperties {
   }
 
   private double upperMillis() {
-    double halvings = (nanos.getAsLong() - peakAt) / HALF_LIFE_NANOS;
-    return Math.max(USUAL_UPPER_MILLIS, peakMillis * Math.pow(0.5, halvings));
+    return Math.max(USUAL_UPPER_MILLIS, decayed(peakMillis, peakAt));
+  }
+
+  private double decayed(double value, long since) {
+    return value * Math.pow(0.5, (nanos.getAsLong() - since) / HALF_LIFE_NANOS);
   }
 }

@@ -32,10 +32,28 @@ class TimeoutsTest {
     assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(1_200);
   }
 
+  @Test
+  void oneChangeOfLeaderIsAsQuickOnASlowMachine() {
+    nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    timeouts.observe(Duration.ofSeconds(1).toNanos());
+    campaign(4);
+    assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(Timeouts.USUAL_UPPER_MILLIS);
+
+    campaign(1);
+    assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(1_200);
+  }
+
+  private void campaign(int times) {
+    for (int time = 0; time < times; time++) {
+      timeouts.observeCampaign();
+    }
+  }
+
   private void suffer(Duration delay, int times) {
     for (int time = 0; time < times; time++) {
       nanos.addAndGet(delay.toNanos());
       timeouts.observe(delay.toNanos());
+      campaign(5);
     }
   }
 }

@@ -1,0 +1,31 @@
+# The healer at full size
+
+The healer compares every disk with the catalog on each pass, which is why one mechanism serves every kind of loss. At
+full size that is 320,000 groups and 960,000 holdings every 5 s. On 1,000 real workers with far less data, its pass was
+already the coordinator's largest cost, a whole core.
+
+`./spinecut bench healer` runs the real healer and catalog state over disks that are lists: 1,000 workers, and 40
+versions of 32,000 chunks. The first healer had used 166 s of CPU on it, with a 5 GB heap, without finishing eight
+passes, when we stopped it.
+
+| Cost | Change |
+|---|---|
+| A record for each holding, received and indexed twice | The healer sends each worker the fingerprint that it expects for each version. The worker lists only the versions that differ |
+| Streams and builders for each healthy group | A group whose three holders are as expected is passed over after a few look-ups |
+| With one underused worker, a search of all workers for each group | Only workers that have no move yet in this pass count as underused |
+| 256 repairs at once, each loading its version's manifest if it wasn't cached (read from the code) | File lists are made first, a version at a time |
+
+On a shared AMD EPYC VM (family 26), with the catalog's state machine included:
+
+| A pass | CPU ms | MB allocated | KB received | groups copied |
+|---|---|---|---|---|
+| at rest | 341 | 216 | 1,338 | 0 |
+| a worker is lost | 945 | 767 | 1,337 | 960 |
+| a worker is added | 322 | 324 | 1,337 | 1 |
+
+We considered having workers send only what changed since the last survey. The healer would then keep all 960,000
+records, and a lost reply or a rolled-back disk would need a protocol of its own. A fingerprint is worked out from the
+listing each time, so nothing is remembered on either side.
+
+The benchmark first showed 1,000 moves in every pass at rest. That was its own doing: beside 2 KB chunks, a manifest
+outweighed whole workers.
