@@ -22,7 +22,8 @@ had all passed, so they had shown none of this. Two results were worse than a re
 | `return ($a, $b)` | refused, with the rewrite `[$a, $b]` | Reading it as a row: the standard's answer is a flat sequence |
 | `@w = ../*/@w` | still fails with `MORE_THAN_ONE` | A look-up by parent and value: it would stop at 250,000 groups, and add a pass to `author = ../author` |
 
-None of the options in the last column was built.
+None of the options in the last column was built. The last two cases were accepted later, as a flat sequence and
+by [sets of values](sets-of-values.md).
 
 ## Patterns
 

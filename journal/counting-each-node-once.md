@@ -40,9 +40,9 @@ Of `count(x::a/y::b)` and `count(x::a/y::b/z::c)` over the ten axes that move:
 |---|---|---|
 | Pairs of steps | 82 of 100 | 463 of 1,000 |
 | Also `following` from the row that ends first, `following` and `preceding` as three steps, and a split carried back over rows that lie apart | 96 of 100 | 656 of 1,000 |
+| Otherwise a [walk](walking-any-path.md) | 100 of 100 | 1,000 of 1,000 |
 
-The four pairs left are a sibling step after `following` or `preceding`. The rest are refused with
-`AMBIGUOUS_PATH` and a rewrite; none is answered approximately.
+The four pairs that no rewriting handles are a sibling step after `following` or `preceding`.
 
 On a million elements, on a busy 32-core AMD EPYC VM, `max(//*/count(.//a//b))` took 31 ms on a
 balanced tree, 28 ms on a chain and 34 ms on a caterpillar (best of six).

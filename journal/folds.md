@@ -17,7 +17,8 @@ about XPath, and is the same for all queries with the same pattern of non-zero c
 - Booleans aren't restricted to the Boolean semiring. With at most four totals, a truth table fits in a long,
   and any function will do, NOT and XOR included.
 - `f($n/left) + f($n/right)` has degree two in the totals, yet is linear in each child. Sums over children
-  that are provably different are merged into one total.
+  that are provably different are merged into one total. In JSON both sums first go to the same array, so a row that is in
+  both gives the product of its two terms, and the merge is tried again one level down. A sum that meets itself is refused.
 
 ## The kernel
 
@@ -44,7 +45,8 @@ The second is an observation, not a guarantee: a fold whose columns never run pa
 | comparing a recursive number to choose a branch | a spine becomes a step function with a step for each level |
 | a diameter that recurses on heights and diameters in one cycle | two results of one child are added. As two functions, one calling the other, it is accepted |
 | an accumulating argument | it is a downward scan, which `ancestor::` already gives |
-| `f($n/*[1]) + f($n/*[2])` | it is linear, but we can't prove that the two positions differ. One sum with an `if` on the position is accepted |
+| `f($n/*[1]) + f($n/*[last()])` | an only child is both, and counts twice at every level of a chain |
+| `f($n/*[@side = 'l']) + f($n/*[@side = 'r'])` | it is linear, but masks know only of names, positions and negation that two sets differ. One sum with an `if` is accepted |
 
 NaN inside a recursion is an error. Carrying it would take a Boolean recursion beside every numeric one,
 even on clean data, since a blank value is NaN under `+`.

@@ -56,10 +56,4 @@ Figures are from a busy 32-core AMD EPYC VM, with a load average of 50 to 200.
   stack. Of 23 queries written to be as costly as the limits allow, the slowest is refused in 1.8 s,
   and the others take under 0.4 s.
 
-## Refused, though it could be linear
-
-- Equality with a sibling set, as in `@w = ../*/@w`, needs a summary that grows with the number of
-  children. It runs while that side has one item, and fails otherwise.
-- Ordering a string against many, as in `@k > .//@k`, needs a minimum of strings over an axis.
-- `preceding::a[2]` has to hop backward past the start's own ancestors.
-- Several items for each row of a table, as in `return ($a, $b)`.
+[What is still refused](what-is-refused.md) has the tally of refusals and their reasons.

@@ -29,7 +29,7 @@ class EngineAgainstEvaluatorTest {
     Tally tally = new Tally();
     Seeds.forCases(3_000).forEach(seed -> check(seed, tally));
     tally.conclude("The engine against the evaluator");
-    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.25);
+    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.06);
   }
 
   private static void check(long seed, Tally tally) {

@@ -25,8 +25,10 @@ class EvaluatorAgainstSaxonTest {
   private static final String EQUAL = "equal";
   private static final String DIFFERENT = "different";
 
-  /** Saxon doesn't remember calls, so mutual recursion takes it exponential time. */
-  private static final int MAX_DEPTH_FOR_TWO_FUNCTIONS = 14;
+  /** Saxon doesn't remember calls, so two on the same child take it exponential time. */
+  private static final Pattern CALLS_TWICE = Pattern.compile("local:g|local:f\\(\\.\\)\\) \\+ sum");
+
+  private static final int MAX_DEPTH_FOR_TWO_CALLS = 14;
 
   /** Queries on which Saxon-HE 13.1 can't be the judge. */
   private static final Pattern LEFT_OUT =
@@ -41,6 +43,12 @@ class EvaluatorAgainstSaxonTest {
               "= \\(-",
               // It finds b twice in //text()/following-sibling::*[1]/descendant-or-self::b.
               "-sibling::\\*(\\[1])?/(descendant|\\.//)",
+              // After a second 'group by' it gives every group the last value of a former key.
+              "\\$h := .* group by ",
+              // The standard leaves open the order of groups, which these go on to use.
+              "concat\\(\\$g, ",
+              // A quotient such as 15.95 is no tie as a double.
+              "round\\(.*(avg| div ).*, 1\\)",
               // It sorts //a ! ../a and drops the duplicates.
               " ! ",
               // It gives nothing, not false, for 1 > (a/(text() intersect a))[1]/1.
@@ -93,7 +101,7 @@ class EvaluatorAgainstSaxonTest {
       if (outcome instanceof Outcome.Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
         return "too slow for the evaluator";
       }
-      if (query.contains("local:g") && saxon.depth() > MAX_DEPTH_FOR_TWO_FUNCTIONS) {
+      if (CALLS_TWICE.matcher(query).find() && saxon.depth() > MAX_DEPTH_FOR_TWO_CALLS) {
         return "too slow for Saxon";
       }
       if (LEFT_OUT.matcher(query).find()) {

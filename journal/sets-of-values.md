@@ -1,0 +1,45 @@
+# Sets of values
+
+**Problem.** Of 69 queries written as an analyst would for threads, versions and records, 44 were refused or failed.
+They were model-written, by someone who knew where the gaps were, so the share says little; the causes say more. The
+largest was that a scan could carry a bit, a number or one node, and these needed several values: `string-join` of a node's
+tags or ancestors, its distinct authors, the latest of some strings, `@author = ancestor::post/@author`, `$p[1]` in a group.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| A kernel for each | Five kernels, each over eight axes, picks, walks and groups |
+| For `=`, group by parent and value | Only siblings, and a group for every node |
+| Bitmaps over a tile's dictionary | A tile may have 30,000 values, so 470 words a row |
+| **One monoid: sorted sets with a cap** | Chosen |
+
+A union of sets is commutative and idempotent, so it takes any path with no care for how often a node is reached. Order
+comes from the items: `string-join` is a set of (position, text). Keeping only the first k gives a minimum, or a group's first
+members. The sets are PCollections' persistent trees, joined smaller into larger, so each row of a chain has its own set for
+the price of one insertion. A set past the cap lets go of its items and absorbs all others, which makes the error the same
+under every cut. The cap of 4,096 is a judgement: a set may cross the network twice for each piece, and coordinators join them.
+
+`author = ../../author` is common in JSON, where the compiler can't know that a field has one item. It must not pay for sets. So
+any one item is compared the old way, and sets are made only of fields that have a second item. On 64 MB of JSON threads and
+versions that took the same supersteps as the check that it replaces, and 2.1 and 2.9 CPU seconds a GB against 1.9 and 2.8.
+
+CPU seconds a GB, on 16 MB of XML (about a million elements), one core of a shared AMD EPYC VM, best of two to eight runs:
+
+| | balanced | chain | caterpillar | random |
+|---|---|---|---|---|
+| `@w = ancestor::*/@w` | 45 | 109 | 67 | 61 |
+| `@w = ../*/@w` | 88 | 11 | 65 | 48 |
+| `count(distinct-values(.//@w))` | 243 | 125 | 83 | 192 |
+| `max(.//*/name())` | 16 | 27 | 15 | 19 |
+| the first of a node's sorted descendants | 25 | 34 | 26 | 26 |
+| `$n[last()]` in a group | 31 | 32 | 36 | 24 |
+
+That is an object and a few comparisons of boxed values for each row. A larger set takes more comparisons, which is why `=` over
+ancestors misses the bound of twice the balanced time on a chain. A path that joins two large sets on every row, such as
+`following`, pays up to the cap for each.
+
+## Wrong answers found on the way
+
+- `(for $p in //post order by … return $p)/string(@author)` came in document order, and `(//a, //a)/name()` without
+  its duplicates. A slash made its left side a set even when its right side gave values. 100,000 random cases had missed it,
+  because the grammar only put paths before a slash. It now makes sequences of sequences.
+- That grammar at once caught the first `reverse`: mapping over it also reversed what each item gave.
