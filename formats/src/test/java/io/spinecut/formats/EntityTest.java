@@ -13,6 +13,22 @@ class EntityTest {
   private static final IngestOptions XML = Outcome.whole(Format.XML);
 
   @Test
+  void whiteSpaceThatTheDtdsParserWouldDropIsRefused() {
+    String parts =
+        "<!ENTITY % space ' x'><!ENTITY % none ''><!ENTITY % both 'y%space;'><!ENTITY % plain 'z '>";
+    for (String value : new String[] {"a%space;", "a%none; b", "%both;"}) {
+      IngestOptions options = XML.withDtd(bytes(parts + "<!ENTITY e '" + value + "'>"));
+
+      assertThat(Outcome.of(bytes("<a>&e;</a>"), options))
+          .startsWith("!MALFORMED_DTD")
+          .contains("&#32;");
+    }
+    IngestOptions sound = XML.withDtd(bytes(parts + "<!ENTITY e 'a %plain;%none;&#32;b'>"));
+    assertThat(Outcome.of(bytes("<a>&e;</a>"), sound))
+        .isEqualTo(Outcome.of(bytes("<a>a z  b</a>"), XML));
+  }
+
+  @Test
   void aSuppliedDtdServesWithOrWithoutADoctypeAndYieldsToTheInternalSubset() {
     String dtd =
         "<!ENTITY % v '\"d\"'><!ENTITY u '&#252;'><![IGNORE[<!ENTITY w 'no'>]]><!ENTITY w 'out'>"

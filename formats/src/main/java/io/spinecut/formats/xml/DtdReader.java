@@ -42,6 +42,7 @@ final class DtdReader extends DefaultHandler2 {
           "jdk.xml.maxXMLNameLimit", Limits.NAME_BYTES);
 
   private final String supplied;
+  private final LostSpace lostSpace;
   private final Map<String, @Nullable String> entities = new LinkedHashMap<>();
   private final List<Dtd.Attribute> attributes = new ArrayList<>();
   private final Map<String, Integer> defaultBytes = new HashMap<>();
@@ -50,6 +51,7 @@ final class DtdReader extends DefaultHandler2 {
 
   private DtdReader(String supplied) {
     this.supplied = supplied;
+    this.lostSpace = new LostSpace(supplied);
   }
 
   /** Reads a prolog that ends with its DOCTYPE and has no XML declaration. */
@@ -120,6 +122,13 @@ final class DtdReader extends DefaultHandler2 {
     if (name.startsWith("%") && SUPPLEMENTARY.matcher(value).find()) {
       throw new SAXParseException(
           "a parameter entity may not hold a character beyond U+FFFF; write it as &#38;#x...;",
+          locator);
+    }
+    if (lostSpace.isDamaged(name, value) && !name.startsWith("%")) {
+      throw new SAXParseException(
+          "the entity "
+              + Malformed.quote(name)
+              + " has white space at the start of a parameter entity, or after an empty one; write it as &#32; in the outer value",
           locator);
     }
     declare(name, value);
