@@ -34,6 +34,9 @@ shows. They don't show that the last rule is faster: its five pauses come second
 | by steps | 9.7 | 1,355 and 4,084 | 1,182 and 1,780 |
 | by steps, after churn | 13.6 | 1,275 and 3,001 | 956 and 4,227 |
 
+In `bench busy-hour --size 100MB --seconds 40 --fault pause-leader` on the same vCPUs, the worst extra wait was 3,628 ms by steps
+and 2,277 ms with the last rule, one run each. The second run's cores were less contended.
+
 ## Other holes
 
 | Hole | Found by | Now |
