@@ -105,6 +105,34 @@ load average of 100 to 280, and time ran out at 275 of the 300 faults intended.
   In two of them a node logged an orderly shutdown at the second when the shell that had started the runs ended, so the likely cause is a
   hang-up signal. Their histories are counted, and the same seeds then ran for four minutes each without a violation.
 
+## The third check
+
+A third model, again new to the code, checked after hedging, ingest's transfers, the catalog's write path, the merging of groups and the
+kernels had been rewritten. It added what those changes touched and the load didn't.
+
+| Added | Judged by | Why so |
+|---|---|---|
+| Two folds, a sibling scan, a pattern, distinct values, and two tables of many groups | the checker's own arithmetic | the coordinator now merges groups as they arrive, so a doubled result would stay in the total |
+| `--scale`, and two ranges of an upload at once | the answers and exports | a 16 KB slice hardly uses the recycled transfer buffers |
+| `retire-worker` | three good copies on the other four disks once `status` says `drained` | the other workers are stopped during the count, or a moving copy could be missed on both disks |
+| `replace-voter` | the command succeeds, and five voters count | it runs beside another fault, and amid the load |
+| `restore` | old IDs keep their answers, forgotten ones are refused, and newer files stay | what the backup lacks is recorded apart, or the rules would rightly call it lost |
+| `old-disk` | the usual rules | it takes three machines to show a missing vote gate, and a round hits only two |
+
+The two operations are dealt only with `--operate`, so that an old seed still gives its old order of faults. No rule was relaxed.
+
+The first round, on `21a85b1`, had 429 faults, 43 of them on separate machines, with 44,343 queries and 2,111 ingests. It found one bug, in
+one of 20 replacements of a voter (`--operate --seed 71`). **The new voter never got its seat.** The leader began to send it the log just as it
+took a snapshot and purged that log. The failed read left an entry in Ratis's send buffer, and every later try failed on that. The leader
+logged each time that it resigned, and did not. Queries went on, and nothing was lost.
+
+Seeds 66 and 67 passed, and their logs show that both met the rollback across a wipe again. That needed looking at: a seed fixes the kinds of
+fault, but whom they hit depends on who leads.
+
+**What it missed.** That commit also gave wrong totals over children at some cuts, which the differential tests found. The checker did not, and
+a question written for it afterwards, `sum(//n[@w > K]/max(n/t))`, did not either in a short run, so it was dropped. Ten questions on four shapes show that faults
+don't change answers. They don't show that the engine is right.
+
 ## The short run
 
 `ShortRunTest` took 61 s on a busy 32-core AMD EPYC VM, and the same run 122 s as an unprivileged user on two cores of a smaller VM.

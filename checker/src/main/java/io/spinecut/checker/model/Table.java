@@ -73,12 +73,17 @@ public record Table(Kind kind, int threshold) {
               })
               .toList();
       case HEAVIEST_GROUPS ->
-          group(heavy, node -> "%.3s".formatted(tail[node]))
+          group(heavy, node -> firstDigits(tail[node]))
               .map(group -> Map.entry(group.getKey(), statistics(group.getValue(), tail).getSum()))
               .sorted(Comparator.comparingLong(group -> -group.getValue()))
               .map(group -> row(group.getKey(), group.getValue()))
               .toList();
     };
+  }
+
+  private static String firstDigits(long number) {
+    String digits = Long.toString(number);
+    return digits.substring(0, Math.min(3, digits.length()));
   }
 
   /** In the order of the keys. */
