@@ -42,6 +42,25 @@ text, most of it the drafts and chunks that the benchmark keeps on its heap. Sto
 Uncompressed text in runs is a trade: the drafts of a deep text document grow, and a cluster moves them three times. We estimated that to be
 about even there, and didn't measure it. It is simpler, and it halves LZ4's work.
 
+Two runs of `spinecut bench ingest --size 64MB` on commit 08998c1, at a load average of 60 to 90:
+
+| Shape | XML, MB/s | Ratio | Stored | JSON, MB/s | Ratio | Stored |
+|---|---|---|---|---|---|---|
+| balanced | 338, 215 | 1.26, 1.31 | 15.3% | 234, 223 | 0.89, 0.89 | 21.3% |
+| random | 307, 293 | 1.29, 1.27 | 14.5% | 223, 144 | 0.89, 0.93 | 20.6% |
+| chain | 253, 175 | 1.15, 0.89 | 13.1% | 146, 163 | 0.84, 0.63 | 19.6% |
+| caterpillar | 305, 292 | 1.17, 1.17 | 15.0% | 176, 172 | 0.64, 0.65 | 21.0% |
+| left-comb | 294, 277 | 0.95, 0.90 | 14.5% | 168, 169 | 0.58, 0.64 | 20.6% |
+| right-comb | 261, 296 | 1.07, 1.12 | 14.5% | 161, 173 | 0.80, 0.64 | 20.6% |
+| records | 188, 253 | 0.72, 0.56 | 38.0% | 174, 251 | 0.33, 0.46 | 47.5% |
+| versions | 180, 128 | 0.67, 0.42 | 33.4% | 152, 191 | 0.31, 0.32 | 41.2% |
+| threads | 188, 290 | 0.88, 0.50 | 36.4% | 159, 265 | 0.38, 0.42 | 42.2% |
+
+Real documents from the corpus, each repeated to 40 MB, gave 0.39 to 0.83 in XML, and 0.26 and 0.79 in JSON.
+
+Jazzer then ran for 21 minutes on each target, on commit a79501b: 7.4 million inputs of XML, 5.1 million of JSON and JSON Lines, and
+743,000 queries. It found nothing.
+
 ## Wrong guesses
 
 **The loops would take about 100 instructions a row.** We wrote the cursor as an object that escape analysis would turn into registers. One rare
@@ -72,6 +91,20 @@ A 1 GB caterpillar, with five catalog nodes and four workers on those 6 vCPUs. A
 | 256 KiB for each system call; no leak detector | 64 KiB was the default, and the detector's stack traces cost 0.3 s a GB |
 | A shallow chunk is sealed by all three holders of its draft | sealing it is a local copy, where copying it crosses TLS twice |
 | A worker frees a slice before it syncs the draft | a 256 MB heap admits only three slices of 16 MiB |
+
+Six uploads in a row, on nodes started with `--no-warmup`, counting the client and every node:
+
+| Commit | CPU s a GB | Of which tokenizing and sealing | MB/s |
+|---|---|---|---|
+| 5a5f30b, before | 94, 48, 39, 34, 39, 38 | 9.4 to 14 | 60, 112, 140, 157, 141, 142 |
+| 08998c1 | 74, 48, 34, 32, 31, 27 | 5.3 to 9.3 | 76, 116, 156, 166, 168, 193 |
+
+We had expected the transport's changes to take a third off its cost. Workers' network and virtual threads went from about 9 s a GB to about 7.5, which
+these runs can hardly tell from noise, and the JIT still took 7 s in the sixth upload. **1 GB/s on 32 cores was not measured.** Drafts and chunks, three copies of each,
+come to about as many synced bytes as this source has, and the host's one disk took 339 and 1,300 MB/s in two runs of `dd conv=fsync`. On one host it may be the limit.
+
+Time is linear. A chain piped from `generate` into `eval` with a 256 MB heap took 7.2 s at 2 GB and 53 s at 20 GB. Piped into a cluster with 256 MiB workers, it
+took 16 s at 2 GB and 30 s at 6 GB, and the workers' resident peak was 444 to 479 MB after either.
 
 A plain TLS socket for bulk data would avoid HTTP/2's frames and the hand-offs between threads. It needs a second port on every worker, and wasn't tried.
 
