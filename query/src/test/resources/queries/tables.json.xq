@@ -83,3 +83,4 @@ for $p in //_[by] group by $by := $p/by return $p[score = max($p/score)] (: => e
 for $p in //_[by] group by $by := $p/by return (for $q in $p order by number($q/score) return string($q/score))[1] (: => -1; 2; 5 :)
 for $p in //_[by] group by $by := $p/by return [$by, ($p/score)[last()]] (: => ann, -1; bob, 2; cy, 5 :)
 declare function local:f($n) { $n/score + max((0, $n/replies/_/local:f(.))) }; local:f(/json/posts/_[1]) (: => 7 :)
+for $p in //_[by] group by $k := 1, $by := $p/by group by $k return string-join($p/score) (: => error UNSUPPORTED :)

@@ -111,6 +111,10 @@ final class Joins {
   }
 
   private ItemSets ofMembers(Context context, Members members, boolean backward) {
+    if (members.inDocumentOrder() && !(members.body() instanceof Each)) {
+      throw Refusal.unsupported(
+          "string-join takes a path from the members of one 'group by', and not of two in a row");
+    }
     Groups groups = members.grouping();
     Context inner = members.enter(context);
     ItemSets sets =
