@@ -44,8 +44,8 @@ final class Functions {
       case "reverse" -> first().reversed();
       case "subsequence" -> window(first());
       case "root" -> node().<Object>map(TreeNode::root).stream().toList();
-      case "outermost" -> without(Axis.ANCESTOR);
-      case "innermost" -> without(Axis.DESCENDANT);
+      case "outermost" -> outermost();
+      case "innermost" -> innermost();
       case "abs" -> numeric(BigDecimal::abs);
       case "floor" -> numeric(number -> number.setScale(0, RoundingMode.FLOOR));
       case "ceiling" -> numeric(number -> number.setScale(0, RoundingMode.CEILING));
@@ -229,11 +229,17 @@ final class Functions {
     return atoms.values().stream().sorted(Values::order).toList();
   }
 
-  /** The nodes that have no other of them on the axis. */
-  private List<Object> without(Axis axis) {
+  /** An element is an ancestor of its attributes, though they aren't its descendants. */
+  private List<Object> innermost() {
+    Set<Object> above = new HashSet<>();
+    first().forEach(item -> above.addAll(Values.node(item).along(Axis.ANCESTOR)));
+    return Values.inDocumentOrder(first()).stream().filter(item -> !above.contains(item)).toList();
+  }
+
+  private List<Object> outermost() {
     Set<Object> all = new HashSet<>(first());
     return Values.inDocumentOrder(first()).stream()
-        .filter(item -> Collections.disjoint(all, Values.node(item).along(axis)))
+        .filter(item -> Collections.disjoint(all, Values.node(item).along(Axis.ANCESTOR)))
         .toList();
   }
 
