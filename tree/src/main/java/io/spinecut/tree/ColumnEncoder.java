@@ -60,7 +60,7 @@ final class ColumnEncoder {
       spellings = new int[capacity];
       codes = new int[capacity];
       scales = new byte[capacity];
-      numeric = new long[Masks.words(capacity)];
+      numeric = new long[Bits.words(capacity)];
     }
     narrow = true;
     hasOtherText = false;
@@ -154,7 +154,7 @@ final class ColumnEncoder {
     for (int slot = 0; slot < count; slot++) {
       Tally tally = tallyOfSlot.apply(slot);
       tally.values++;
-      if (!Masks.get(numeric, slot)) {
+      if (!Bits.get(numeric, slot)) {
         tally.hasOtherText = tally.hasOtherText || scan(slot) != Numeral.Form.BLANK;
       } else if (narrow) {
         tally.numbers++;
@@ -192,7 +192,7 @@ final class ColumnEncoder {
     for (int slot = 0; slot < count; slot++) {
       into[slot] = Cells.integer(into[slot]);
     }
-    Masks.fill(numeric, count);
+    Bits.fill(numeric, count);
     numbers = count;
     lowestSpelling = 1;
     highestSpelling = 1;
@@ -207,7 +207,7 @@ final class ColumnEncoder {
     highestSpelling = 0;
     hasDictionary = startsWithText && buildDictionary();
     if (startsWithText && (hasDictionary ? dictionaryHasNoNumber() : slotsHaveNoNumber())) {
-      Masks.clear(numeric, count);
+      Bits.clearAll(numeric, count);
       numbers = 0;
       return;
     }
@@ -246,7 +246,7 @@ final class ColumnEncoder {
 
   /** Parses every value, and returns how many are plain numbers. */
   private int parse() {
-    Masks.fill(numeric, count);
+    Bits.fill(numeric, count);
     int scalesSeen = 0;
     int plain = 0;
     for (int slot = 0; slot < count; slot++) {
@@ -264,7 +264,7 @@ final class ColumnEncoder {
       } else if (form == Numeral.Form.WIDE) {
         narrow = false;
       } else {
-        Masks.unset(numeric, slot);
+        Bits.clear(numeric, slot);
         hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
       }
       unscaled[slot] = number;
@@ -272,7 +272,7 @@ final class ColumnEncoder {
       spellings[slot] = -isPlain & (decimals + 1);
       plain += isPlain;
     }
-    numbers = Masks.count(numeric, count);
+    numbers = Bits.count(numeric, count);
     scale = Math.max(0, Planes.bitsFor(scalesSeen) - 1);
     if (Integer.bitCount(scalesSeen) > 1) {
       rescale();
@@ -315,11 +315,11 @@ final class ColumnEncoder {
     }
     if (numbers < count) {
       int filler = 0;
-      while (!Masks.get(numeric, filler)) {
+      while (!Bits.get(numeric, filler)) {
         filler++;
       }
       for (int slot = 0; slot < count; slot++) {
-        unscaled[slot] = unscaled[Masks.get(numeric, slot) ? slot : filler];
+        unscaled[slot] = unscaled[Bits.get(numeric, slot) ? slot : filler];
       }
     }
     long low = Long.MAX_VALUE;
@@ -356,14 +356,14 @@ final class ColumnEncoder {
   }
 
   private void markRows(int firstRow, int rowCount) {
-    if (present.length < Masks.words(rowCount)) {
-      present = new long[2 * Masks.words(rowCount)];
+    if (present.length < Bits.words(rowCount)) {
+      present = new long[2 * Bits.words(rowCount)];
     }
     int[] owners = cells.rows;
     if (SPARSE * count < rowCount) {
-      Masks.clear(present, rowCount);
+      Bits.clearAll(present, rowCount);
       for (int cell = first; cell < first + count; cell++) {
-        Masks.set(present, owners[cell] - firstRow);
+        Bits.set(present, owners[cell] - firstRow);
       }
       return;
     }
@@ -380,7 +380,7 @@ final class ColumnEncoder {
   private void pad(int rowCount) {
     int end = rowCount;
     int absent = rowCount - count;
-    for (int word = Masks.words(rowCount) - 1; absent > 0; word--) {
+    for (int word = Bits.words(rowCount) - 1; absent > 0; word--) {
       long rows = ~present[word] & (end >>> 6 == word ? (1L << end) - 1 : -1L);
       for (; rows != 0; rows ^= Long.highestOneBit(rows), absent--) {
         int row = word << 6 | (63 - Long.numberOfLeadingZeros(rows));

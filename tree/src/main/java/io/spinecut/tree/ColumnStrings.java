@@ -84,12 +84,12 @@ final class ColumnStrings {
   void select(Predicate<Slice> test, long[] into) {
     int mark = scratch.temporary.mark();
     long[] passing = scratch.temporary.mask(header.texts());
-    Masks.clear(passing, header.texts());
+    Bits.clearAll(passing, header.texts());
     Slice value = new Slice();
     for (int code = 0; code < header.texts(); code++) {
       readText(code, value);
       if (test.test(value)) {
-        Masks.set(passing, code);
+        Bits.set(passing, code);
       }
     }
     codePlanes.select(passing, header.texts(), into, scratch.temporary);
@@ -101,7 +101,7 @@ final class ColumnStrings {
    * spelled from their numbers. The column has no dictionary.
    */
   void selectWith(List<? extends WordTest.Word> words, long[] into) {
-    Masks.clear(into, slots);
+    Bits.clearAll(into, slots);
     int end = starts[header.texts()];
     for (WordTest.Word word : words) {
       int slot = 0;
@@ -111,12 +111,12 @@ final class ColumnStrings {
         while (starts[slot + 1] <= at) {
           slot++;
         }
-        Masks.set(into, slot);
+        Bits.set(into, slot);
       }
     }
     for (int slot = 0; hasSpelledNumbers && slot < slots; slot++) {
       if (header.lowestSpelling() + spellings[slot] > 0) {
-        Masks.set(into, slot);
+        Bits.set(into, slot);
       }
     }
   }

@@ -76,8 +76,8 @@ public final class DocumentWalk {
     if (codes.length < rows + 128) {
       codes = new int[2 * rows + 128];
       openCodes = new int[codes.length];
-      parentheses = new long[Masks.words(2 * codes.length)];
-      valued = new long[Masks.words(codes.length)];
+      parentheses = new long[Bits.words(2 * codes.length)];
+      valued = new long[Bits.words(codes.length)];
     }
     List<Label> labels = tile.labels(codes);
     tile.parentheses(parentheses);
@@ -87,7 +87,7 @@ public final class DocumentWalk {
     }
     boolean emitting = span != Span.AFTER_HOLE;
     for (int position = 0, row = 0, depth = 0, element = 0; position < 2 * rows; position++) {
-      if (!Masks.get(parentheses, position)) {
+      if (!Bits.get(parentheses, position)) {
         Label label = labels.get(openCodes[--depth]);
         if (emitting && label.kind().isNode() && label.kind() != NodeKind.ATTRIBUTE) {
           visitor.close(label);
@@ -102,7 +102,7 @@ public final class DocumentWalk {
         emitting = true;
       } else if (emitting) {
         value.clear();
-        if (values != null && Masks.get(valued, row)) {
+        if (values != null && Bits.get(valued, row)) {
           values.read(row, value);
         }
         open(label);

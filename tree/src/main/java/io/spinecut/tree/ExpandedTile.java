@@ -29,7 +29,7 @@ final class ExpandedTile implements Tile {
     labels = stored.labelList();
     attributes = stored.attributes();
     textOwners = stored.textOwners(scratch.kept);
-    rows = stored.rows() + attributes.count + Masks.count(textOwners, stored.rows());
+    rows = stored.rows() + attributes.count + Bits.count(textOwners, stored.rows());
     codes = scratch.kept.ints(rows);
     parentheses = scratch.kept.mask(2 * rows);
     rowPlaces = scratch.kept.ints(stored.rows());
@@ -51,7 +51,7 @@ final class ExpandedTile implements Tile {
 
   @Override
   public void parentheses(long[] into) {
-    Masks.copy(parentheses, into, 2 * rows);
+    Bits.copy(parentheses, into, 2 * rows);
   }
 
   @Override
@@ -91,18 +91,18 @@ final class ExpandedTile implements Tile {
     int mark = scratch.temporary.mark();
     long[] passing = labels.passing(test, scratch.temporary);
     // The values that elements held now belong to text rows.
-    boolean textPasses = Masks.get(passing, labels.textCode());
+    boolean textPasses = Bits.get(passing, labels.textCode());
     for (int code = 0; code < stored.header.rowLabels(); code++) {
       if (labels.kind(code) == NodeKind.ELEMENT && textPasses) {
-        Masks.set(passing, code);
+        Bits.set(passing, code);
       } else if (labels.kind(code) == NodeKind.ELEMENT) {
-        Masks.unset(passing, code);
+        Bits.clear(passing, code);
       }
     }
     long[] wanted = stored.columnsOf(passing, stored.header.labels());
     List<GatheredColumn.Part> found = new ArrayList<>();
     for (int column = 0; column < parts.length; column++) {
-      if (Masks.get(wanted, column)) {
+      if (Bits.get(wanted, column)) {
         found.add(part(column));
       }
     }
@@ -137,8 +137,8 @@ final class ExpandedTile implements Tile {
     long[] storedParentheses = scratch.temporary.mask(2 * storedRows);
     stored.parentheses(storedParentheses);
     int[] opens = scratch.temporary.ints(storedRows);
-    Masks.list(storedParentheses, 2 * storedRows, opens);
-    Masks.clear(parentheses, 2 * rows);
+    Bits.list(storedParentheses, 2 * storedRows, opens);
+    Bits.clearAll(parentheses, 2 * rows);
     int next = 0;
     int attribute = 0;
     for (int row = 0; row < storedRows; row++) {
@@ -150,7 +150,7 @@ final class ExpandedTile implements Tile {
         attributePlaces[attribute] = next;
         place(next++, attributes.labels[attribute], depth + 1);
       }
-      if (Masks.get(textOwners, row)) {
+      if (Bits.get(textOwners, row)) {
         valuePlaces[row] = next;
         place(next++, labels.textCode(), depth + 1);
       }
@@ -160,7 +160,7 @@ final class ExpandedTile implements Tile {
 
   private void place(int row, int code, int depth) {
     codes[row] = code;
-    Masks.set(parentheses, 2 * row - depth);
+    Bits.set(parentheses, 2 * row - depth);
   }
 
   /** A column's values, on the rows that hold them here. */

@@ -135,7 +135,7 @@ final class GatheredColumn implements ValueColumn {
   public void retain(Predicate<Slice> test, long[] chosen) {
     int mark = temporary.mark();
     long[] passing = temporary.mask(rows);
-    Masks.clear(passing, rows);
+    Bits.clearAll(passing, rows);
     for (Part part : parts) {
       int partMark = temporary.mark();
       long[] source = atSource(part, chosen);
@@ -143,7 +143,7 @@ final class GatheredColumn implements ValueColumn {
       transfer(source, part.sources(), passing, part.rows(), part.count());
       temporary.release(partMark);
     }
-    Masks.copy(passing, chosen, rows);
+    Bits.copy(passing, chosen, rows);
     temporary.release(mark);
   }
 
@@ -171,7 +171,7 @@ final class GatheredColumn implements ValueColumn {
   }
 
   private void gather(BiConsumer<StoredColumn, long[]> operation, long[] into) {
-    Masks.clear(into, rows);
+    Bits.clearAll(into, rows);
     for (Part part : parts) {
       int mark = temporary.mark();
       long[] source = temporary.mask(part.column().rows());
@@ -184,7 +184,7 @@ final class GatheredColumn implements ValueColumn {
   /** A temporary mask of the part's source rows that are chosen here. */
   private long[] atSource(Part part, long[] chosen) {
     long[] source = temporary.mask(part.column().rows());
-    Masks.clear(source, part.column().rows());
+    Bits.clearAll(source, part.column().rows());
     transfer(chosen, part.rows(), source, part.sources(), part.count());
     return source;
   }

@@ -11,7 +11,7 @@ final class Marks {
 
   /** Zeros for so many bits, of which the caller makes some 1. */
   byte[] begin(int bits) {
-    int length = 64 * Masks.words(bits);
+    int length = 64 * Bits.words(bits);
     if (bytes.length < length) {
       bytes = new byte[length + length / 2];
     }
@@ -20,7 +20,7 @@ final class Marks {
   }
 
   void finish(int bits, long[] mask) {
-    for (int word = 0; word < Masks.words(bits); word++) {
+    for (int word = 0; word < Bits.words(bits); word++) {
       mask[word] = PlaneWriter.word(bytes, 64 * word, (byte) 1);
     }
   }

@@ -56,7 +56,7 @@ final class PackedColumns {
   void read(ByteReader in, int count, int[] into) {
     int base = in.readInt();
     int used = in.readInt();
-    int words = Masks.words(count);
+    int words = Bits.words(count);
     if (narrow.length < 64 * words + SPARE) {
       narrow = new byte[96 * words + SPARE];
     }

@@ -39,7 +39,7 @@ final class PlaneWriter {
 
   /** Writes a plane of the values less the base for each bit that is set in {@code planes}. */
   void write(int[] values, int count, int base, int planes, ByteWriter out) {
-    int words = Masks.words(count);
+    int words = Bits.words(count);
     if (narrow.length < 64 * words + SPARE) {
       narrow = new byte[96 * words + SPARE];
     }

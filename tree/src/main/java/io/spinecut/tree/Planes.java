@@ -27,7 +27,7 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
   }
 
   int words() {
-    return Masks.words(count);
+    return Bits.words(count);
   }
 
   /** The offset after the last plane. */
@@ -42,7 +42,7 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
   /** Writes the mask of the values in a closed range, whose ends must fit the planes. */
   void between(long low, long high, long[] into) {
     PlaneKernels.BEST.between(this, low, high, into);
-    Masks.trim(into, count);
+    Bits.trim(into, count);
   }
 
   /** Writes the mask of the values whose bit is set in a mask of {@code codes} bits. */
@@ -59,7 +59,7 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
       carry = passes >>> 63;
     }
     if (edgeCount == 0) {
-      Masks.clear(into, count);
+      Bits.clearAll(into, count);
     } else if (edgeCount > 2 * MAX_RANGES) {
       lookUp(passing, into, pool);
     } else {
@@ -67,7 +67,7 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
       long[] more = pool.mask(count);
       for (int edge = 2; edge < edgeCount; edge += 2) {
         between(edges[edge], edges[edge + 1] - 1, more);
-        Masks.or(more, into, count);
+        Bits.or(more, into, count);
       }
     }
     pool.release(mark);
@@ -99,6 +99,6 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
       }
       into[word] = passes;
     }
-    Masks.trim(into, count);
+    Bits.trim(into, count);
   }
 }

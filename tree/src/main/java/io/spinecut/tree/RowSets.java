@@ -12,12 +12,12 @@ final class RowSets {
   private RowSets() {}
 
   static int bytes(int members, int rows) {
-    return isList(members, rows) ? 2 * Math.min(members, rows - members) : 8 * Masks.words(rows);
+    return isList(members, rows) ? 2 * Math.min(members, rows - members) : 8 * Bits.words(rows);
   }
 
   static void write(long[] mask, int members, int rows, ByteWriter out) {
     if (!isList(members, rows)) {
-      out.writeLongs(mask, Masks.words(rows));
+      out.writeLongs(mask, Bits.words(rows));
       return;
     }
     long flip = members > rows - members ? -1L : 0;
@@ -32,13 +32,13 @@ final class RowSets {
   static void read(byte[] bytes, int offset, int members, int rows, long[] into) {
     if (!isList(members, rows)) {
       MemorySegment.copy(
-          MemorySegment.ofArray(bytes), Bytes.LONG, offset, into, 0, Masks.words(rows));
+          MemorySegment.ofArray(bytes), Bytes.LONG, offset, into, 0, Bits.words(rows));
       return;
     }
     if (members > rows - members) {
-      Masks.fill(into, rows);
+      Bits.fill(into, rows);
     } else {
-      Masks.clear(into, rows);
+      Bits.clearAll(into, rows);
     }
     for (int at = offset, end = offset + bytes(members, rows); at < end; at += 2) {
       int row = Bytes.getInt(bytes, at) & 0xFFFF;

@@ -43,7 +43,7 @@ final class Scratch {
     }
 
     long[] mask(int rows) {
-      return longs(Masks.words(rows));
+      return longs(Bits.words(rows));
     }
 
     int[] ints(int length) {

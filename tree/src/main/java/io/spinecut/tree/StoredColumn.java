@@ -42,7 +42,7 @@ final class StoredColumn implements ValueColumn {
       int mark = temporary.mark();
       long[] numericSlots = temporary.mask(slots);
       RowSets.read(bytes, at, header.numbers(), slots, numericSlots);
-      Masks.deposit(numericSlots, presentRows, rows, numericRows);
+      Bits.deposit(numericSlots, presentRows, rows, numericRows);
       temporary.release(mark);
       at += RowSets.bytes(header.numbers(), slots);
     }
@@ -69,19 +69,19 @@ final class StoredColumn implements ValueColumn {
   GatheredColumn.Part asPart() {
     if (part == null) {
       int[] list = kept.ints(header.values());
-      part = new GatheredColumn.Part(this, list, list, Masks.list(presentRows, rows, list));
+      part = new GatheredColumn.Part(this, list, list, Bits.list(presentRows, rows, list));
     }
     return part;
   }
 
   @Override
   public void present(long[] into) {
-    Masks.copy(presentRows, into, rows);
+    Bits.copy(presentRows, into, rows);
   }
 
   @Override
   public void numeric(long[] into) {
-    Masks.copy(numericRows, into, rows);
+    Bits.copy(numericRows, into, rows);
   }
 
   @Override
@@ -109,7 +109,7 @@ final class StoredColumn implements ValueColumn {
     long from = Math.max(low, minimum());
     long to = Math.min(high, maximum());
     if (from > to) {
-      Masks.clear(into, rows);
+      Bits.clearAll(into, rows);
     } else if (from == minimum() && to == maximum()) {
       numeric(into);
     } else {
@@ -117,9 +117,9 @@ final class StoredColumn implements ValueColumn {
       long[] bySlot = slots == rows ? into : temporary.mask(slots);
       numbers.between(from - minimum(), to - minimum(), bySlot);
       if (slots < rows) {
-        Masks.deposit(bySlot, presentRows, rows, into);
+        Bits.deposit(bySlot, presentRows, rows, into);
       }
-      Masks.and(numericRows, into, rows);
+      Bits.and(numericRows, into, rows);
       temporary.release(mark);
     }
   }
@@ -132,11 +132,11 @@ final class StoredColumn implements ValueColumn {
       int mark = temporary.mark();
       long[] bySlot = temporary.longs(slots);
       numbers.unpack(minimum(), bySlot);
-      PlaneKernels.BEST.spread(bySlot, presentRows, Masks.words(rows), into);
+      PlaneKernels.BEST.spread(bySlot, presentRows, Bits.words(rows), into);
       temporary.release(mark);
     }
     if (header.numbers() < slots) {
-      PlaneKernels.BEST.keep(numericRows, Masks.words(rows), into);
+      PlaneKernels.BEST.keep(numericRows, Bits.words(rows), into);
     }
   }
 
@@ -155,13 +155,13 @@ final class StoredColumn implements ValueColumn {
     int mark = temporary.mark();
     long[] byRow = temporary.mask(rows);
     numeric(byRow);
-    Masks.and(chosen, byRow, rows);
+    Bits.and(chosen, byRow, rows);
     long[] bySlot = byRow;
     if (slots < rows) {
       bySlot = temporary.mask(slots);
-      Masks.extract(byRow, presentRows, rows, bySlot);
+      Bits.extract(byRow, presentRows, rows, bySlot);
     }
-    long sum = PlaneKernels.BEST.sum(numbers, bySlot) + minimum() * Masks.count(bySlot, slots);
+    long sum = PlaneKernels.BEST.sum(numbers, bySlot) + minimum() * Bits.count(bySlot, slots);
     temporary.release(mark);
     return sum;
   }
@@ -173,8 +173,8 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public void retain(Predicate<Slice> test, long[] chosen) {
-    Masks.and(presentRows, chosen, rows);
-    int candidates = Masks.count(chosen, rows);
+    Bits.and(presentRows, chosen, rows);
+    int candidates = Bits.count(chosen, rows);
     if (header.dictionary() && candidates >= header.texts()) {
       retainSlots(bySlot -> strings().select(test, bySlot), chosen);
       return;
@@ -187,7 +187,7 @@ final class StoredColumn implements ValueColumn {
       retainSlots(bySlot -> strings().selectWith(sought.words(), bySlot), chosen);
     }
     Slice value = new Slice();
-    for (int word = 0; word < Masks.words(rows); word++) {
+    for (int word = 0; word < Bits.words(rows); word++) {
       for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
         int row = word << 6 | Long.numberOfTrailingZeros(bits);
         read(row, value);
@@ -218,8 +218,8 @@ final class StoredColumn implements ValueColumn {
     long[] bySlot = temporary.mask(slots);
     long[] byRow = temporary.mask(rows);
     selection.accept(bySlot);
-    Masks.deposit(bySlot, presentRows, rows, byRow);
-    Masks.and(byRow, chosen, rows);
+    Bits.deposit(bySlot, presentRows, rows, byRow);
+    Bits.and(byRow, chosen, rows);
     temporary.release(mark);
   }
 
@@ -235,8 +235,8 @@ final class StoredColumn implements ValueColumn {
       return row;
     }
     if (slotsBeforeWord == null) {
-      slotsBeforeWord = kept.ints(Masks.words(rows));
-      for (int word = 0, before = 0; word < Masks.words(rows); word++) {
+      slotsBeforeWord = kept.ints(Bits.words(rows));
+      for (int word = 0, before = 0; word < Bits.words(rows); word++) {
         slotsBeforeWord[word] = before;
         before += Long.bitCount(presentRows[word]);
       }

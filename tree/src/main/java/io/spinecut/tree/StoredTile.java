@@ -46,27 +46,27 @@ final class StoredTile implements Tile {
       parentheses = sections.read(TileHeader.PARENTHESES, sections.scratch.kept);
     }
     MemorySegment.copy(
-        MemorySegment.ofArray(parentheses), Bytes.LONG, 0, into, 0, Masks.words(2 * rows()));
+        MemorySegment.ofArray(parentheses), Bytes.LONG, 0, into, 0, Bits.words(2 * rows()));
   }
 
   @Override
   public void select(LabelTest test, long[] into) {
     int mark = temporary.mark();
     long[] passing = labelList().passing(test, temporary);
-    boolean holePasses = Masks.get(passing, labelList().holeCode());
-    Masks.trim(passing, header.rowLabels());
-    int passingLabels = Masks.count(passing, header.rowLabels());
+    boolean holePasses = Bits.get(passing, labelList().holeCode());
+    Bits.trim(passing, header.rowLabels());
+    int passingLabels = Bits.count(passing, header.rowLabels());
     if (passingLabels == 0) {
-      Masks.clear(into, rows());
+      Bits.clearAll(into, rows());
     } else if (passingLabels == header.rowLabels()) {
-      Masks.fill(into, rows());
+      Bits.fill(into, rows());
     } else {
       codes().select(passing, header.rowLabels(), into, temporary);
     }
     if (hole() >= 0 && holePasses) {
-      Masks.set(into, hole());
+      Bits.set(into, hole());
     } else if (hole() >= 0) {
-      Masks.unset(into, hole());
+      Bits.clear(into, hole());
     }
     temporary.release(mark);
   }
@@ -97,7 +97,7 @@ final class StoredTile implements Tile {
     int mark = temporary.mark();
     long[] wanted = columnsOf(labelList().passing(test, temporary), header.rowLabels());
     int[] numbers = temporary.ints(header.columns());
-    int count = Masks.list(wanted, header.columns(), numbers);
+    int count = Bits.list(wanted, header.columns(), numbers);
     ValueColumn found = count == 1 ? column(numbers[0]) : null;
     if (count > 1) {
       List<GatheredColumn.Part> parts = new ArrayList<>();
@@ -127,8 +127,8 @@ final class StoredTile implements Tile {
     long[] rank = {row};
     forEachCorrection(
         (mask, amount) -> {
-          Masks.trim(mask, row);
-          rank[0] += (long) amount * Masks.count(mask, row);
+          Bits.trim(mask, row);
+          rank[0] += (long) amount * Bits.count(mask, row);
         },
         owner -> rank[0] += owner < row ? 1 : 0);
     return rank[0];
@@ -156,7 +156,7 @@ final class StoredTile implements Tile {
   }
 
   private void add(int amount, long[] mask, long[] into) {
-    for (int word = 0, words = Masks.words(rows()); word < words; word++) {
+    for (int word = 0, words = Bits.words(rows()); word < words; word++) {
       for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
         into[word << 6 | Long.numberOfTrailingZeros(bits)] += amount;
       }
@@ -174,12 +174,12 @@ final class StoredTile implements Tile {
   /** A temporary mask of the columns that hold values of the passing labels below a code. */
   long[] columnsOf(long[] passing, int endCode) {
     long[] wanted = temporary.mask(header.columns());
-    Masks.clear(wanted, header.columns());
+    Bits.clearAll(wanted, header.columns());
     int[] passingCodes = temporary.ints(endCode + 64);
-    for (int i = Masks.list(passing, endCode, passingCodes) - 1; i >= 0; i--) {
+    for (int i = Bits.list(passing, endCode, passingCodes) - 1; i >= 0; i--) {
       int column = passingCodes[i] < endCode ? labelList().column(passingCodes[i]) : -1;
       if (column >= 0) {
-        Masks.set(wanted, column);
+        Bits.set(wanted, column);
       }
     }
     return wanted;
@@ -190,13 +190,13 @@ final class StoredTile implements Tile {
     long[] owners = pool.mask(rows());
     int mark = temporary.mark();
     long[] valued = temporary.mask(rows());
-    Masks.clear(valued, rows());
+    Bits.clearAll(valued, rows());
     for (int column = 0; column < header.valueColumns(); column++) {
       column(column).present(owners);
-      Masks.or(owners, valued, rows());
+      Bits.or(owners, valued, rows());
     }
     select(LabelTest.of(NodeKind.ELEMENT), owners);
-    Masks.and(valued, owners, rows());
+    Bits.and(valued, owners, rows());
     temporary.release(mark);
     return owners;
   }

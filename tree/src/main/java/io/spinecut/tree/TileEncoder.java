@@ -131,7 +131,7 @@ final class TileEncoder {
   private void reserve(int rowCount, int cellCount) {
     if (rowCodes.length < rowCount + PlaneWriter.SPARE) {
       rowCodes = new int[rowCount + rowCount / 4 + PlaneWriter.SPARE];
-      parentheses = new long[Masks.words(2 * rowCodes.length)];
+      parentheses = new long[Bits.words(2 * rowCodes.length)];
       elementsAtDepth = new int[rowCodes.length];
     }
     if (cellCodes.length < cellCount) {
@@ -254,7 +254,7 @@ final class TileEncoder {
     header.write(out);
     section = 0;
     sectionStart = out.size();
-    out.writeLongs(parentheses, Masks.words(2 * header.rows()));
+    out.writeLongs(parentheses, Bits.words(2 * header.rows()));
     endSection();
     TileLabels.write(codes, labels, columnOf, out);
     endSection();

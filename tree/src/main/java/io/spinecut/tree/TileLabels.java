@@ -97,10 +97,10 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
     byte[] name = test.name() == null ? null : test.name().getBytes(StandardCharsets.UTF_8);
     Predicate<Label> refinement = test.refinement();
     long[] passing = pool.mask(size());
-    Masks.clear(passing, size());
+    Bits.clearAll(passing, size());
     for (int code = nextNamed(name, 0); code < size(); code = nextNamed(name, code + 1)) {
       if ((tags >>> tag(code) & 1) != 0 && (refinement == null || refinement.test(get(code)))) {
-        Masks.set(passing, code);
+        Bits.set(passing, code);
       }
     }
     return passing;

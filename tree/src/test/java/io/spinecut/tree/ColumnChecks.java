@@ -45,7 +45,7 @@ final class ColumnChecks {
       // Reading them all before looking at any shows that the bytes stay valid.
       Map<Integer, Slice> slices = new HashMap<>();
       for (int row = 0; row < rows; row++) {
-        if (Masks.get(present, row)) {
+        if (Bits.get(present, row)) {
           column.read(row, slices.computeIfAbsent(row, _ -> new Slice()));
         }
       }
@@ -80,7 +80,7 @@ final class ColumnChecks {
           retained,
           rows,
           row ->
-              Masks.get(chosen, row)
+              Bits.get(chosen, row)
                   && values[row] != null
                   && test.test(Objects.requireNonNull(values[row])));
     }
@@ -110,7 +110,7 @@ final class ColumnChecks {
         assertThat(expected[row])
             .isBetween(column.minimum(), column.maximum())
             .isStrictlyBetween(-(1L << 62), 1L << 62);
-        sum += Masks.get(chosen, row) ? expected[row] : 0;
+        sum += Bits.get(chosen, row) ? expected[row] : 0;
       }
     }
     long[] unscaled = new long[rows + 128];

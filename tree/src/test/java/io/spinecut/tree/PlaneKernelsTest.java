@@ -48,13 +48,13 @@ class PlaneKernelsTest {
     long high = values[random.nextInt(count)];
     long[] mask = ColumnChecks.dirtyMask(count);
     kernels.between(planes, low, high, mask);
-    Masks.trim(mask, count);
+    Bits.trim(mask, count);
     ColumnChecks.assertMask(mask, count, row -> values[row] >= low && values[row] <= high);
 
     long[] chosen = ColumnChecks.mask(count, row -> row < 64 || random.nextBoolean());
     long[] kept =
         IntStream.range(0, count)
-            .mapToLong(row -> Masks.get(chosen, row) ? values[row] : 0)
+            .mapToLong(row -> Bits.get(chosen, row) ? values[row] : 0)
             .toArray();
     assertThat(kernels.sum(planes, chosen)).isEqualTo(Arrays.stream(kept).sum());
     long[] rows = Arrays.copyOf(values, count + 128);
@@ -62,7 +62,7 @@ class PlaneKernelsTest {
     assertThat(Arrays.copyOf(rows, count)).isEqualTo(kept);
     long[] dense =
         IntStream.range(0, count)
-            .filter(row -> Masks.get(chosen, row))
+            .filter(row -> Bits.get(chosen, row))
             .mapToLong(row -> values[row])
             .toArray();
     kernels.spread(Arrays.copyOf(dense, dense.length + 64), chosen, planes.words(), unpacked);

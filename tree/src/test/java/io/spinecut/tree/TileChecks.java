@@ -35,9 +35,9 @@ final class TileChecks {
     labels = IntStream.range(0, rows).mapToObj(row -> dictionary.get(codes[row])).toList();
     long[] parentheses = dirtyMask(2 * rows + 128);
     tile.parentheses(parentheses);
-    assertThat(Masks.count(parentheses, 2 * rows)).isEqualTo(rows);
+    assertThat(Bits.count(parentheses, 2 * rows)).isEqualTo(rows);
     int[] opens = new int[rows];
-    Masks.list(parentheses, 2 * rows, opens);
+    Bits.list(parentheses, 2 * rows, opens);
     depths = IntStream.range(0, rows).map(row -> 2 * row - opens[row]).toArray();
     ranks = new long[rows + 128];
     tile.ranks(ranks);

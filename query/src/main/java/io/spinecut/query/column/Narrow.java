@@ -1,9 +1,9 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.ValueColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,12 +1,12 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.LongScans;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.SoleChildren;
+import io.spinecut.tree.Bits;
 import org.jspecify.annotations.Nullable;
 
 /**

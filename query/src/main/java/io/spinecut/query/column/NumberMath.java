@@ -1,11 +1,11 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

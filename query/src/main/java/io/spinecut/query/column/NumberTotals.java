@@ -1,12 +1,12 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.LongScans;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.tree.Bits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Bits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Bits;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;

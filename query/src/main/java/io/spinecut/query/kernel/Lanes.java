@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Bits;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;

@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Masks;
+import io.spinecut.tree.Bits;
 
 /**
  * The rows with nothing but leaves between them and their parent, as most fields of a record have.
@@ -28,7 +28,7 @@ final class Leading {
           ~(tokens[word] << 1 | before >>> 63 | tokens[word] << 2 | before >>> 62);
     }
     others = scratch.mask();
-    Masks.extract(afterTwoCloses, tokens, 2 * shape.rows(), others);
+    Bits.extract(afterTwoCloses, tokens, 2 * shape.rows(), others);
     long carry = 0;
     for (int word = 0; word < words; word++) {
       long leaves = ~parents[word];

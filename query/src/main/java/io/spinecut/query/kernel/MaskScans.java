@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Masks;
+import io.spinecut.tree.Bits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -83,7 +83,7 @@ final class MaskScans {
   /** The parentheses of some rows alone. */
   long[] parenthesesOf(Selection rows) {
     long[] kept = scratch.parentheses();
-    Masks.extract(shape.parentheses(), tokensOf(rows), 2 * shape.rows(), kept);
+    Bits.extract(shape.parentheses(), tokensOf(rows), 2 * shape.rows(), kept);
     return kept;
   }
 
@@ -96,13 +96,13 @@ final class MaskScans {
 
   long[] toTokens(long[] rows) {
     long[] tokens = scratch.parentheses();
-    Masks.deposit(rows, shape.parentheses(), 2 * shape.rows(), tokens);
+    Bits.deposit(rows, shape.parentheses(), 2 * shape.rows(), tokens);
     return tokens;
   }
 
   private long[] toRows(long[] tokens) {
     long[] rows = scratch.mask();
-    Masks.extract(tokens, shape.parentheses(), 2 * shape.rows(), rows);
+    Bits.extract(tokens, shape.parentheses(), 2 * shape.rows(), rows);
     return rows;
   }
 

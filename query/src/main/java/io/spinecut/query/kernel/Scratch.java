@@ -1,6 +1,7 @@
 package io.spinecut.query.kernel;
 
 import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.Bits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

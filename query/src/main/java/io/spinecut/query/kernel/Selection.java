@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Masks;
+import io.spinecut.tree.Bits;
 
 /**
  * Some rows of a tile, for which a column is <i>packed</i>: its n-th value is that of the n-th
@@ -46,7 +46,7 @@ public final class Selection {
       return rows;
     }
     long[] places = scratch.mask();
-    Masks.extract(rows, mask, scratch.rows(), places);
+    Bits.extract(rows, mask, scratch.rows(), places);
     return places;
   }
 
@@ -56,7 +56,7 @@ public final class Selection {
       return places;
     }
     long[] rows = scratch.mask();
-    Masks.deposit(places, mask, scratch.rows(), rows);
+    Bits.deposit(places, mask, scratch.rows(), rows);
     return rows;
   }
 
@@ -72,12 +72,12 @@ public final class Selection {
     long[] result = values;
     if (shared < from.count) {
       result = scratch.longs();
-      Masks.gather(values, from.pack(mask), from.count, result);
+      Bits.gather(values, from.pack(mask), from.count, result);
     }
     if (shared < count) {
       long[] dense = result;
       result = scratch.longs();
-      Masks.spread(dense, pack(from.mask), count, result);
+      Bits.spread(dense, pack(from.mask), count, result);
     }
     return result;
   }

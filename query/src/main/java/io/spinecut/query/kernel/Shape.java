@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Masks;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Tile;
 import java.util.HashMap;
 import java.util.Map;
@@ -139,7 +139,7 @@ public final class Shape {
         next[word] = tokens[word] >>> 1 | tokens[word + 1] << 63;
       }
       parents = scratch.mask();
-      Masks.extract(next, tokens, 2 * rows, parents);
+      Bits.extract(next, tokens, 2 * rows, parents);
     }
     return parents;
   }

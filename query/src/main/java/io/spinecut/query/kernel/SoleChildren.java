@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Masks;
+import io.spinecut.tree.Bits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,7 @@ public final class SoleChildren {
       return false;
     }
     inPostorder = scratch.mask();
-    Masks.extract(
+    Bits.extract(
         reached, Bits.andNot(held, tokens, scratch.parentheses(), length), length, inPostorder);
     return true;
   }
@@ -96,7 +96,7 @@ public final class SoleChildren {
     long[] padded = values;
     if (holders.count() > scratch.count(parents)) {
       padded = scratch.longs();
-      Masks.spread(values, inPostorder, holders.count(), padded);
+      Bits.spread(values, inPostorder, holders.count(), padded);
     }
     return wanted.repack(LongScans.toPreorder(scratch, shape.forest(holders), padded), holders);
   }

@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Bits;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;

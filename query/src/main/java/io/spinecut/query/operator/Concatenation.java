@@ -1,13 +1,13 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import java.io.DataInput;
 import java.io.DataOutput;

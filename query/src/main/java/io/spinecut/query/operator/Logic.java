@@ -1,9 +1,9 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Bits;
 import java.util.List;
 
 /**

@@ -1,12 +1,12 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.regex.Effect;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Runs;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import java.io.DataInput;
 import java.io.DataOutput;

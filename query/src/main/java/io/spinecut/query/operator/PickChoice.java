@@ -2,9 +2,9 @@ package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Bits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

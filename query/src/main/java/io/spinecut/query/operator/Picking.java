@@ -5,10 +5,10 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.tree.Bits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

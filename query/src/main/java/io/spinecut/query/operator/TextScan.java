@@ -2,11 +2,11 @@ package io.spinecut.query.operator;
 
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.spinecut.query.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.query.kernel.Bits;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Bits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

@@ -2,6 +2,7 @@ package io.spinecut.query.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package io.spinecut.query.kernel;
+package io.spinecut.tree;
 
 import java.util.Arrays;
 
@@ -121,5 +121,63 @@ public final class Bits {
       into[word] = left[word] | right[word];
     }
     return into;
+  }
+
+  static void clearAll(long[] mask, int rows) {
+    Arrays.fill(mask, 0, words(rows), 0);
+  }
+
+  static void fill(long[] mask, int rows) {
+    Arrays.fill(mask, 0, words(rows), -1L);
+    trim(mask, rows);
+  }
+
+  static void copy(long[] mask, long[] into, int rows) {
+    System.arraycopy(mask, 0, into, 0, words(rows));
+  }
+
+  static void and(long[] mask, long[] into, int rows) {
+    var _ = and(into, mask, into, rows);
+  }
+
+  static void or(long[] mask, long[] into, int rows) {
+    var _ = or(into, mask, into, rows);
+  }
+
+  /** Gives the n-th row of {@code places} the n-th dense bit. Needs two spare dense words. */
+  public static void deposit(long[] dense, long[] places, int rows, long[] into) {
+    int at = 0;
+    for (int word = 0, words = words(rows); word < words; word++) {
+      long bits = dense[at >>> 6] >>> at | dense[(at >>> 6) + 1] << 1 << ~at;
+      long place = places[word];
+      into[word] = Long.expand(bits, place);
+      at += Long.bitCount(place);
+    }
+  }
+
+  /** The inverse of {@link #deposit}. */
+  public static void extract(long[] mask, long[] places, int rows, long[] dense) {
+    int at = 0;
+    long pending = 0;
+    for (int word = 0, words = words(rows); word < words; word++) {
+      long bits = Long.compress(mask[word], places[word]);
+      int next = at + Long.bitCount(places[word]);
+      pending |= bits << at;
+      dense[at >>> 6] = pending;
+      long sameWord = ((next >>> 6) - (at >>> 6)) - 1L;
+      pending = (pending & sameWord) | (bits >>> 1 >>> ~at);
+      at = next;
+    }
+    dense[at >>> 6] = pending;
+  }
+
+  /** Gives the n-th row of a mask the n-th dense value, and other rows 0. */
+  public static void spread(long[] dense, long[] mask, int rows, long[] into) {
+    PlaneKernels.BEST.spread(dense, mask, words(rows), into);
+  }
+
+  /** The inverse of {@link #spread}. It may write 64 values too many. */
+  public static void gather(long[] values, long[] mask, int rows, long[] dense) {
+    PlaneKernels.BEST.pack(values, mask, words(rows), dense);
   }
 }
