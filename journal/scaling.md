@@ -47,7 +47,7 @@ recorded and replayed, and the answers can be checked. `bench full-size` is that
 ## The first runs on separate machines
 
 These ran on 5a5f30b and f04a592, before the kernels were rewritten. We asked for 64 one-core machines and got 52, and for 32
-of 8 cores and got 22. An earlier day's requests for 256 and 94 machines had been turned down outright.
+of 8 cores and got 22. Earlier requests for 256 and 94 machines had been turned down outright.
 
 | Q1 on a chain, median ms | 4 machines | 16 | 52 | 20 of 8 cores |
 |---|---|---|---|---|
@@ -55,7 +55,7 @@ of 8 cores and got 22. An earlier day's requests for 256 and 94 machines had bee
 | 5 GB, 325 million deep | 252 | 109 | 53 | 40 |
 | 33 GB, 300 million deep | 1,041 | | 191 | |
 
-Depth cost nothing: no deep shape was over 1.18 times the balanced one on Q1 to Q4. The speed-up was poor, for two reasons.
+Depth cost nothing: on these clusters no deep shape was over 1.18 times the balanced one on Q1 to Q4. The speed-up was poor, for two reasons.
 
 **The floor.** A query on next to nothing takes 25 ms or more, and about half of that is recording its answer in the catalog.
 After 1,600 queries it was still 25 ms, so it isn't cold code. Linear speed-up on the 5 GB chain would need 16 ms on 64 machines.
@@ -83,8 +83,8 @@ each under a millisecond of work. The coordinator's time grows with their number
 number goes with the square root of the document, whatever the cluster. That is now a floor in `SliceSizes`, and gives 8,700. With
 `bench full-size --workers 1000 --task-millis 0` on two shared cores, twice each, Q1 took 238 and 229 ms on 36,000 chunks, and 90 and 91 on 7,000.
 
-**Repair** is the coordinator's largest cost while it runs: `Healer.pass` had half of the samples of 1.8 cores, with 94,000 chunks. It
-didn't hold the repair up, so we left it.
+**Repair** is the coordinator's largest cost while it runs: `Healer.pass` had half of the samples of 1.8 cores, with 94,000 chunks. We
+have not worked on it.
 
 ## The model
 

@@ -80,13 +80,18 @@ public final class ModelCommand extends BaseCommand {
     terminal.println(
         String.format(
             Locale.ROOT,
-            "Q1 costs %.1f ms, and a pass %.3f ms for each worker. A cold disk gives %.0f MB/s.\n",
+            "Q1 costs %.1f ms, and a pass %.3f ms for each worker. The last worker takes\n"
+                + "workers^%.2f times the mean one's time. A cold disk gives %.0f MB/s.\n",
             model.fixedMillis("Q1"),
             model.workerMillis(),
+            model.lagExponent(),
             model.diskMegabytesPerSecond()));
     var checks = groups(Run.usedFor(Run.Use.CHECK, runs), ModelCommand::setting);
     check(model, checks);
-    List<Run> kinds = Run.usedFor(Run.Use.WORK, runs);
+    List<Run> kinds =
+        groups(Run.usedFor(Run.Use.WORK, runs), CostModel::kind).values().stream()
+            .map(List::getFirst)
+            .toList();
     Deployment cluster = new Deployment(machines, cores);
     extrapolate(model, kinds, cluster);
     busyHour(new QueueModel(model, kinds, cluster, documents, bytes / 1e9));

@@ -53,11 +53,12 @@ final class QueueModel {
           queriesByPopularity.get(Schedule.zipfRank(random, queriesByPopularity.size()));
       Run query = queries.get(random.nextInt(queries.size()));
       double work = costs.workMillis(query);
-      backlog = Math.max(0, backlog - random.nextExponential() * 1e3 / queriesPerSecond) + work;
-      allWork += work;
+      backlog = Math.max(0, backlog - random.nextExponential() * 1e3 / queriesPerSecond);
       if (!query.query().equals(QueryClass.CONTAINS.name())) {
-        waits.add(backlog + costs.overheadMillis(query));
+        waits.add(backlog + costs.warmMillis(query));
       }
+      backlog += work;
+      allWork += work;
     }
     return new Hour(allWork / QUERIES * queriesPerSecond / 1e3, new Waits(waits.build()));
   }

@@ -30,7 +30,7 @@ record Run(
   enum Use {
     /** A document so small that the wait is all overhead. */
     OVERHEAD,
-    /** A cluster so small that the wait is nearly all work. */
+    /** The wait is mostly work. The same query and shape on two clusters also gives the lag. */
     WORK,
     /** The first query on a document that is only on the disks. */
     DISK,

@@ -27,6 +27,7 @@ class CostModelTest {
     runs.add(run(Run.Use.OVERHEAD, "chain.json", 4, 0, 4, 0));
     runs.add(run(Run.Use.OVERHEAD, "chain.json", 16, 0, 16, 0));
     runs.add(run(Run.Use.DISK, "chain.json", 4, 5, 300, 700));
+    runs.add(run(Run.Use.DISK, "chain.json", 16, 5, 300, 700));
     BusyHour.labels().forEach(shape -> runs.add(run(Run.Use.WORK, shape, 4, 5, 300, 0)));
     return runs;
   }
@@ -40,6 +41,15 @@ class CostModelTest {
       Run large = run(Run.Use.CHECK, "chain.json", 500, 4_000, 60_000, cold);
       assertThat(model.millis(large)).isCloseTo(large.millis(), within(1e-6));
     }
+  }
+
+  @Test
+  void learnsTheLastWorkersLagFromTwoSizesOfCluster() {
+    List<Run> runs = measured();
+    // Four times the workers have a quarter of the work each, but the last takes half the time.
+    runs.add(new Run(Run.Use.WORK, 16, 16, "chain.json", 5, 300, "Q5", 4, 0, 29.2 + 125));
+    Run large = run(Run.Use.CHECK, "chain.json", 64, 5, 300, 0);
+    assertThat(new CostModel(runs, 0.01).millis(large)).isCloseTo(38.8 + 62.5, within(1e-6));
   }
 
   @Test
