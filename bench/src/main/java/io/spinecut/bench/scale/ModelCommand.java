@@ -80,8 +80,10 @@ public final class ModelCommand extends BaseCommand {
     terminal.println(
         String.format(
             Locale.ROOT,
-            "Q1 costs %.1f ms, and a pass %.3f ms for each worker. The last worker takes\n"
-                + "workers^%.2f times the mean one's time. A cold disk gives %.0f MB/s.\n",
+            """
+            Q1 costs %.1f ms, and a pass %.3f ms for each worker. The last worker takes
+            workers^%.2f times the mean one's time. A cold disk gives %.0f MB/s.
+            """,
             model.fixedMillis("Q1"),
             model.workerMillis(),
             model.lagExponent(),
