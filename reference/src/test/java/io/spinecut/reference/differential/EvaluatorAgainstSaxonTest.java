@@ -37,6 +37,7 @@ class EvaluatorAgainstSaxonTest {
               "|",
               // It prints doubles, with -0 and 17 digits.
               " \\|\\| ",
+              "string\\(\\(-",
               // It says that contains(name(/), '') is false.
               "contains\\(.*, ''\\)",
               // It says that @w = -@w is false for 0.

@@ -49,7 +49,8 @@ final class Saxon {
   Optional<List<List<String>>> rows(String query) {
     try {
       return Optional.of(run(query).stream().map(this::row).toList());
-    } catch (SaxonApiException e) {
+    } catch (SaxonApiException | IllegalStateException _) {
+      // Its optimizer throws the latter on some sorts of a sequence that it knows to be empty.
       return Optional.empty();
     }
   }
