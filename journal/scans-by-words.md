@@ -91,4 +91,5 @@ choosing by shape would be tuning to the generator.
 
 **The JIT** needs 10 to 14 CPU s in a new JVM before the kernels reach their speed, and most of that goes to the code between
 them. One run each: not inlining that code and compiling the kernels sooner gave 11.3 s; also limiting inlining everywhere and
-keeping C2 off the planner gave 7.9. We left the flags alone, since a vector helper that isn't inlined allocates every vector.
+keeping C2 off the planner gave 7.9. On six documents and nine classes the JIT took 20.7 s, and the safe flags saved 6 to 17% of that, or
+nothing with its traps turned off. We left the flags alone, since a vector helper that isn't inlined allocates every vector.
