@@ -91,15 +91,15 @@ touched. `VerifierTest` spoils a history for each of the first four; no bug was 
 
 No rule was relaxed. One became stricter: an ingest refused with `VERSION_MISMATCH` can't account for a version that nobody was told of.
 
-Three short runs before the code was final (24 faults) found nothing. The full run, on `45a4a22`, failed; its counts are in
-[promises.md](../docs/promises.md#the-latest-check). No separate machines could be had, so up to eleven clusters shared one 32-core VM at a
+Three short runs before the code was final (24 faults) found nothing. The full run, on `45a4a22`, failed, with 4 violations in 287 faults,
+22,105 queries and 1,515 ingests. No separate machines could be had, so up to eleven clusters shared one 32-core VM at a
 load average of 100 to 280, and time ran out at 275 of the 300 faults intended.
 
 - **A rollback across a wipe** (seeds 66 and 67). In both, the voter's folder had been emptied after flipped bits, it had taken
   its seat under a new ID, and the rollback brought back the old ID. The leader writes only to the new one, and a voter asks for a seat
   only if it believes that it has none. One waited for the full three minutes; the other exited when Ratis shut it down during an election.
   It has since been [fixed](lost-seats.md).
-- **Open: hedges under overload.** `stragglers` ran while the load was highest, and sent a whole superstep's worth of hedges, which is the
+- **Hedges under overload.** Hedging has since been rewritten. `stragglers` ran while the load was highest, and sent a whole superstep's worth of hedges, which is the
   budget's burst. It had passed three times on earlier code and quieter hosts. It was not run again, so load and code aren't told apart.
 - **Three runs broke off** (seeds 63, 64 and 69), with the checker's own exception: a paused node was gone when it was to be woken.
   In two of them a node logged an orderly shutdown at the second when the shell that had started the runs ended, so the likely cause is a
@@ -121,7 +121,7 @@ kernels had been rewritten. It added what those changes touched and the load did
 
 The two operations are dealt only with `--operate`, so that an old seed still gives its old order of faults. No rule was relaxed.
 
-The first round, on `21a85b1`, had 429 faults, 43 of them on separate machines, with 44,343 queries and 2,111 ingests. It found one bug, in
+The first round, on `21a85b1`, had 424 faults, 38 of them on separate machines, with 44,343 queries and 2,111 ingests. It found one bug, in
 one of 20 replacements of a voter (`--operate --seed 71`). **The new voter never got its seat.** The leader began to send it the log just as it
 took a snapshot and purged that log. The failed read left an entry in Ratis's send buffer, and every later try failed on that. The leader
 logged each time that it resigned, and did not. Queries went on, and nothing was lost.
@@ -129,7 +129,20 @@ logged each time that it resigned, and did not. Queries went on, and nothing was
 Seeds 66 and 67 passed, and their logs show that both met the rollback across a wipe again. That needed looking at: a seed fixes the kinds of
 fault, but whom they hit depends on who leads.
 
-**What it missed.** That commit also gave wrong totals over children at some cuts, which the differential tests found. The checker did not, and
+The final round, on `c4ccb70`, had the same seeds and four new ones; its counts are in [promises.md](../docs/promises.md#the-latest-check).
+The median recovery from a round took 10 s and the longest 49 s. In `stragglers`, on VMs that were running another cluster too, the killed worker
+held 9 and 13 tasks, and 9 and 13 were sent again. Seed 71 passed, but didn't meet the purge again, so it is `AppenderTest` that shows that fix.
+A run sees about one snapshot, so three more runs, not counted, used a build that takes one every 400 entries: 108 faults, 51 snapshots
+sent, and no violation. One of them was on the code before the fix, and didn't find the bug either.
+
+The final round found one more bug (`--operate --scale 32 --rest 1000 --seed 83`). **A coordinator that had just started answered a query with an
+empty 500.** Its log has a `NullPointerException` in `UnsafeLazyImpl.getValue`, under `JavalinServlet.getServletContextConfig`. Javalin 7.3.0 makes
+that value on first use with no lock, so the first requests can race. It happened once in both rounds together, and no seed will repeat it.
+
+The four planted bugs above were planted again in both rounds, and caught as before. So was the fifth, a voter that counts as soon as it
+starts: `old-disk` reported 75 stale answers and a lost version.
+
+**What it missed.** `21a85b1` also gave wrong totals over children at some cuts, which the differential tests found. The checker did not, and
 a question written for it afterwards, `sum(//n[@w > K]/max(n/t))`, did not either in a short run, so it was dropped. Ten questions on four shapes show that faults
 don't change answers. They don't show that the engine is right.
 
