@@ -21,6 +21,7 @@ import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.net.ssl.KeyManager;
@@ -30,6 +31,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.LocalConnector;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -86,6 +88,23 @@ public final class ApiServer implements AutoCloseable {
               + e.getCause(),
           e);
     }
+    open(javalin.jettyServer().server());
+  }
+
+  /**
+   * Javalin builds some shared values on its first request, with no lock, so two first requests can
+   * fail. One from within the process goes through before any connection is accepted.
+   */
+  private static void open(Server server) {
+    LocalConnector local = new LocalConnector(server);
+    try {
+      local.start();
+      local.getResponse("GET /ready HTTP/1.0\r\n\r\n", IDLE_MILLIS, TimeUnit.MILLISECONDS);
+      local.stop();
+    } catch (Exception e) {
+      throw new IllegalStateException("the API failed its first request", e);
+    }
+    ((ServerConnector) server.getConnectors()[0]).setAccepting(true);
   }
 
   public URI url() {
@@ -163,6 +182,7 @@ public final class ApiServer implements AutoCloseable {
     connector.setPort(listener.port());
     connector.setIdleTimeout(IDLE_MILLIS);
     connector.setAcceptQueueSize(1_024);
+    connector.setAccepting(false);
     return connector;
   }
 
