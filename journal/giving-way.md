@@ -33,6 +33,9 @@ transfers took the median from 200 to 119 ms, so the pause's own share of the ga
 Under a load that never lets up, ingest first ran for a fifth of the time. At 1 GB a core that let 75 MB/s through,
 tasks got 37% of the CPU, and the p99 was 71 s. Without the ingest, tasks got 74% under a heavier load. The share is now a tenth.
 
+Starting all nodes in one session, so that niceness counts between them, changed nothing in one pair of runs on new
+nodes: tasks got 49 CPU seconds of 160, against 48. The JIT took 50 in both, which is why new nodes fall behind.
+
 ## A bug that it uncovered
 
 Slices could take a third of the heap and idle buffers a quarter, which together is more than a query may find in the old
