@@ -96,6 +96,11 @@ final class Appender extends LogAppenderBase {
         LOGGER.warn("Voter {} is out of reach: {}", peer, String.valueOf(e.getCause()));
       }
       reachable = false;
+      // A busy leader gives up on a newcomer only when told of a reply from it, and until then it
+      // can seat no other. This moves no index.
+      if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+      }
       Thread.sleep(RETRY_MILLIS);
     }
     // Ratis lets no entry follow a leader's first until that commits, so voters that restart in

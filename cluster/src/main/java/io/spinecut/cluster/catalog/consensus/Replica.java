@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Seat;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.ratis.RaftConfigKeys;
@@ -38,6 +40,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,7 @@ final class Replica implements AutoCloseable {
   /** How often {@link #resignIfStalled} and {@link #needsRestart} expect to be called. */
   static final long CHECK_MILLIS = 100;
 
+  private static final int CLOSING_CHECKS = 600;
   private static final int STALLED_DISK_CHECKS = 10;
   private static final int STALLED_CAMPAIGN_CHECKS = 150;
 
@@ -273,6 +277,13 @@ final class Replica implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    // If Ratis had begun to close by itself, that returned at once, with the folder still in use.
+    for (int checks = 0;
+        checks < CLOSING_CHECKS
+            && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING;
+        checks++) {
+      LockSupport.parkNanos(Duration.ofMillis(CHECK_MILLIS).toNanos());
+    }
     applier.close();
     waiting.keySet().forEach(call -> applied(call, null));
   }

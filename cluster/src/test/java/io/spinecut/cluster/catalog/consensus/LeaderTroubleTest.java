@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,5 +141,34 @@ class LeaderTroubleTest {
 
   private static IntStream others(int voter) {
     return IntStream.of(ALL).filter(other -> other != voter);
+  }
+
+  @Test
+  void aNewcomerThatDiesOnItsWayInDoesNotKeepOutTheNext() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog(Duration.ofSeconds(20));
+      int leader = voters.leader();
+      int wiped = (leader + 1) % ALL.length;
+      voters.stop(wiped);
+      voters.wipe(wiped);
+      voters.lag(Duration.ofMillis(100));
+      voters.start(wiped);
+      RaftServer.Division division = voters.voter(leader).replica().division();
+      Voters.await(
+          "an offer of the seat",
+          () -> division.getInfo().getFollowerNextIndices().length == ALL.length);
+      voters.stop(wiped);
+      voters.lag(Duration.ZERO);
+      voters.wipe(wiped);
+      voters.start(wiped);
+
+      // The leader must never be idle meanwhile.
+      long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+      while (!voters.isAdmitted(wiped) && System.nanoTime() < deadline) {
+        var _ = catalog.query("analyst", "none");
+      }
+
+      assertThat(voters.isAdmitted(wiped)).isTrue();
+    }
   }
 }

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,6 +106,25 @@ class VoterTest {
           .notifyLogFailed(new IOException("bad sector"), LogEntryProto.getDefaultInstance());
       Voters.await("its end", () -> !voters.stops().isEmpty());
       assertThat(voters.stops()).singleElement().asString().contains("bad sector");
+    }
+  }
+
+  @Test
+  void aVoterWhoseStoreIsSlowToCloseWaitsForItAndStartsAgain() throws InterruptedException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = (voters.leader() + 1) % ALL.length;
+      Voter voter = voters.voter(follower);
+      Replica closing = voter.replica();
+      try (var _ = ((RaftLogBase) closing.division().getRaftLog()).writeLock()) {
+        Thread.ofPlatform().start(closing.division()::close);
+        // Longer than Ratis tries for a locked folder.
+        Thread.sleep(7_000);
+      }
+
+      Voters.await(
+          "a restart", () -> !voters.stops().isEmpty() || !voter.replica().equals(closing));
+      assertThat(voters.stops()).isEmpty();
+      voters.awaitAdmitted(follower);
     }
   }
 
