@@ -44,6 +44,10 @@ recorded and replayed, and the answers can be checked. `bench full-size` is that
    We did not build scheduling by placement group. A worker leads only 8 groups, too few to share out among machines that differ
    threefold, and the driver's and the protocol's objects for each chunk would remain.
 
+5. **Sending from several threads didn't help.** One thread builds and starts a pass's 500 calls, which had 16% of the samples.
+   With a parallel stream, on one 8-core VM and alternating twice, Q2 alone took 152 and 190 ms against 153 and 148. The p50 at
+   20 queries/s was 5.0 and 5.0 s against 4.0 and 3.3. We dropped it. At that rate the process now simply has too few cores.
+
 ## The first runs on separate machines
 
 These ran on 5a5f30b and f04a592, before the kernels were rewritten. We asked for 64 one-core machines and got 52, and for 32
@@ -86,6 +90,17 @@ number goes with the square root of the document, whatever the cluster. That is 
 **Repair** is the coordinator's largest cost while it runs: `Healer.pass` had half of the samples of 1.8 cores, with 94,000 chunks. We
 have not worked on it.
 
+## A rehearsal on 64 machines
+
+Commit 00eeb7f, with the new kernels, and clusters of equal mean speed. From 4 to 64 machines the 33 GB chain gained 5.1 to 9.1 times
+and the 5 GB chain 2.8 to 5.0. Beside the floor, two things showed on 16 machines:
+
+- **The last worker.** In four lone queries of Q1 the median worker took about 150 ms and the last 205 to 237, and nothing was hedged.
+  `Balancer` learns a machine's usual speed, but not its speed in this query. [Hedging](hedging.md) waits for at least 1.5 times the median and 20 ms more.
+- **The compiler, again.** Ten minutes in, as new classes of query arrived, it had 46% of one worker's only core, and 66 CPU seconds so far against the tasks' 125.
+
+The busy hour at 1 GB a core on 16 machines, with 256 MB heaps, had a p99 of 1.8 s at 2 queries/s and 10 s at 4. With the re-ingest, on new JVMs, it was 66 s.
+
 ## The model
 
 The first model was fitted on 4 and 8 workers of one busy host. It put a worker's cost in a pass at 1.9 ms, which was contention for cores:
@@ -93,3 +108,27 @@ separate machines give 0.04. It also charged every pass alike, but Q6's floor is
 
 Fitted to the 16 machines above and the floor on 1,000 workers, it was within 25% on all 30 runs on 52 machines, 20 of 24 on 160 cores
 and 8 of 12 on 1,000 workers. On the four lucky machines it was within 25% on only 5 of 30, and up to 110% too slow.
+
+On the rehearsal's data it was within 25% on only 29 of 66 warm runs. It was too slow on 4 machines and too quick on 64, and it had the workers 138% busy in an hour that they
+just kept up with. Both came from counting the wait for the last worker as work. So that wait became a factor of its own, `workers^e`, which lengthens a query but not
+the queue. The model then had 42 of 60, and for the hour at 2 queries/s a p50 and p99 of 475 and 1,752 ms, against 543 and 1,808 measured.
+A cold query was 74% too slow on 4 machines until opening the document had its own term.
+
+We chose those terms after seeing the rehearsal, so it is no check of them. We fixed the model's form and which runs it is fitted to, and then
+took the runs in [runs.csv](../docs/scaling/runs.csv) on other machines.
+
+**What that check showed.** Lone queries: 82 of 104 within 25%, and 56 of the 60 on 64 machines and 256 cores. But `e` came out at 0.26, not 0.12. We
+suspect that it took in the JIT compiler's share, as the 33 GB chain ran first on new JVMs: on 64 machines a repeat was 7 to 29% quicker. The model was then
+too slow on 1,000 workers, and its queue too short, with a p99 of 1.1 s for an hour that had 3.6. So the rehearsal's close fit of the queue was luck. We left the fit as it was.
+
+## Where it is now
+
+Neither the coordinator nor the catalog limited any measured cluster. A lone query is limited by the floor and the last worker, and 1,000 workers by their compilers:
+with a quarter of the chunks, new kernels and 256 cores in place of 176, Q3 on 100 GB still took 514 ms against 535. We did not profile that last run.
+
+Not tried, in the order we would:
+
+- **Let idle workers take a late one's tasks sooner** when nothing else runs. The last worker takes about 1.6 times the median one's time.
+- **Keep compiled code between starts**, or share it among a host's workers.
+- **Find out why Q3 on deep JSON** takes 1.3 to 1.4 times the balanced time on 64 machines. It did in both runs.
+- **Schedule several chunks as one task** at full size, where a coordinator spends 2 µs or more on each in every pass.
