@@ -104,3 +104,9 @@ the row of slow spells: 174 and 451 ms, against 149 and 360.
 
 **Heavy queries are the p99.** A call with over 200 ms of work left used to yield to later ones. At 1 GB a core that is every
 query that sets the p99, so the limit is now 1 s. This was reasoned, not measured apart.
+
+## A limit that was loosened
+
+`aLineOfQueriesOnHealthyWorkersIsHardlyHedged` first allowed 0.2% of a simulated backlog's tasks to be hedged. It was raised to 1% in the
+commit that let idle workers relieve a lagging one sooner. The scheduler hedges 0.7% there, so it doesn't meet the first limit.
+The policy should be mended and the limit put back.
