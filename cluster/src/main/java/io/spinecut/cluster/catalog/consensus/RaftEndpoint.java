@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Hands a peer's Raft call to Ratis, and adds the gate's report to the reply. */
@@ -115,8 +116,12 @@ final class RaftEndpoint {
     }
     writing.lock();
     try {
-      AppendEntriesReplyProto reply = server.appendEntries(request);
       TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+      RaftLog log = division.getRaftLog();
+      AppendEntriesReplyProto reply =
+          log.getNextIndex() > last.getIndex() + 1 && log.contains(last)
+              ? confirm(request, last)
+              : server.appendEntries(request);
       if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
           && last.getTerm() == request.getLeaderTerm()) {
         gate.hold(last);
@@ -125,6 +130,20 @@ final class RaftEndpoint {
     } finally {
       writing.unlock();
     }
+  }
+
+  /**
+   * Answers a late copy of a batch as a heartbeat. Given its entries, Ratis would forget every
+   * change of voters that follows them in the log.
+   */
+  private AppendEntriesReplyProto confirm(AppendEntriesRequestProto request, TermIndex last)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        server.appendEntries(
+            request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build());
+    return reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        ? reply.toBuilder().setMatchIndex(last.getIndex()).build()
+        : reply;
   }
 
   private MessageLite install(InstallSnapshotRequestProto request) throws IOException {
