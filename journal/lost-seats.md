@@ -37,3 +37,18 @@ were up, and no leader was elected in the 30 s that the test waited; none ever c
 
 A voter now asks Ratis for that vote in its own name, which uses up the term's vote, and passes the answer on. It does
 so only for a log newer than its own and a term that it hasn't seen.
+
+## Three more, found by repeating the check
+
+A run of 556 faults had no trouble with voters. The next, on starved cores, met three faults within 25 minutes. Each now has a test that
+failed before its fix.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A voter exited while it was being seated | Ratis had begun to close its server, so our close returned at once, and the restart found the folder locked | wait for the close to end |
+| Its successor then got no seat | a leader checks its 20 s limit on a newcomer only when idle or when the newcomer replies | prompt the check whenever a call to a newcomer fails |
+| A voter that had been paused for 66 s was elected, and undid a committed replacement | Ratis forgets every change of voters after a batch's first entry, even if the batch is a late copy and the log keeps them | answer such a copy as a heartbeat |
+
+The third is the worst, as a leader with stale voters could count a false majority. No answer was wrong in that run. The test shows
+that a late copy has this effect; that it was the cause in the run is inferred, and needs the voter's commit index to have lagged its log.
+All three concern changes of voters, which the model leaves out.
