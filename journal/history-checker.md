@@ -129,7 +129,8 @@ logged each time that it resigned, and did not. Queries went on, and nothing was
 Seeds 66 and 67 passed, and their logs show that both met the rollback across a wipe again. That needed looking at: a seed fixes the kinds of
 fault, but whom they hit depends on who leads.
 
-The final round, on `c4ccb70`, had the same seeds and four new ones; its counts are in [promises.md](../docs/promises.md#the-latest-check).
+The final round, on `c4ccb70`, had the same seeds and four new ones; it had 502 faults, 37,579 queries and 2,009 ingests in 16 runs of `faults`,
+and 38 faults, 5,148 queries and 216 ingests on separate machines. `pairs`, `stragglers`, `old-disk` and `restore` passed.
 The median recovery from a round took 10 s and the longest 49 s. In `stragglers`, on VMs that were running another cluster too, the killed worker
 held 9 and 13 tasks, and 9 and 13 were sent again. Seed 71 passed, but didn't meet the purge again, so it is `AppenderTest` that shows that fix.
 A run sees about one snapshot, so three more runs, not counted, used a build that takes one every 400 entries: 108 faults, 51 snapshots
@@ -145,6 +146,29 @@ starts: `old-disk` reported 75 stale answers and a lost version.
 **What it missed.** `21a85b1` also gave wrong totals over children at some cuts, which the differential tests found. The checker did not, and
 a question written for it afterwards, `sum(//n[@w > K]/max(n/t))`, did not either in a short run, so it was dropped. Ten questions on four shapes show that faults
 don't change answers. They don't show that the engine is right.
+
+## The fourth check
+
+A fourth model repeated the check after the fix for the empty 500, with the checker unchanged. The counts for the last two commits are in
+[promises.md](../docs/promises.md#the-latest-check).
+
+**The empty 500** did not come back, and seed 83 passed. A coordinator was also restarted 40 times on each of `d393cf1` and `28b54dd`, and met with 64 requests
+at once: all 5,120 got a 200. But so did 1,280 on the code before the fix, so that trial doesn't show the fix. `ApiServerTest` shows that one request goes first.
+
+**`d393cf1` failed** in two of seven runs of `faults`, with 114 faults, 8,387 queries and 438 ingests in all, counting `pairs`, `old-disk` and `restore`. Five clusters
+shared 12 cores at a load average of about 140. That was not planned as a fault, but collections then stopped voters for up to 3.5 s, and leaders changed at awkward moments.
+
+- Seed 67: an emptied voter exited while it was being seated, and then got no seat. The second half was easy to repeat: empty a voter, and
+  again as its log begins to arrive. It had no seat after 90 s of load and 40 s without clients. On `28b54dd` it had one in about 20 s.
+- `--operate --scale 32 --rest 1000 --seed 92`: a leader that had been paused during a replacement was elected again, and brought back the old voter.
+
+[lost-seats.md](lost-seats.md#three-more-found-by-repeating-the-check) has the causes and fixes. The later runs had four cores or more each, mostly on quieter machines, so they are a weaker test of those fixes.
+
+**`28b54dd` failed** in one of its two runs of seed 67. Two ranges of an upload were refused with `START_NOT_SAVED`, just after its start had been saved.
+The history shows an `rm` of that document within the same 60 ms. The likely cause, from reading the code, is that the upload closed between its look-up and the
+reading of its progress. The checker accepts `UPLOAD_CLOSED` there, and the rule was not relaxed. It is not fixed.
+
+On `4d3971b` there was time only for three short runs: seeds 92 and 71, and one of long pauses and replacements alone. They passed.
 
 ## The short run
 
