@@ -139,4 +139,9 @@ public record SyntheticDocument(Shape shape, Notation notation, long items, long
       case RIGHT_COMB -> new Spines(items, depth, true, false, block);
     };
   }
+
+  /** Holds everything that decides the content, so a document of this name is the right one. */
+  public String label() {
+    return "%s-%s-%d-%d-%d".formatted(shape, notation, items, depth, seed);
+  }
 }

@@ -10,22 +10,17 @@ import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ApiException;
-import io.spinecut.client.JsonObject;
 import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -55,7 +50,7 @@ public final class BusyHour {
   private final Testbed testbed;
   private final BusyHourOptions options;
   private final Terminal terminal;
-  private final Queue<Map<String, ?>> trace = new ConcurrentLinkedQueue<>();
+  private final Trace trace = new Trace();
   private long startNanos;
 
   BusyHour(Testbed testbed, BusyHourOptions options, Terminal terminal) {
@@ -74,7 +69,7 @@ public final class BusyHour {
     if (testbed.ingestOnly()) {
       return;
     }
-    Schedule schedule = new Schedule(specimens, options, testbed.seed());
+    Schedule schedule = new Schedule(specimens, options, testbed.seed(), testbed.newSupply());
     terminal.err().println("Warming up...");
     askInTurn(schedule.oneOfEach());
     List<Outcome> idle = askInTurn(schedule.oneOfEach());
@@ -96,9 +91,7 @@ public final class BusyHour {
             largest / 1e9 / testbed.cores(),
             options.noReingest ? "no re-ingest" : reingest.finish()));
     new BusyHourReport(options, idle, outcomes, faults).print(terminal);
-    if (options.trace != null) {
-      Files.write(options.trace, trace.stream().map(JsonObject::write).toList());
-    }
+    trace.write(options.trace);
   }
 
   /** Each document's shape and format, from the most popular down. */
@@ -154,20 +147,7 @@ public final class BusyHour {
     try {
       QueryResult result = arrival.specimen().ask(analyst, arrival.query()).result();
       double millis = (now() - arrival.time()) * 1e3;
-      trace.add(
-          Map.of(
-              "second",
-              arrival.time(),
-              "document",
-              arrival.specimen().name(),
-              "query",
-              arrival.query().text(),
-              "class",
-              arrival.query().queryClass().toString(),
-              "waitMillis",
-              millis,
-              "stats",
-              result.json().get("stats")));
+      trace.add(arrival.time(), arrival.specimen(), arrival.query(), millis, result);
       QueryResult.Stats stats = result.stats();
       return new Outcome(arrival, millis, stats.retriedTasks(), stats.hedgedTasks(), "");
     } catch (ApiException e) {

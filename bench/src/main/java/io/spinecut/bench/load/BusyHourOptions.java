@@ -59,11 +59,7 @@ final class BusyHourOptions {
   @Option(names = "--no-reingest", description = "Run no ingest beside the queries.")
   boolean noReingest;
 
-  @Option(
-      names = "--trace",
-      paramLabel = "FILE",
-      description =
-          "Write each answered query's wait and statistics there, one JSON object a line.")
+  @Option(names = "--trace", paramLabel = "FILE", description = Trace.DESCRIPTION)
   @Nullable Path trace;
 
   void check() {

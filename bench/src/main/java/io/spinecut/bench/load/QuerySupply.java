@@ -19,8 +19,15 @@ public final class QuerySupply {
 
   private final Map<Key, Iterator<Integer>> unused = new HashMap<>();
   private final long seed;
+  private final int skipped;
 
   public QuerySupply(long seed) {
+    this(seed, 0);
+  }
+
+  /** Leaves out the first texts of each class. */
+  QuerySupply(long seed, int skipped) {
+    this.skipped = skipped;
     this.seed = seed;
   }
 
@@ -39,6 +46,6 @@ public final class QuerySupply {
   private Iterator<Integer> shuffled(int count) {
     List<Integer> variants = new ArrayList<>(IntStream.range(0, count).boxed().toList());
     Collections.shuffle(variants.subList(1, count), new Random(seed));
-    return variants.iterator();
+    return variants.listIterator(Math.clamp(skipped, 0, count));
   }
 }

@@ -20,9 +20,13 @@ public final class Schedule {
   private final Random random;
 
   Schedule(List<Specimen> byPopularity, BusyHourOptions options, long seed) {
+    this(byPopularity, options, seed, new QuerySupply(seed));
+  }
+
+  Schedule(List<Specimen> byPopularity, BusyHourOptions options, long seed, QuerySupply supply) {
     this.byPopularity = byPopularity;
     this.options = options;
-    this.supply = new QuerySupply(seed);
+    this.supply = supply;
     this.random = new Random(seed);
   }
 

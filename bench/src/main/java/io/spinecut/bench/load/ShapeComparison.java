@@ -4,6 +4,7 @@ import io.spinecut.cli.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.DocumentVersion;
+import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.synthetic.Shape;
 import java.io.IOException;
@@ -22,11 +23,14 @@ final class ShapeComparison {
   private final Testbed testbed;
   private final QuerySupply supply;
   private final int warmups;
+  private final Trace trace;
+  private final long startNanos = System.nanoTime();
   private final List<Cell> cells = new ArrayList<>();
 
-  ShapeComparison(Testbed testbed, int warmups) {
+  ShapeComparison(Testbed testbed, int warmups, Trace trace) {
+    this.trace = trace;
     this.testbed = testbed;
-    this.supply = new QuerySupply(testbed.seed());
+    this.supply = testbed.newSupply();
     this.warmups = warmups;
   }
 
@@ -43,7 +47,13 @@ final class ShapeComparison {
     for (int run = 0; run < warmups + runs; run++) {
       for (Cell cell : row) {
         Specimen specimen = cell.specimen();
-        cell.replies().add(specimen.ask(testbed.client(), supply.next(specimen, queryClass)));
+        CheckedQuery query = supply.next(specimen, queryClass);
+        double second = (System.nanoTime() - startNanos) / 1e9;
+        Specimen.Reply reply = specimen.ask(testbed.client(), query);
+        cell.replies().add(reply);
+        if (run >= warmups) {
+          trace.add(second, specimen, query, reply.millis(), reply.result());
+        }
       }
     }
     cells.addAll(row);

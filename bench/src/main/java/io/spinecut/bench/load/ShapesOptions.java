@@ -10,6 +10,7 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,9 @@ final class ShapesOptions {
   @Option(names = "--warmups", paramLabel = "N", description = "Untimed ones before. Default: 3.")
   int warmups = 3;
 
+  @Option(names = "--trace", paramLabel = "FILE", description = Trace.DESCRIPTION)
+  @Nullable Path traceFile;
+
   void run(Testbed testbed, Terminal terminal) throws IOException, InterruptedException {
     if (runs < 1 || warmups < 0) {
       throw new UsageException("--runs is at least 1, and --warmups at least 0");
@@ -67,11 +71,13 @@ final class ShapesOptions {
     if (testbed.ingestOnly()) {
       return;
     }
-    var comparison = new ShapeComparison(testbed, warmups);
+    Trace trace = new Trace();
+    var comparison = new ShapeComparison(testbed, warmups, trace);
     for (QueryClass queryClass : classes.chosen()) {
       comparison.measure(specimens, queryClass, runs);
     }
     comparison.report(terminal);
+    trace.write(traceFile);
   }
 
   private List<SyntheticDocument> documents(Testbed testbed) {

@@ -85,6 +85,10 @@ public final class Testbed implements AutoCloseable {
     return options.seed;
   }
 
+  QuerySupply newSupply() {
+    return new QuerySupply(options.seed, options.skip);
+  }
+
   public boolean ingestOnly() {
     return options.ingestOnly;
   }
@@ -111,7 +115,9 @@ public final class Testbed implements AutoCloseable {
   public List<Specimen> store(List<SyntheticDocument> documents)
       throws IOException, InterruptedException {
     List<Specimen> specimens =
-        chosen(documents).stream().map(d -> new Specimen(name(d), d)).toList();
+        chosen(documents).stream()
+            .map(d -> new Specimen("bench-" + d.label(), d, options.answers))
+            .toList();
     if (options.await) {
       await(specimens);
     }
@@ -167,12 +173,6 @@ public final class Testbed implements AutoCloseable {
 
   private Set<String> present() {
     return client.documents().stream().map(DocumentVersion::document).collect(Collectors.toSet());
-  }
-
-  /** Holds everything that decides the content, so a document of this name is the right one. */
-  private static String name(SyntheticDocument d) {
-    return "bench-%s-%s-%d-%d-%d"
-        .formatted(d.shape(), d.notation(), d.items(), d.depth(), d.seed());
   }
 
   public static String label(Specimen specimen) {

@@ -58,6 +58,18 @@ public final class TestbedOptions {
       description = "Store nothing: work out the answers, then wait for others to store it all.")
   boolean await;
 
+  @Option(
+      names = "--answers",
+      paramLabel = "DIR",
+      description = "Keep the sequential evaluator's answers there, for later runs of this seed.")
+  @Nullable Path answers;
+
+  @Option(
+      names = "--skip",
+      paramLabel = "N",
+      description = "Leave out each class's first N texts, which an earlier run has asked.")
+  int skip;
+
   @Option(names = "--keep", description = "Leave the documents that this run stores.")
   boolean keep;
 }

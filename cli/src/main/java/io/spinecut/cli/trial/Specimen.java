@@ -11,6 +11,7 @@ import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.Workload;
 import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.tree.SpinecutException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -28,9 +29,16 @@ public final class Specimen {
 
   private final String name;
   private final SyntheticDocument document;
+  private final @Nullable Path answers;
   private @Nullable Workload workload;
 
   public Specimen(String name, SyntheticDocument document) {
+    this(name, document, null);
+  }
+
+  /** {@code answers} is a folder in which to keep them between runs. */
+  public Specimen(String name, SyntheticDocument document, @Nullable Path answers) {
+    this.answers = answers;
     this.name = name;
     this.document = document;
   }
@@ -46,7 +54,7 @@ public final class Specimen {
   /** The first call evaluates the queries sequentially, in a pass over the document. */
   public synchronized Workload workload() {
     if (workload == null) {
-      workload = Workload.of(document);
+      workload = Workload.of(document, answers);
     }
     return workload;
   }

@@ -75,6 +75,7 @@ final class QueryJson {
               .put("startMillis", millis(superstep.getStartNanos()))
               .put("millis", millis(superstep.getNanos()))
               .put("tasks", superstep.getTasks())
+              .put("taskMillis", millis(superstep.getTaskNanos()))
               .put("retriedTasks", superstep.getRetriedTasks())
               .put("hedgedTasks", superstep.getHedgedTasks())
               .put("workerCount", superstep.getWorkerCount())

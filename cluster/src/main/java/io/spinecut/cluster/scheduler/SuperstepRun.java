@@ -176,6 +176,7 @@ public final class SuperstepRun {
         .setNanos((result.isDone() ? endNanos : now) - startNanos)
         .setTasks(slots.length)
         .setDoneTasks(filled)
+        .setTaskNanos(shares.values().stream().mapToLong(share -> share.measuredNanos).sum())
         .setRetriedTasks(retried)
         .setHedgedTasks(hedged)
         .setSummaryBytes(summaryBytes)

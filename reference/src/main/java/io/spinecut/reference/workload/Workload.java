@@ -5,21 +5,36 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.synthetic.Fields;
 import io.spinecut.synthetic.ItemVisitor;
 import io.spinecut.synthetic.SyntheticDocument;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The benchmark queries of one synthetic document. Once made, any thread may use it. */
 public final class Workload {
-  private final Map<QueryClass, Family> families = new EnumMap<>(QueryClass.class);
+  private final Map<QueryClass, Family> families;
   private final SyntheticDocument document;
-  private final long depth;
+  private final @Nullable Path folder;
+  private long depth;
   private @Nullable Map<QueryClass, Family> further;
 
-  private Workload(SyntheticDocument document) {
+  private Workload(SyntheticDocument document, @Nullable Path folder) {
     this.document = document;
+    this.folder = folder;
+    families = saved("standard", this::standard);
+  }
+
+  private Map<QueryClass, Family> saved(String pass, Supplier<Map<QueryClass, Family>> answers) {
+    return folder == null
+        ? answers.get()
+        : SavedAnswers.of(folder, document.label() + "-" + pass, answers);
+  }
+
+  private Map<QueryClass, Family> standard() {
+    Map<QueryClass, Family> families = new EnumMap<>(QueryClass.class);
     Dialect dialect = Dialect.of(document.shape(), document.notation());
     try (SpillingStack stack = new SpillingStack()) {
       Pass pass = new Pass(document, dialect, stack);
@@ -35,6 +50,7 @@ public final class Workload {
         families.putAll(pass.details.families());
       }
     }
+    return families;
   }
 
   /**
@@ -43,7 +59,12 @@ public final class Workload {
    * class takes a second pass, which spills about fifteen.
    */
   public static Workload of(SyntheticDocument document) {
-    return new Workload(document);
+    return of(document, null);
+  }
+
+  /** With a folder, the answers are saved there, and a pass that is found there isn't repeated. */
+  public static Workload of(SyntheticDocument document, @Nullable Path folder) {
+    return new Workload(document, folder);
   }
 
   /**
@@ -75,7 +96,10 @@ public final class Workload {
   }
 
   /** The levels of items in the document. */
-  public long depth() {
+  public synchronized long depth() {
+    if (depth == 0) {
+      var _ = standard();
+    }
     return depth;
   }
 
@@ -89,7 +113,7 @@ public final class Workload {
 
   private synchronized Map<QueryClass, Family> further() {
     if (further == null) {
-      further = FurtherPass.families(document);
+      further = saved("further", () -> FurtherPass.families(document));
     }
     return further;
   }

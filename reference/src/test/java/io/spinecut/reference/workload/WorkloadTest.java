@@ -9,11 +9,13 @@ import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +29,20 @@ class WorkloadTest {
             Arrays.stream(Notation.values())
                 .filter(shape::supports)
                 .map(notation -> Arguments.of(shape, notation)));
+  }
+
+  @Test
+  void savedAnswersAreReadBack(@TempDir Path folder) {
+    var document = new SyntheticDocument(Shape.VERSIONS, Notation.JSON, 300, 0, 5);
+    Workload fresh = Workload.of(document);
+    for (Workload saved : List.of(Workload.of(document, folder), Workload.of(document, folder))) {
+      assertThat(saved.classes()).isEqualTo(fresh.classes());
+      assertThat(saved.depth()).isEqualTo(fresh.depth());
+      for (QueryClass queryClass : QueryClass.values()) {
+        assertThat(saved.query(queryClass, 499)).isEqualTo(fresh.query(queryClass, 499));
+      }
+    }
+    assertThat(folder.toFile().list()).hasSize(2);
   }
 
   @ParameterizedTest
