@@ -175,7 +175,17 @@ public final class Uploads {
   }
 
   private UploadStatus status(Upload record) {
-    return unlessCommitted(record, upload -> checkpoints.load(upload).status());
+    return unlessCommitted(record, upload -> load(upload).status());
+  }
+
+  /** Closing an upload drops its progress, so finding none may only mean that it has closed. */
+  private SavedWork load(OpenUpload upload) {
+    SavedWork work = checkpoints.load(upload);
+    if (work.prolog().isEmpty()
+        && catalog.upload(upload.id()).orElseThrow().getState() != Upload.State.OPEN) {
+      throw closed();
+    }
+    return work;
   }
 
   /**
@@ -216,7 +226,7 @@ public final class Uploads {
 
   private void receiveRange(OpenUpload upload, RangeInput input, long stop, byte @Nullable [] dtd)
       throws IOException {
-    SavedWork work = checkpoints.load(upload);
+    SavedWork work = load(upload);
     Receiver receiver = new Receiver(services, upload);
     try (var _ = admit(receiver)) {
       int most = receiver.sizes().most();
@@ -271,15 +281,7 @@ public final class Uploads {
   /** Makes the version, once the status is complete. Repeating it returns the same version. */
   public Version commit(String user, String id) {
     return unlessCommitted(
-            find(user, id),
-            upload -> {
-              SavedWork work = checkpoints.load(upload);
-              if (!work.chain().isComplete()) {
-                // Closing an upload drops its progress, and then that is the reason to give.
-                find(user, id);
-              }
-              return UploadStatus.committed(finish(upload, work));
-            })
+            find(user, id), upload -> UploadStatus.committed(finish(upload, load(upload))))
         .version()
         .orElseThrow();
   }
@@ -318,18 +320,15 @@ public final class Uploads {
 
   /**
    * After a failure: aborts an upload that can never commit, and returns the version if another
-   * request has made it meanwhile, which also takes away the drafts that this one was using.
+   * request has made it meanwhile, which also takes away the drafts that this one was using. If the
+   * catalog can't say which, that is the error to give, since it is retryable.
    */
   private Optional<Version> settle(OpenUpload upload, Exception failure) {
     if (failure instanceof SpinecutException refusal
         && (refusal.kind() == Kind.INVALID || refusal.code().equals("VERSION_MISMATCH"))) {
       upload.abort();
     }
-    try {
-      return catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
-    } catch (SpinecutException unreachable) {
-      return Optional.empty();
-    }
+    return catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
   }
 
   /** An upload of this user's that is open or has committed. */
@@ -341,13 +340,17 @@ public final class Uploads {
             .orElseThrow(() ->
                 new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_UPLOAD", "there is no such upload"));
     if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
-      throw new SpinecutException(
-          Kind.CONFLICT,
-          "UPLOAD_CLOSED",
-          "the upload is closed: its source was malformed, it was aborted, its lease ran out, or the"
-              + " document was removed");
+      throw closed();
     }
     return record;
+  }
+
+  private static SpinecutException closed() {
+    return new SpinecutException(
+        Kind.CONFLICT,
+        "UPLOAD_CLOSED",
+        "the upload is closed: its source was malformed, it was aborted, its lease ran out, or the"
+            + " document was removed");
   }
 
   private SliceMemory.Held admit(Receiver receiver) {

@@ -3,8 +3,11 @@ package io.spinecut.cluster.storage.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Histories that are too particular for random schedules to hit, and policy that they don't judge.
@@ -211,18 +215,67 @@ final class ScenarioTest {
     invariants.exact(call(() -> coordinator.uploads().commit("ada", before.upload())), SAMPLE);
   }
 
-  @Test
-  void aRemovalBetweenTheFirstTwoReadsOfACommitIsGivenAsTheReason() {
+  /**
+   * The removal comes after the request's first read of the catalog, then its second, and so on.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "range", "commit"})
+  void aRemovalDuringARequestIsGivenAsTheReason(String request) {
     addWorkers(3);
-    String id = sendHalf().upload();
-    send(id, 0, SAMPLE.source().length);
-    int reads = cluster.counts.getOrDefault("upload", 0);
-    var commit = coordinator.process.fork(() -> coordinator.uploads().commit("ada", id));
-    while (cluster.counts.getOrDefault("upload", 0) == reads) {
+    for (int reads = 1; reads <= 2; reads++) {
+      UploadStatus half = sendHalf();
+      String id = half.upload();
+      int end = (int) half.saved().getFirst().end();
+      if (request.equals("commit")) {
+        send(id, end, SAMPLE.source().length);
+      }
+      int moment = catalogReads() + reads;
+      var running =
+          coordinator.process.fork(() ->
+              switch (request) {
+                case "status" -> coordinator.uploads().status("ada", id);
+                case "range" -> send(id, end, SAMPLE.source().length);
+                default -> coordinator.uploads().commit("ada", id);
+              });
+      while (catalogReads() < moment) {
+        cluster.sleep(Duration.ofNanos(1_000));
+      }
+      cluster.catalog.removeDocument("d");
+      if (request.equals("status") && reads == 2) {
+        assertThat(half).isEqualTo(call(running::join));
+      } else {
+        assertRefused("UPLOAD_CLOSED", () -> call(running::join));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "range"})
+  void aRivalsCommitDuringARequestIsGivenAsItsResult(String request) {
+    addWorkers(3);
+    UploadStatus half = sendHalf();
+    String id = half.upload();
+    int end = (int) half.saved().getFirst().end();
+    int moment = catalogReads() + 1;
+    var running =
+        coordinator.process.fork(() ->
+            request.equals("status")
+                ? coordinator.uploads().status("ada", id)
+                : send(id, end, SAMPLE.source().length));
+    while (catalogReads() < moment) {
       cluster.sleep(Duration.ofNanos(1_000));
     }
-    cluster.catalog.removeDocument("d");
-    assertRefused("UPLOAD_CLOSED", () -> call(commit::join));
+    Group group =
+        Group.newBuilder()
+            .addAllDisks(workers.stream().map(w -> w.store().diskId()).toList())
+            .build();
+    Placement placement = Placement.newBuilder().setUploadId(id).addGroups(group).build();
+    cluster.catalog.commit(id, 1, placement, ByteString.EMPTY);
+    assertThat(call(running::join).version()).isPresent();
+  }
+
+  private int catalogReads() {
+    return cluster.counts.getOrDefault("upload", 0) + cluster.counts.getOrDefault("progress", 0);
   }
 
   @Test
