@@ -9,6 +9,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.TasksGrpc;
+import io.spinecut.tree.SpinecutException;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,9 @@ final class SimulatedWorker extends Channel {
   @Override
   @SuppressWarnings("unchecked")
   public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    if (!method.equals(TasksGrpc.getRunMethod())) {
+      throw SpinecutException.unavailable("NOT_SIMULATED", "a simulated worker takes no hints");
+    }
     return (ClientCall<Q, R>) new Call();
   }
 

@@ -59,6 +59,7 @@ final class QueryJson {
             .put("tasks", sum(timeline, SuperstepStats::getTasks))
             .put("retriedTasks", sum(timeline, SuperstepStats::getRetriedTasks))
             .put("hedgedTasks", sum(timeline, SuperstepStats::getHedgedTasks))
+            .put("relievedTasks", sum(timeline, SuperstepStats::getRelievedTasks))
             .put("summaryBytes", sum(timeline, SuperstepStats::getSummaryBytes))
             .put("millis", outcome.getNanos() / 1_000_000)
             .put("queuedMillis", outcome.getQueuedNanos() / 1_000_000),

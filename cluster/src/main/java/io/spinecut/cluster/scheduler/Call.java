@@ -9,8 +9,6 @@ public final class Call {
   /** From best to worst; see {@link HedgePolicy}. */
   enum Lateness {
     ON_TIME,
-    /** It will end late, though its tasks run at a usual speed: its worker has other work. */
-    BEHIND,
     /** Its tasks themselves are slow or stuck. */
     SLOW,
     SILENT,
@@ -62,6 +60,15 @@ public final class Call {
   /** How long neither this call nor any other has heard from the worker. */
   long silentNanos(long now) {
     return Math.min(now - Math.max(heardNanos, excusedNanos), share.worker.silentNanos(now));
+  }
+
+  /**
+   * The time left of work that was to take this long as of the latest result. A call that is
+   * overdue may be as long again.
+   */
+  double nanosToDo(double workNanos, long now) {
+    long since = now - progressNanos;
+    return Math.max(workNanos - since, (double) (since - batchNanos()));
   }
 
   public String worker() {

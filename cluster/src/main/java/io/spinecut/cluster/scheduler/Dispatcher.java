@@ -8,12 +8,14 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.proto.Deferral;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
+  private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(1);
 
   private final long sender = new SecureRandom().nextLong();
   private final Function<String, Channel> channels;
@@ -125,12 +128,36 @@ public final class Dispatcher implements AutoCloseable {
     LockSupport.unpark(ticker);
   }
 
+  private void sendDeferral(Call call, List<Integer> slots) {
+    Deferral deferral =
+        Deferral.newBuilder()
+            .setSender(sender)
+            .setQueryId(call.job().queryId())
+            .addAllSlots(slots)
+            .build();
+    try {
+      Context.ROOT.run(() -> {
+        var _ =
+            TasksGrpc.newFutureStub(channels.apply(call.worker()))
+                .withDeadlineAfter(DEFERRAL_TIMEOUT)
+                .defer(deferral);
+      });
+    } catch (SpinecutException e) {
+      LOG.debug("a deferral was not sent", e);
+    }
+  }
+
   private final class Outbox implements Network {
     @Override
     public void send(Call call) {
       Stream stream = new Stream(call);
       streams.put(call, stream);
       outbox.add(stream::start);
+    }
+
+    @Override
+    public void defer(Call call, List<Integer> slots) {
+      outbox.add(() -> sendDeferral(call, slots));
     }
 
     @Override

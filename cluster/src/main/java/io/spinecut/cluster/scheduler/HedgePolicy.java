@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param slowFactor a call is late if it looks set to take this many times the median call's time
  * @param slowMargin and this much more
  * @param budget hedges as a share of tasks, in the long run
+ * @param reliefBudget the same for tasks that idle workers {@linkplain Relief take over}; 0 is none
  * @param learnsSpeeds whether slower workers are given less
  */
 public record HedgePolicy(
@@ -23,6 +24,7 @@ public record HedgePolicy(
     double slowFactor,
     Duration slowMargin,
     double budget,
+    double reliefBudget,
     boolean learnsSpeeds) {
   public static final HedgePolicy DEFAULT =
       new HedgePolicy(
@@ -33,5 +35,6 @@ public record HedgePolicy(
           1.5,
           Duration.ofMillis(20),
           0.1,
+          0.25,
           true);
 }

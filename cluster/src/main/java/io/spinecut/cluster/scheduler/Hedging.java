@@ -12,11 +12,6 @@ final class Hedging {
 
   private static final int LEAST_SAMPLE = 3;
 
-  /**
-   * A sound worker must be this much later still: helping it sooner was measured to gain nothing.
-   */
-  private static final double BEHIND_FACTOR = 1.5;
-
   private final HedgePolicy policy;
   private final HedgeBudget budget;
 
@@ -63,21 +58,17 @@ final class Hedging {
     boolean sick =
         call.share.measuredTasks >= LEAST_SAMPLE
             && call.share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost();
-    if (stalled || sick) {
-      return projected > late ? Lateness.SLOW : Lateness.ON_TIME;
-    }
-    return projected > BEHIND_FACTOR * late ? Lateness.BEHIND : Lateness.ON_TIME;
+    return (stalled || sick) && projected > late ? Lateness.SLOW : Lateness.ON_TIME;
   }
 
-  /** How long the call will take over this much more. One that is overdue may be as long again. */
+  /** How long the call will take over this much more. */
   private static double nanosToDo(Call call, long cost, long now) {
-    long since = now - call.progressNanos;
     // Results come in batches, so the rate is taken as of the latest one that had any.
     double atItsRate =
         call.doneCost == 0
             ? 0
             : (double) (call.progressNanos - call.sentNanos) * cost / call.doneCost;
-    return Math.max(atItsRate - since, (double) (since - call.batchNanos()));
+    return call.nanosToDo(atItsRate, now);
   }
 
   /**
@@ -96,10 +87,6 @@ final class Hedging {
     int tasks = call.run.slots.length;
     return switch (lateness) {
       case ON_TIME -> false;
-      case BEHIND ->
-          helper.worker.isIdle()
-              && isSooner(call, slot, helper, costUpTo, now)
-              && budget.spend(tasks, false);
       case SLOW -> isSooner(call, slot, helper, costUpTo, now) && budget.spend(tasks, false);
       case SILENT -> budget.spend(tasks, true);
       case LOST, HOPELESS -> true;
@@ -113,9 +100,7 @@ final class Hedging {
         helper.measuredTasks > 0 || median == null
             ? helper.nanosPerCost()
             : median.taskNanosPerCost();
-    // A task runs on one thread, however many are idle.
-    double cost = helper.load / helper.pace / helper.threads + slot.cost;
-    return cost * nanosPerCost + policy.slowMargin().toNanos() / 2.0
+    return helper.costUntilEndOf(slot) * nanosPerCost + policy.slowMargin().toNanos() / 2.0
         < nanosToDo(call, costUpTo, now);
   }
 }

@@ -39,7 +39,9 @@ public final class Scheduler {
   private final Network network;
   private final HedgePolicy policy;
   private final HedgeBudget budget;
+  private final HedgeBudget reliefBudget;
   private final Hedging hedging;
+  private final Relief relief;
   private final Map<String, WorkerState> workers = new ConcurrentHashMap<>();
   private final Set<SuperstepRun> running = new LinkedHashSet<>();
   private final Map<Share, Call> unsent = new LinkedHashMap<>();
@@ -51,7 +53,9 @@ public final class Scheduler {
     this.network = network;
     this.policy = policy;
     this.budget = new HedgeBudget(policy.budget());
+    this.reliefBudget = new HedgeBudget(policy.reliefBudget());
     this.hedging = new Hedging(policy, budget);
+    this.relief = new Relief(reliefBudget);
     this.tickNanos = clock.getAsLong();
   }
 
@@ -67,12 +71,12 @@ public final class Scheduler {
     }
     long now = clock.getAsLong();
     if (running.isEmpty()) {
-      budget.fade(now - tickNanos);
-      tickNanos = now;
+      fadeDebts(now);
     }
     run.batchNanos = batchNanos(run);
     running.add(run);
     budget.earn(run.slots.length);
+    reliefBudget.earn(run.slots.length);
     for (Share share : run.shares.values()) {
       Call call = share.firstCall;
       if (call != null) {
@@ -109,6 +113,9 @@ public final class Scheduler {
         fill(call, slot, outcome, now);
       }
     }
+    if (call.awaited == 0) {
+      relieve(run, now);
+    }
     settle(run, now);
   }
 
@@ -129,12 +136,11 @@ public final class Scheduler {
     settle(call.run, now);
   }
 
-  /** Hedges what is late. */
+  /** Hedges what is late, and finds work for idle workers. */
   public void tick() {
     long now = clock.getAsLong();
     long gap = now - tickNanos;
-    tickNanos = now;
-    budget.fade(gap);
+    fadeDebts(now);
     if (gap > 4 * TICK_NANOS) {
       running.forEach(run -> run.open.forEach(call -> excuse(call, gap, now)));
     }
@@ -149,13 +155,12 @@ public final class Scheduler {
       }
     }
     for (SuperstepRun run : runs) {
-      boolean anyIdle = run.shares.values().stream().anyMatch(share -> share.worker.isIdle());
-      Lateness tolerated = anyIdle ? Lateness.ON_TIME : Lateness.BEHIND;
       for (Call call : List.copyOf(run.open)) {
-        if (call.lateness.compareTo(tolerated) > 0 && !run.result().isDone()) {
+        if (call.lateness != Lateness.ON_TIME && !run.result().isDone()) {
           hedge(call, now);
         }
       }
+      relieve(run, now);
       settle(run, now);
     }
   }
@@ -196,6 +201,12 @@ public final class Scheduler {
       calls += run.open.size();
     }
     return Math.clamp(calls * NANOS_PER_BATCH, TaskService.BATCH_NANOS, LONGEST_BATCH_NANOS);
+  }
+
+  private void fadeDebts(long now) {
+    budget.fade(now - tickNanos);
+    reliefBudget.fade(now - tickNanos);
+    tickNanos = now;
   }
 
   private WorkerState worker(String id) {
@@ -239,7 +250,7 @@ public final class Scheduler {
     slot.fail(copy, cause);
     call.share.stats.setFailures(call.share.stats.getFailures() + 1);
     release(call, slot, now);
-    if (slot.lateness().compareTo(Lateness.BEHIND) <= 0) {
+    if (slot.lateness() == Lateness.ON_TIME) {
       return;
     }
     int next = slot.bestUntried();
@@ -301,6 +312,31 @@ public final class Scheduler {
         run.hedged++;
       }
       costUpTo -= slot.cost;
+    }
+  }
+
+  /** Gives idle workers the last tasks of those that are still at it. */
+  private void relieve(SuperstepRun run, long now) {
+    if (policy.reliefBudget() == 0 || run.result().isDone()) {
+      return;
+    }
+    for (Call call : relief.lateCalls(run, running.size() == 1, now)) {
+      List<Slot> own = call.slots.stream().filter(slot -> slot.restsOn(call)).toList();
+      long ownCost = own.stream().mapToLong(slot -> slot.cost).sum();
+      List<Integer> taken = new ArrayList<>();
+      for (Slot slot : own.reversed()) {
+        int helper = relief.helper(call, slot, ownCost, now);
+        if (helper >= 0) {
+          SuperstepStats.Worker.Builder stats = attempt(run, slot, helper, now);
+          stats.setHedges(stats.getHedges() + 1);
+          taken.add(slot.index);
+          ownCost -= slot.cost;
+        }
+      }
+      if (!taken.isEmpty()) {
+        run.relieved += taken.size();
+        network.defer(call, taken);
+      }
     }
   }
 

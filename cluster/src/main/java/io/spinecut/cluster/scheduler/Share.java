@@ -39,6 +39,16 @@ final class Share {
     sumOfLogs += cost * Math.log((double) Math.max(1, nanos) / cost);
   }
 
+  /** Pauses count here. It is 0 if no task has ended. */
+  double meanNanosPerCost() {
+    return measuredTasks == 0 ? 0 : (double) measuredNanos / measuredCost;
+  }
+
+  /** What each thread has left, and the task, which runs on one however many are idle. */
+  double costUntilEndOf(Slot slot) {
+    return load / pace / threads + slot.cost;
+  }
+
   /**
    * A geometric mean, which one task that met a pause hardly moves, weighted so that tiny chunks'
    * fixed costs don't either; 0 if no task has ended.

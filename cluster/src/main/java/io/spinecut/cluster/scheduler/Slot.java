@@ -59,6 +59,16 @@ final class Slot {
     return -1;
   }
 
+  /** Whether it has no result, and nobody but this call has been asked for one. */
+  boolean restsOn(Call call) {
+    for (Call attempt : attempts) {
+      if (attempt != null && !attempt.equals(call)) {
+        return false;
+      }
+    }
+    return awaitedCopy(call) >= 0;
+  }
+
   /** How late the most promising attempt is. */
   Call.Lateness lateness() {
     Call.Lateness least = Call.Lateness.HOPELESS;

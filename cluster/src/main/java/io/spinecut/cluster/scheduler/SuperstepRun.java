@@ -44,9 +44,11 @@ public final class SuperstepRun {
   long batchNanos = TaskService.BATCH_NANOS;
 
   long judgedNanos;
+  long relievedNanos;
   int filled;
   int retried;
   int hedged;
+  int relieved;
   long summaryBytes;
   int firstCalls;
   int completedFirstCalls;
@@ -63,6 +65,7 @@ public final class SuperstepRun {
     this.superstep = superstep;
     this.startNanos = now;
     this.judgedNanos = now;
+    this.relievedNanos = now;
     this.slots = new Slot[superstep.tasks().size()];
   }
 
@@ -179,6 +182,7 @@ public final class SuperstepRun {
         .setTaskNanos(shares.values().stream().mapToLong(share -> share.measuredNanos).sum())
         .setRetriedTasks(retried)
         .setHedgedTasks(hedged)
+        .setRelievedTasks(relieved)
         .setSummaryBytes(summaryBytes)
         .setWorkerCount(workers.size())
         .addAllWorkers(workers.subList(0, Math.min(workers.size(), LISTED_WORKERS)))

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class TaskQueue<C> {
   private static final long MUCH_WORK_NANOS = 1_000_000_000;
   private static final int WEIGHT_OF_WORK = 10;
 
-  /** One call's tasks, which start in order. */
+  /** One call's tasks, which start in order, the deferred ones last. */
   static final class Entry<C> {
     final C call;
 
@@ -32,6 +33,9 @@ final class TaskQueue<C> {
 
     private final int tasks;
     private final long sinceNanos;
+    private final BitSet own = new BitSet();
+    private final BitSet deferred = new BitSet();
+    private volatile boolean urgent;
     private int started;
     private int ended;
     private long spentNanos;
@@ -41,6 +45,33 @@ final class TaskQueue<C> {
       this.call = call;
       this.tasks = tasks;
       this.sinceNanos = sinceNanos;
+      own.set(0, tasks);
+    }
+
+    /** Another worker has this task too. */
+    void defer(int task) {
+      if (own.get(task)) {
+        own.clear(task);
+        deferred.set(task);
+      }
+      urgent = own.isEmpty();
+    }
+
+    /**
+     * Whether any result may be the last that the query needs from here, though more tasks are
+     * left. Any thread may ask.
+     */
+    boolean isUrgent() {
+      return urgent;
+    }
+
+    private int start() {
+      BitSet from = own.isEmpty() ? deferred : own;
+      int task = from.nextSetBit(0);
+      from.clear(task);
+      urgent |= own.isEmpty() && !deferred.isEmpty();
+      started++;
+      return task;
     }
 
     private long taskNanos(long now) {
@@ -94,7 +125,7 @@ final class TaskQueue<C> {
     if (best.started == 0) {
       best.firstStartNanos = now;
     }
-    Turn<C> turn = new Turn<>(best, best.started++, now);
+    Turn<C> turn = new Turn<>(best, best.start(), now);
     if (best.started == best.tasks) {
       waiting.remove(best);
     }

@@ -5,6 +5,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.proto.Deferral;
+import io.spinecut.cluster.scheduler.proto.Deferred;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
@@ -93,6 +95,22 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     }
   }
 
+  @Override
+  public void defer(Deferral deferral, StreamObserver<Deferred> observer) {
+    Set<Integer> slots = Set.copyOf(deferral.getSlotsList());
+    List<Served> named;
+    lock.lock();
+    try {
+      named = calls.stream().filter(call -> call.isNamedBy(deferral)).toList();
+      named.forEach(call -> call.defer(slots));
+    } finally {
+      lock.unlock();
+    }
+    named.forEach(Served::sendResults);
+    observer.onNext(Deferred.getDefaultInstance());
+    observer.onCompleted();
+  }
+
   private void forget(Served call) {
     call.over = true;
     lock.lock();
@@ -112,7 +130,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
       call.runningTasks.incrementAndGet();
       TaskResults.Result result = execute(call, call.request.getTasks(turn.task()));
       call.runningTasks.decrementAndGet();
-      if (call.add(result)) {
+      if (call.add(result, turn.entry().isUrgent())) {
         forget(call);
       }
     }
@@ -228,13 +246,33 @@ public final class TaskService extends TasksGrpc.TasksImplBase
       this.observer = observer;
     }
 
+    boolean isNamedBy(Deferral deferral) {
+      return request.getSender() == deferral.getSender()
+          && request.getQueryId().equals(deferral.getQueryId());
+    }
+
+    /** The caller holds the service's lock. */
+    void defer(Set<Integer> slots) {
+      for (int task = 0; entry != null && task < request.getTasksCount(); task++) {
+        if (slots.contains(request.getTasks(task).getSlot())) {
+          entry.defer(task);
+        }
+      }
+    }
+
+    synchronized void sendResults() {
+      if (!over && batch.getResultsCount() > 0) {
+        send(false);
+      }
+    }
+
     /** Returns whether the call is over. */
-    synchronized boolean add(TaskResults.Result result) {
+    synchronized boolean add(TaskResults.Result result, boolean urgent) {
       if (!over) {
         batch.addResults(result);
         batchBytes += result.getOutput().size();
         boolean last = ++ended == request.getTasksCount();
-        if (last || result.hasFailure() || batchBytes >= BATCH_BYTES) {
+        if (last || urgent || result.hasFailure() || batchBytes >= BATCH_BYTES) {
           send(last);
         }
       }

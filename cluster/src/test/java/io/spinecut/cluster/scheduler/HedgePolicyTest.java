@@ -18,7 +18,10 @@ class HedgePolicyTest {
   private static final Duration NEVER = Duration.ofDays(1);
   private static final HedgePolicy OURS = HedgePolicy.DEFAULT;
   private static final HedgePolicy NONE =
-      new HedgePolicy(NEVER, NEVER, NEVER, NEVER, 1, NEVER, 0, false);
+      new HedgePolicy(NEVER, NEVER, NEVER, NEVER, 1, NEVER, 0, 0, false);
+  private static final HedgePolicy NO_RELIEF =
+      new HedgePolicy(
+          OURS.silent(), OURS.lost(), NEVER, OURS.stalled(), 1.5, OURS.slowMargin(), 0.1, 0, true);
 
   private record Waits(double p50, double p99, double most, double busySeconds) {}
 
@@ -38,6 +41,26 @@ class HedgePolicyTest {
     }
     cluster.heartbeatsUntil(time);
     fault.accept(cluster);
+    return play(cluster);
+  }
+
+  /** Lone queries on 64 machines, 2 ms apart, whose speeds change from one query to the next. */
+  private static Waits loneQueries(HedgePolicy policy, long taskNanos) {
+    SimulatedCluster cluster = new SimulatedCluster(7, 64, 1, policy);
+    cluster.delayNanos = MILLIS;
+    Document document = cluster.document(64 * 40, taskNanos);
+    for (long time = 0; time < 40_000 * MILLIS; time += 1_000 * MILLIS) {
+      for (SimulatedCluster.Worker worker : cluster.workers.values()) {
+        double slowness = Math.exp(0.2 * cluster.random.nextGaussian());
+        cluster.at(time, () -> worker.slowness = slowness);
+      }
+      cluster.submit(time, document, 1);
+    }
+    return play(cluster);
+  }
+
+  private static Waits play(SimulatedCluster cluster) {
+    int queries = cluster.queries.size();
     cluster.runToEnd();
     double[] waits =
         cluster.queries.stream().mapToDouble(SimulatedQuery::waitMillis).sorted().toArray();
@@ -77,21 +100,39 @@ class HedgePolicyTest {
   }
 
   @Test
+  void idleWorkersShortenALoneQueryForLittleExtraWork() {
+    Waits ours = loneQueries(OURS, 3 * MILLIS);
+    Waits without = loneQueries(NO_RELIEF, 3 * MILLIS);
+    assertThat(ours.p50()).isLessThan(0.8 * without.p50());
+    assertThat(ours.busySeconds()).isLessThan(1.03 * without.busySeconds());
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "spinecut.compare", matches = "true")
   void printTheComparison() {
     Map<String, HedgePolicy> policies = new LinkedHashMap<>();
     policies.put("none", NONE);
-    policies.put("speeds", new HedgePolicy(NEVER, NEVER, NEVER, NEVER, 1, NEVER, 0, true));
+    policies.put("speeds", new HedgePolicy(NEVER, NEVER, NEVER, NEVER, 1, NEVER, 0, 0, true));
     policies.put(
-        "silence", new HedgePolicy(OURS.silent(), OURS.lost(), NEVER, NEVER, 1, NEVER, 0.1, true));
+        "silence",
+        new HedgePolicy(OURS.silent(), OURS.lost(), NEVER, NEVER, 1, NEVER, 0.1, 0, true));
     policies.put(
         "timer",
         new HedgePolicy(
-            NEVER, NEVER, NEVER, Duration.ofMillis(100), 0, Duration.ofMillis(100), 1e9, false));
+            NEVER, NEVER, NEVER, Duration.ofMillis(100), 0, Duration.ofMillis(100), 1e9, 0, false));
     policies.put(
         "default, no speeds",
         new HedgePolicy(
-            OURS.silent(), OURS.lost(), NEVER, OURS.stalled(), 1.5, OURS.slowMargin(), 0.1, false));
+            OURS.silent(),
+            OURS.lost(),
+            NEVER,
+            OURS.stalled(),
+            1.5,
+            OURS.slowMargin(),
+            0.1,
+            OURS.reliefBudget(),
+            false));
+    policies.put("default, no relief", NO_RELIEF);
     policies.put("default", OURS);
     Map<String, Consumer<SimulatedCluster>> faults = new LinkedHashMap<>();
     faults.put("healthy", _ -> {});
@@ -99,6 +140,11 @@ class HedgePolicyTest {
     faults.put("one 4x slow", cluster -> cluster.worker(0).slowness = 4);
     faults.put("10x slow spells", roaming(false));
     faults.put("pauses", roaming(true));
+    for (long micros : new long[] {300, 1_200, 3_000}) {
+      System.out.printf(
+          "lone queries, tasks of %d µs: %s, without relief %s%n",
+          micros, loneQueries(OURS, micros * 1_000), loneQueries(NO_RELIEF, micros * 1_000));
+    }
     for (double rate : new double[] {4, 16}) {
       faults.forEach((fault, inject) ->
           policies.forEach((name, policy) -> {

@@ -34,7 +34,8 @@ class SchedulerSimulationTest {
       }
     }
     assertThat(seen)
-        .containsOnlyKeys("answered", "refused", "stopped", "retried", "hedged", "surplus")
+        .containsOnlyKeys(
+            "answered", "refused", "stopped", "retried", "hedged", "relieved", "surplus")
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SCHEDULES / 100));
   }
 
@@ -51,6 +52,7 @@ class SchedulerSimulationTest {
     SimulatedCluster cluster =
         new SimulatedCluster(seed, workers, 1 + shape.nextInt(3), HedgePolicy.DEFAULT);
     cluster.duplicates = shape.nextBoolean() ? 0.2 : 0;
+    cluster.lostDeferrals = cluster.duplicates;
     Document document = cluster.document(1 + shape.nextInt(60), (1 + shape.nextInt(10)) * MILLIS);
     for (int i = 1 + shape.nextInt(4); i > 0; i--) {
       SimulatedQuery query =
@@ -107,6 +109,7 @@ class SchedulerSimulationTest {
     SuperstepStats stats = cluster.scheduler.stats(run);
     count("retried", stats.getRetriedTasks() > 0);
     count("hedged", stats.getHedgedTasks() > 0);
+    count("relieved", stats.getRelievedTasks() > 0);
     int results = stats.getWorkersList().stream().mapToInt(w -> w.getResults()).sum();
     assertThat(results).as("EachResultCountsOnce").isEqualTo(stats.getDoneTasks());
     assertThat(stats.getSummaryBytes()).as("EachResultCountsOnce").isEqualTo(12L * results);

@@ -164,10 +164,10 @@ class SchedulerTest {
     int hedges =
         cluster.queries.stream()
             .flatMap(query -> query.runs.stream())
-            .mapToInt(run -> run.hedged)
+            .mapToInt(run -> run.hedged + run.relieved)
             .sum();
     assertThat(cluster.queries.getLast().waitMillis()).isGreaterThan(5_000);
-    assertThat(hedges).isLessThan((int) (cluster.firstAttempts / 100));
+    assertThat(hedges).isLessThan((int) (cluster.firstAttempts / 500));
   }
 
   @Test
@@ -236,6 +236,9 @@ class SchedulerTest {
       public void send(Call call) {
         calls.add(call);
       }
+
+      @Override
+      public void defer(Call call, List<Integer> slots) {}
 
       @Override
       public void cancel(Call call) {}

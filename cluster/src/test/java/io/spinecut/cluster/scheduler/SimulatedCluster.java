@@ -40,6 +40,11 @@ final class SimulatedCluster implements Network {
   /** The chance that a batch arrives twice. */
   double duplicates;
 
+  double lostDeferrals;
+
+  /** Added to each message's time. */
+  long delayNanos;
+
   /** Results that reached the scheduler after another copy's, or twice. */
   int surplusResults;
 
@@ -223,7 +228,7 @@ final class SimulatedCluster implements Network {
   }
 
   private long latency() {
-    return MILLIS / 10 + random.nextLong(MILLIS / 5);
+    return delayNanos + MILLIS / 10 + random.nextLong(MILLIS / 5);
   }
 
   @Override
@@ -243,6 +248,14 @@ final class SimulatedCluster implements Network {
     Served serving = new Served(call, worker(call.worker()));
     served.put(call, serving);
     serving.toWorker(() -> serving.worker.accept(serving));
+  }
+
+  @Override
+  public void defer(Call call, List<Integer> slots) {
+    Served serving = java.util.Objects.requireNonNull(served.get(call));
+    if (random.nextDouble() >= lostDeferrals) {
+      serving.toWorker(() -> serving.defer(slots));
+    }
   }
 
   @Override
@@ -313,6 +326,17 @@ final class SimulatedCluster implements Network {
           }
           scheduler.received(call, message);
         });
+      }
+    }
+
+    void defer(List<Integer> slots) {
+      if (entry != null && !over) {
+        IntStream.range(0, tasks.length)
+            .filter(task -> slots.contains(tasks[task]))
+            .forEach(entry::defer);
+        if (!batch.isEmpty()) {
+          sendBatch();
+        }
       }
     }
 
@@ -432,7 +456,7 @@ final class SimulatedCluster implements Network {
         if (++serving.ended == serving.tasks.length) {
           serving.finish();
         }
-        if (serving.over || corrupt) {
+        if (serving.over || corrupt || turn.entry().isUrgent()) {
           serving.sendBatch();
         }
       }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.proto.Deferral;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.cluster.security.TestIdentity;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,33 @@ class TaskServiceTest {
       results += batches.next().getResultsCount();
     }
     return results;
+  }
+
+  @Test
+  void deferredTasksStartLast() {
+    Semaphore allowed = new Semaphore(0);
+    Semaphore deferred = new Semaphore(0);
+    TaskService.Engine engine =
+        (_, task, _, _) -> {
+          (task.getSlot() % 50 == 10 ? deferred : allowed).acquireUninterruptibly();
+          return new byte[0];
+        };
+    try (TaskService service = new TaskService(engine, 1);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      var stub = TasksGrpc.newBlockingStub(channels.get(server.address()));
+      Iterator<TaskResults> batches = stub.run(request("upload"));
+      assertThat(batches.next().getResultsCount()).isZero();
+      var _ = stub.defer(Deferral.newBuilder().addSlots(10).addSlots(60).build());
+      allowed.release(TASKS - 2);
+      List<Integer> slots = new ArrayList<>();
+      while (slots.size() < TASKS - 2) {
+        batches.next().getResultsList().forEach(result -> slots.add(result.getSlot()));
+      }
+      assertThat(slots).doesNotContain(10, 60);
+      deferred.release(2);
+      assertThat(results(batches)).isEqualTo(2);
+    }
   }
 
   @Test

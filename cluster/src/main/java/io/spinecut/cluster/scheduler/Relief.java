@@ -1,0 +1,89 @@
+package io.spinecut.cluster.scheduler;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Judges which of a late worker's tasks an idle one should take over, so that a superstep doesn't
+ * wait for the machine that happens to be slowest this time. In a line of queries workers are
+ * always somewhat apart, and then only one that is far behind is helped.
+ */
+final class Relief {
+  /** What it takes to reach a helper, have it prepare the plan, and hear back. */
+  private static final long HANDOVER_NANOS = 3_000_000;
+
+  /**
+   * A helper takes on what it can do in this share of the time left. Its caches are cold, and
+   * others will soon be idle too.
+   */
+  private static final double SHARE_OF_TIME_LEFT = 0.6;
+
+  /** A call is far behind once it has been open for this many times the median call's time. */
+  private static final double FAR_BEHIND_FACTOR = 2;
+
+  private final HedgeBudget budget;
+
+  Relief(HedgeBudget budget) {
+    this.budget = budget;
+  }
+
+  /**
+   * The calls that could be helped now, the one that will end last first.
+   *
+   * @param alone whether the coordinator runs no other superstep
+   */
+  List<Call> lateCalls(SuperstepRun run, boolean alone, long now) {
+    long handover = handoverNanos(run);
+    if (run.completedFirstCalls == 0 || now - run.relievedNanos < handover / 4) {
+      return List.of();
+    }
+    run.relievedNanos = now;
+    if (run.shares.values().stream().noneMatch(share -> share.worker.isIdle())) {
+      return List.of();
+    }
+    return run.open.stream()
+        .filter(call -> call.first && call.doneCost > 0)
+        .filter(call -> (alone && !call.share.worker.busy) || isFarBehind(call, now))
+        .filter(call -> nanosToDo(call, call.awaitedCost, now) > handover)
+        .sorted(Comparator.comparingDouble(call -> -nanosToDo(call, call.awaitedCost, now)))
+        .toList();
+  }
+
+  /**
+   * The copy that should take the task over, or -1. If there is one, it is paid for.
+   *
+   * @param ownCost of the call's tasks that nobody has taken, with this one
+   */
+  int helper(Call call, Slot slot, long ownCost, long now) {
+    int best = -1;
+    double soonest = SHARE_OF_TIME_LEFT * (nanosToDo(call, ownCost, now) - handoverNanos(call.run));
+    for (int copy = 0; copy < slot.copies.length; copy++) {
+      Share share = slot.copies[copy];
+      if (slot.attempts[copy] == null && share.worker.isIdle()) {
+        Share sample = share.measuredTasks > 0 ? share : call.share;
+        double nanos = share.costUntilEndOf(slot) * sample.meanNanosPerCost();
+        if (nanos < soonest) {
+          best = copy;
+          soonest = nanos;
+        }
+      }
+    }
+    return best >= 0 && budget.spend(call.run.slots.length, false) ? best : -1;
+  }
+
+  private static boolean isFarBehind(Call call, long now) {
+    SuperstepRun.Median median = call.run.median;
+    return median != null
+        && now - call.sentNanos > FAR_BEHIND_FACTOR * median.callNanos() + call.batchNanos();
+  }
+
+  /** By its tasks' own times, since a wait in line says nothing about its speed. */
+  private static double nanosToDo(Call call, long cost, long now) {
+    return call.nanosToDo(cost * call.share.meanNanosPerCost() / call.share.threads, now);
+  }
+
+  /** The more calls there are, the longer the coordinator takes to get round to each. */
+  private static long handoverNanos(SuperstepRun run) {
+    return HANDOVER_NANOS + run.firstCalls * Scheduler.NANOS_PER_BATCH;
+  }
+}
