@@ -6,6 +6,7 @@ import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.nemesis.Fault;
 import io.spinecut.checker.nemesis.Nemesis;
+import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Isolation;
 import io.spinecut.checker.rig.Rig;
 import java.io.IOException;
@@ -96,8 +97,18 @@ final class FaultsCommand extends RecordingCommand {
                     : Optional.empty();
         if (Deadline.await(
                 history, Promise.RECOVERS_UNATTENDED, "after the first ingest began", empty)
-            && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)) {
-          workload.finish(Deadline.LIMIT);
+            && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)
+            && workload.finish(Deadline.LIMIT)
+            && history.observe(
+                Promise.RUN_IS_MEANINGFUL,
+                Copies.leftover(rig.machines()).isPresent(),
+                "there are files to free")
+            && workload.removeAll()) {
+          Deadline.await(
+              history,
+              Promise.REMOVED_FILES_ARE_FREED,
+              "after every document was removed",
+              () -> Copies.leftover(rig.machines()));
         }
       }
     }

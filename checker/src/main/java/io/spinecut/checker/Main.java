@@ -17,6 +17,8 @@ import picocli.CommandLine.Command;
       StragglersCommand.class,
       OldDiskCommand.class,
       RestoreCommand.class,
+      ThreeLostCommand.class,
+      CrowdCommand.class,
       LoadCommand.class,
       VerifyCommand.class
     })

@@ -11,7 +11,7 @@ import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.rig.Machine;
 import io.spinecut.checker.rig.Node;
 import io.spinecut.checker.rig.Rig;
-import io.spinecut.checker.rig.Shell;
+import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Table;
+import io.spinecut.checker.model.Trap;
 
 /** One line of a history. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -12,6 +13,7 @@ import io.spinecut.checker.model.Table;
   @JsonSubTypes.Type(Event.Ingest.class),
   @JsonSubTypes.Type(Event.Query.class),
   @JsonSubTypes.Type(Event.Page.class),
+  @JsonSubTypes.Type(Event.Stumble.class),
   @JsonSubTypes.Type(Event.Export.class),
   @JsonSubTypes.Type(Event.Retain.class),
   @JsonSubTypes.Type(Event.Cancel.class),
@@ -48,6 +50,10 @@ public sealed interface Event {
   /** One request for a page of a table: a PUT for offset 0, and a GET for any other. */
   record Page(
       String document, long version, String id, Table table, int offset, int limit, Reply reply)
+      implements Exchange {}
+
+  /** One PUT of a query that the data may cause to fail. */
+  record Stumble(String document, long version, String id, Trap trap, Reply reply)
       implements Exchange {}
 
   /** One export. A whole reply is recorded as its {@code version} and its text's {@code digest}. */

@@ -14,6 +14,9 @@ public enum Promise {
   BACK_TO_THREE_COPIES,
   RECOVERS_UNATTENDED,
   ONLY_LOST_TASKS_RUN_AGAIN,
+  REMOVED_FILES_ARE_FREED,
+  FAIR_ADMISSION,
+  DEADLINES_HOLD,
   OPERATIONS_END,
   RESTORE_IS_SAFE,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */

@@ -25,6 +25,10 @@ public record Reply(String coordinator, long start, long end, int status, JsonNo
     return body.at("/error/code").asText();
   }
 
+  public String message() {
+    return body.at("/error/message").asText();
+  }
+
   /** 0 if it names none. */
   public long version() {
     return body.path("version").asLong();

@@ -9,6 +9,7 @@ import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Digest;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Table;
+import io.spinecut.checker.model.Trap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -47,6 +48,7 @@ public final class Api implements AutoCloseable {
   record Paging(Saved saved, String id, Table table, int limit) {}
 
   private final List<String> urls;
+  private final Path authority;
   private final String token;
   private final History history;
   private final HttpClient http;
@@ -56,12 +58,34 @@ public final class Api implements AutoCloseable {
     this.urls = List.copyOf(urls);
     this.history = history;
     token = Files.readString(secrets.resolve("admin.token")).strip();
+    authority = secrets.resolve("ca.pem").toAbsolutePath();
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(3))
-            .sslContext(trusting(secrets.resolve("ca.pem")))
+            .sslContext(trusting(authority))
             .build();
+  }
+
+  private Api(Api other, String token) {
+    urls = other.urls;
+    authority = other.authority;
+    history = other.history;
+    http = other.http;
+    this.token = token;
+  }
+
+  /** The same connections and history, for another user. */
+  public Api as(String otherToken) {
+    return new Api(this, otherToken);
+  }
+
+  /** What leads the command line to this cluster. */
+  Map<String, String> environment() {
+    return Map.of(
+        "SPINECUT_URL", String.join(",", urls),
+        "SPINECUT_TOKEN", token,
+        "SPINECUT_CA", authority.toString());
   }
 
   private static SSLContext trusting(Path authority) throws IOException {
@@ -119,13 +143,27 @@ public final class Api implements AutoCloseable {
 
   /** A PUT of the query, or a GET of it. */
   public Reply ask(String url, Ask ask, boolean put, int waitMillis) throws InterruptedException {
+    return ask(url, ask, put, waitMillis, body(ask));
+  }
+
+  /** A PUT of the query with a deadline, which waits well past it. */
+  public Reply hurry(String url, Ask ask, int timeoutMillis) throws InterruptedException {
+    return ask(url, ask, true, 3_000, body(ask).put("timeoutMillis", timeoutMillis));
+  }
+
+  private static ObjectNode body(Ask ask) {
+    return body(ask.document(), ask.version(), ask.question().text(ask.json()));
+  }
+
+  private static ObjectNode body(String document, long version, String query) {
+    ObjectNode body = JSON.createObjectNode().put("document", document).put("query", query);
+    return version == 0 ? body : body.put("version", version);
+  }
+
+  private Reply ask(String url, Ask ask, boolean put, int waitMillis, ObjectNode body)
+      throws InterruptedException {
     var request = request(url, "/v1/queries/" + ask.id() + "?wait=" + waitMillis);
     if (put) {
-      ObjectNode body = JSON.createObjectNode().put("document", ask.document());
-      body.put("query", ask.question().text(ask.json()));
-      if (ask.version() != 0) {
-        body.put("version", ask.version());
-      }
       request.PUT(HttpRequest.BodyPublishers.ofString(body.toString()));
     }
     Reply reply = send(url, request, PATIENCE);
@@ -138,10 +176,7 @@ public final class Api implements AutoCloseable {
     Saved saved = of.saved();
     String path = "/v1/queries/" + of.id() + "?wait=3000";
     ObjectNode body =
-        JSON.createObjectNode()
-            .put("document", saved.document())
-            .put("version", saved.version())
-            .put("query", of.table().text(saved.recipe().json()))
+        body(saved.document(), saved.version(), of.table().text(saved.recipe().json()))
             .put("limit", of.limit());
     var request =
         offset == 0
@@ -151,6 +186,16 @@ public final class Api implements AutoCloseable {
     history.add(
         new Event.Page(
             saved.document(), saved.version(), of.id(), of.table(), offset, of.limit(), reply));
+    return reply;
+  }
+
+  Reply stumble(String url, Saved saved, String id, Trap trap) throws InterruptedException {
+    ObjectNode body = body(saved.document(), saved.version(), trap.text(saved.recipe().json()));
+    var request =
+        request(url, "/v1/queries/" + id + "?wait=3000")
+            .PUT(HttpRequest.BodyPublishers.ofString(body.toString()));
+    Reply reply = send(url, request, PATIENCE);
+    history.add(new Event.Stumble(saved.document(), saved.version(), id, trap, reply));
     return reply;
   }
 

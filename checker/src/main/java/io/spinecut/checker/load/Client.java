@@ -4,7 +4,8 @@ import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Table;
-import io.spinecut.checker.model.Tree;
+import io.spinecut.checker.model.Text;
+import io.spinecut.checker.model.Trap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -54,13 +55,18 @@ public final class Client {
   }
 
   Optional<Saved> ingest(Api.Upload upload) throws InterruptedException {
-    byte[] text = new Tree(upload.recipe()).text();
+    byte[] text = new Text(upload.recipe()).source();
     return saved(upload, persist(url -> api.put(url, upload, text, text.length)));
+  }
+
+  Optional<Saved> ingestByCommand(Api.Upload upload) throws InterruptedException {
+    byte[] text = new Text(upload.recipe()).source();
+    return saved(upload, persist(_ -> Uploader.ingest(api, upload, text)));
   }
 
   /** Stores the document in steps, each through any coordinator. */
   Optional<Saved> upload(Api.Upload upload) throws InterruptedException {
-    byte[] text = new Tree(upload.recipe()).text();
+    byte[] text = new Text(upload.recipe()).source();
     return saved(upload, persist(url -> uploadOnce(url, upload, text)));
   }
 
@@ -158,6 +164,15 @@ public final class Client {
     for (int i = 0; i < 2 && total > 1; i++) {
       int offset = random.nextInt(1, Math.min(total, FURTHEST_SORTED_PAGE));
       persist(url -> api.page(url, paging, offset));
+    }
+  }
+
+  /** Asks twice, under one ID, a query that the data may cause to fail. */
+  void stumble(Saved saved) throws InterruptedException {
+    String id = newId();
+    Trap trap = new Trap(random.nextInt(Trap.MODULUS));
+    for (int i = 0; i < 2; i++) {
+      persist(url -> api.stumble(url, saved, id, trap));
     }
   }
 

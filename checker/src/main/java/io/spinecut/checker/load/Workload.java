@@ -3,7 +3,7 @@ package io.spinecut.checker.load;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
-import io.spinecut.checker.model.Tree;
+import io.spinecut.checker.model.Text;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,16 +101,14 @@ public final class Workload implements AutoCloseable {
             any(List.of(Recipe.Shape.values()), random),
             document.json(),
             random.nextInt(3_000, 12_000) * scale,
-            random.nextLong());
+            random.nextLong(),
+            random.nextInt(3) == 0
+                ? Recipe.Spelling.PLAIN
+                : any(List.of(Recipe.Spelling.values()), random));
     var upload =
         new Api.Upload(
             document.name(), Client.newId(), recipe, condition(client, document, random));
-    int style = random.nextInt(8);
-    if (style == 0) {
-      byte[] text = new Tree(recipe).text();
-      api.put(client.anyUrl(), upload, text, random.nextInt(text.length));
-    }
-    Optional<Saved> saved = style < 5 ? client.ingest(upload) : client.upload(upload);
+    Optional<Saved> saved = store(client, upload, random);
     if (saved.isPresent() && document.use() == Use.KEPT) {
       shelf.add(saved.get());
     }
@@ -133,6 +131,21 @@ public final class Workload implements AutoCloseable {
         client.persist(url -> api.remove(url, old.document(), old.version()));
       }
     }
+  }
+
+  private Optional<Saved> store(Client client, Api.Upload upload, Random random)
+      throws InterruptedException {
+    int style = random.nextInt(12);
+    if (style < 2) {
+      byte[] source = new Text(upload.recipe()).source();
+      api.put(client.anyUrl(), upload, source, random.nextInt(source.length));
+    }
+    if (style == 2) {
+      return client.ingestByCommand(upload);
+    }
+    Recipe.Spelling spelling = upload.recipe().spelling();
+    boolean hasRanges = spelling != Recipe.Spelling.GZIP && spelling != Recipe.Spelling.UTF_16;
+    return hasRanges && style % 2 == 1 ? client.upload(upload) : client.ingest(upload);
   }
 
   /** Most often the latest version, for which writers then race. */
@@ -159,12 +172,16 @@ public final class Workload implements AutoCloseable {
       client.export(any(versions, random));
     } else if (choice >= 84 && !versions.isEmpty()) {
       client.browse(any(versions, random));
+    } else if (choice >= 81 && !versions.isEmpty()) {
+      client.stumble(any(versions, random));
     } else {
       long version = choice < 50 && !versions.isEmpty() ? any(versions, random).version() : 0;
       Ask ask = fresh(document, random, version);
       if (random.nextInt(5) == 0) {
         // Leaves it running on one coordinator while another is asked for the same ID.
         api.ask(client.anyUrl(), ask, true, 0);
+      } else if (random.nextInt(10) == 0) {
+        api.hurry(client.anyUrl(), ask, random.nextInt(1, 50));
       }
       client.query(ask);
     }
@@ -191,10 +208,13 @@ public final class Workload implements AutoCloseable {
     return items.get(random.nextInt(items.size()));
   }
 
-  /** Lets the clients finish, then reads back everything that should have survived. */
-  public void finish(Duration limit) throws InterruptedException {
+  /**
+   * Lets the clients finish, then reads back everything that should have survived. Returns whether
+   * that ended in time.
+   */
+  public boolean finish(Duration limit) throws InterruptedException {
     stopping = true;
-    Deadline.observe(
+    return Deadline.observe(
         api.history(),
         Promise.RECOVERS_UNATTENDED,
         "the last requests get their replies",
@@ -209,6 +229,21 @@ public final class Workload implements AutoCloseable {
           }
           for (Saved saved : shelf.versions()) {
             client.examine(saved);
+          }
+        });
+  }
+
+  /** Removes every document, and returns whether that ended in time. */
+  public boolean removeAll() throws InterruptedException {
+    Client client = new Client(api, new Random(0));
+    return Deadline.observe(
+        api.history(),
+        Promise.RECOVERS_UNATTENDED,
+        "the documents are removed",
+        Deadline.LIMIT,
+        () -> {
+          for (Document document : documents) {
+            client.persist(url -> api.remove(url, document.name(), 0));
           }
         });
   }

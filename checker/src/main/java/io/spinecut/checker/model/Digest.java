@@ -11,7 +11,7 @@ public final class Digest {
     return UUID.nameUUIDFromBytes(text.strip().getBytes(StandardCharsets.UTF_8)).toString();
   }
 
-  public static String of(Tree tree) {
-    return of(new String(tree.text(), StandardCharsets.UTF_8));
+  public static String of(Recipe recipe) {
+    return of(new Text(recipe).exported());
   }
 }

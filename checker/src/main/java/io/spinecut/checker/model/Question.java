@@ -50,7 +50,7 @@ public record Question(Kind kind, int threshold) {
 
   static String fill(String template, boolean json, int threshold) {
     return template
-        .replace("R", json ? "/json/_" : "/n")
+        .replace("R", json ? "/json/_[w]" : "/n")
         .replace("C", json ? "k/_" : "n")
         .replace("N", json ? "_" : "n")
         .replace("W", json ? "w" : "@w")
@@ -106,9 +106,7 @@ public record Question(Kind kind, int threshold) {
    */
   private static IntPredicate besideHeavy(Tree tree, IntPredicate heavy) {
     int size = tree.parent.length;
-    long[] ones = new long[size];
-    Arrays.fill(ones, 1);
-    long[] descendants = tree.below(ones);
+    long[] descendants = tree.descendants();
     boolean[] hasHeavyChild = new boolean[size];
     boolean[] found = new boolean[size];
     for (int node = 1; node < size; node++) {

@@ -1,6 +1,6 @@
 package io.spinecut.checker.model;
 
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Random;
 
 /**
@@ -11,12 +11,10 @@ public final class Tree {
   final int[] parent;
   final long[] weight;
   final long[] tail;
-  private final boolean json;
 
   public Tree(Recipe recipe) {
     Random random = new Random(recipe.seed());
     int size = recipe.nodes();
-    json = recipe.json();
     parent = new int[size];
     weight = random.longs(size, -100, 101).toArray();
     tail = random.longs(size, 1, 1_000_000).toArray();
@@ -37,29 +35,6 @@ public final class Tree {
     }
   }
 
-  public byte[] text() {
-    StringBuilder text = new StringBuilder(json ? "[" : "");
-    int open = -1;
-    for (int node = 0; node < parent.length; node++) {
-      boolean follows = open != parent[node];
-      closeUpTo(text, open, parent[node]);
-      if (json) {
-        text.append(follows ? "," : "").append("{\"w\":").append(weight[node]).append(",\"k\":[");
-      } else {
-        text.append("<n w=\"").append(weight[node]).append("\">");
-      }
-      open = node;
-    }
-    closeUpTo(text, open, -1);
-    return text.append(json ? "]" : "").toString().getBytes(StandardCharsets.UTF_8);
-  }
-
-  private void closeUpTo(StringBuilder text, int innermost, int staysOpen) {
-    for (int node = innermost; node != staysOpen; node = parent[node]) {
-      text.append(json ? "],\"t\":" : "<t>").append(tail[node]).append(json ? "}" : "</t></n>");
-    }
-  }
-
   /** For each node, the sum of the values of its proper ancestors. */
   long[] above(long[] values) {
     long[] sums = new long[parent.length];
@@ -67,6 +42,12 @@ public final class Tree {
       sums[node] = sums[parent[node]] + values[parent[node]];
     }
     return sums;
+  }
+
+  long[] descendants() {
+    long[] ones = new long[parent.length];
+    Arrays.fill(ones, 1);
+    return below(ones);
   }
 
   /** For each node, the sum of the values of its proper descendants. */

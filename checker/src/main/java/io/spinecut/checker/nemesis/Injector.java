@@ -6,7 +6,7 @@ import io.spinecut.checker.rig.Isolation;
 import io.spinecut.checker.rig.Machine;
 import io.spinecut.checker.rig.Node;
 import io.spinecut.checker.rig.Rig;
-import io.spinecut.checker.rig.Shell;
+import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

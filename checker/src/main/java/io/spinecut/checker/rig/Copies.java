@@ -52,6 +52,15 @@ public final class Copies {
         .toList();
   }
 
+  /** Any file that a worker still holds, drafts and corrupt copies included. */
+  public static Optional<String> leftover(List<Machine> machines) throws IOException {
+    List<Path> left = new ArrayList<>();
+    for (Machine machine : machines) {
+      left.addAll(files(machine.worker().dir().resolve("data/holdings")));
+    }
+    return left.stream().findFirst().map(file -> left.size() + " files remain, such as " + file);
+  }
+
   /** The files under a folder that a running process may be changing, in order. */
   public static List<Path> files(Path folder) throws IOException {
     List<Path> files = new ArrayList<>();

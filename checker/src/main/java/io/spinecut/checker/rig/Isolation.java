@@ -1,5 +1,6 @@
 package io.spinecut.checker.rig;
 
+import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -156,6 +157,15 @@ public final class Isolation {
         "FAKETIME_DONT_FAKE_MONOTONIC", "1",
         "FAKETIME_FORCE_MONOTONIC_FIX", "0",
         "NO_FAKE_STAT", "1");
+  }
+
+  /** Deletes the shared memory that libfaketime leaves behind when a process is killed. */
+  static void forgetClock(long pid) {
+    if (isActive()) {
+      for (String name : List.of("faketime_shm_", "sem.faketime_sem_")) {
+        var _ = Path.of("/dev/shm", name + pid).toFile().delete();
+      }
+    }
   }
 
   private static Path libfaketime() throws IOException {

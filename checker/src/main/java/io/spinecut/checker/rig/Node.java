@@ -1,5 +1,6 @@
 package io.spinecut.checker.rig;
 
+import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -38,7 +39,12 @@ public final class Node {
   public synchronized boolean kill() throws InterruptedException {
     Process killed = process;
     process = null;
-    return killed != null && killed.destroyForcibly().waitFor() == 128 + 9;
+    if (killed == null) {
+      return false;
+    }
+    int status = killed.destroyForcibly().waitFor();
+    Isolation.forgetClock(killed.pid());
+    return status == 128 + 9;
   }
 
   /** Sends SIGSTOP. Returns whether the system then shows the process as stopped. */

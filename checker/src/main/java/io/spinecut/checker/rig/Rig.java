@@ -3,6 +3,7 @@ package io.spinecut.checker.rig;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.load.Api;
+import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -48,6 +49,12 @@ public final class Rig implements AutoCloseable {
   /** Makes a new cluster in the folder and starts it. {@link #trouble} tells when it is ready. */
   public Rig(Path folder, int sliceBytes, History history)
       throws IOException, InterruptedException {
+    this(folder, sliceBytes, "", history);
+  }
+
+  /** {@code voterSettings} are further lines for each voter's configuration. */
+  public Rig(Path folder, int sliceBytes, String voterSettings, History history)
+      throws IOException, InterruptedException {
     this.dir = Files.createDirectories(folder).toAbsolutePath();
     this.sliceBytes = sliceBytes;
     if (isolated) {
@@ -63,7 +70,7 @@ public final class Rig implements AutoCloseable {
         spinecut("init", secrets.toString(), "--host", String.join(",", Set.copyOf(hosts)))
             .toArray());
     for (int i = 1; i <= MACHINES; i++) {
-      machines.add(define(i, hosts.get(i - 1)));
+      machines.add(define(i, hosts.get(i - 1), voterSettings));
     }
     api = new Api(machines.stream().map(Machine::url).toList(), secrets, history);
     Runtime.getRuntime().addShutdownHook(stopAtExit);
@@ -72,7 +79,8 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  private Machine define(int number, String host) throws IOException, InterruptedException {
+  private Machine define(int number, String host, String voterSettings)
+      throws IOException, InterruptedException {
     Path disk = Files.createDirectory(dir.resolve("m" + number));
     Path clock = Files.writeString(dir.resolve("m" + number + ".clock"), "+0\n");
     if (isolated) {
@@ -82,7 +90,12 @@ public final class Rig implements AutoCloseable {
     String common =
         "machine=m%d\nsecrets=secrets\ncatalog=%s\nwarmup=off\n"
             .formatted(number, String.join(",", voters));
-    Node voter = node("c" + number, number, clock, common + "role=catalog\napi.port=" + apiPort);
+    Node voter =
+        node(
+            "c" + number,
+            number,
+            clock,
+            common + "role=catalog\napi.port=" + apiPort + "\n" + voterSettings);
     Node worker =
         node(
             "w" + number,
@@ -119,7 +132,7 @@ public final class Rig implements AutoCloseable {
   private List<String> spinecut(String... arguments) {
     List<String> flags = new ArrayList<>(NODE_FLAGS);
     flags.add("-Dspinecut.storage.maxSliceBytes=" + sliceBytes);
-    List<String> words = Shell.java(flags, "io.spinecut.cli.Main");
+    List<String> words = Shell.spinecut(flags);
     words.addAll(List.of(arguments));
     return words;
   }

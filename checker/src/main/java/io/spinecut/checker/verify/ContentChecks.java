@@ -5,11 +5,14 @@ import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Digest;
-import io.spinecut.checker.model.Tree;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
-/** Checks exports and the pages of tables. Each names an acknowledged version. */
+/**
+ * Checks exports, the pages of tables, and errors that the data causes. Each names an acknowledged
+ * version.
+ */
 final class ContentChecks {
   private final Facts facts;
   private final Verdict verdict;
@@ -22,7 +25,12 @@ final class ContentChecks {
   void run() {
     for (Event.Export export : facts.all(Event.Export.class)) {
       String digest = export.reply().body().path("digest").asText();
-      check(export, export.version(), "exports", tree -> Digest.of(tree).equals(digest));
+      check(
+          export,
+          export.version(),
+          "exports",
+          false,
+          source -> Digest.of(source.recipe()).equals(digest));
       verdict.require(
           Promise.FRESH,
           !export.reply().succeeded()
@@ -32,28 +40,52 @@ final class ContentChecks {
     }
     for (Event.Page page : facts.all(Event.Page.class)) {
       check(
-          page, page.version(), "pages of tables", tree -> isPartOf(page, page.table().rows(tree)));
+          page,
+          page.version(),
+          "pages of tables",
+          false,
+          source -> isPartOf(page, page.table().rows(facts.tree(source))));
+    }
+    for (Event.Stumble stumble : facts.all(Event.Stumble.class)) {
+      check(
+          stumble,
+          stumble.version(),
+          "queries that the data may fail",
+          stumble.reply().code().equals("NOT_A_NUMBER"),
+          source -> names(stumble.reply(), stumble.trap().culprit(facts.tree(source))));
     }
   }
 
-  private void check(Event.Exchange read, long version, String what, Predicate<Tree> matches) {
+  /** {@code failedOnData} says that the reply is an error, and yet an answer. */
+  private void check(
+      Event.Exchange read,
+      long version,
+      String what,
+      boolean failedOnData,
+      Predicate<Event.Ingest> matches) {
     Reply reply = read.reply();
-    Verifier.requireExplained(verdict, read, Verifier.saysMissing(reply));
+    Verifier.requireExplained(verdict, read, Verifier.saysMissing(reply) || failedOnData);
     if (Verifier.saysMissing(reply)) {
       verdict.require(
           Promise.DURABLE,
           !facts.certain(read.document(), reply.start(), reply.end()).contains(version),
           "its version was not removed",
           read);
-    } else if (reply.succeeded()) {
+    } else if (reply.succeeded() || failedOnData) {
       verdict.count(what);
       Event.Ingest source = facts.acknowledged(read.document()).get(version);
       verdict.require(
           Promise.EXACT,
-          reply.version() == version && source != null && matches.test(facts.tree(source)),
+          (failedOnData || reply.version() == version) && source != null && matches.test(source),
           "it differs from its version",
           read);
     }
+  }
+
+  private static boolean names(Reply reply, OptionalLong culprit) {
+    return culprit.isPresent()
+        ? reply.message().contains("'" + culprit.getAsLong() + "x'")
+        : reply.answer().equals("0");
   }
 
   /** The checker's pages are far too small to end early. */
@@ -63,7 +95,10 @@ final class ContentChecks {
         answer
             .path("rows")
             .valueStream()
-            .map(row -> row.valueStream().map(JsonNode::asText).toList())
+            .map(row ->
+                row.valueStream()
+                    .map(cell -> (cell.isObject() ? cell.path("text") : cell).asText())
+                    .toList())
             .toList();
     return answer.path("total").asInt(-1) == all.size()
         && answer.path("offset").asInt(-1) == page.offset()

@@ -3,6 +3,7 @@ package io.spinecut.checker.verify;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Text;
 import java.util.List;
 import java.util.NavigableMap;
 
@@ -41,13 +42,19 @@ final class DocumentChecks {
               && attempt.ifMatch() != 0
               && attempts.stream().noneMatch(other -> other.reply().status() == 201)
               && facts.mostNewer(attempt.document(), attempt.ifMatch(), reply.end()) > 0;
-      Verifier.requireExplained(verdict, attempt, closed || raced || outrun);
+      Verifier.requireExplained(
+          verdict, attempt, closed || raced || outrun || namesFirstError(attempt));
       if (reply.status() != 201) {
         continue;
       }
       if (first == null) {
         first = attempt;
         verdict.count(Verifier.ACKNOWLEDGED);
+        verdict.require(
+            Promise.EXACT,
+            !attempt.recipe().mustBeRefused(),
+            "it stored a malformed source",
+            attempt);
         checkNumber(attempt);
       } else {
         verdict.require(
@@ -57,6 +64,15 @@ final class DocumentChecks {
             attempt);
       }
     }
+  }
+
+  private static boolean namesFirstError(Event.Ingest attempt) {
+    return attempt.recipe().mustBeRefused()
+        && attempt.reply().code().startsWith("MISMATCHED_")
+        && attempt
+            .reply()
+            .message()
+            .contains("byte " + new Text(attempt.recipe()).firstError() + ":");
   }
 
   /** Whether the client itself had a second request under way for this upload. */

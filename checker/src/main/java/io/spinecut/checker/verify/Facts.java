@@ -94,7 +94,8 @@ final class Facts {
                 .filter(
                     tries -> tries.stream().noneMatch(attempt -> attempt.reply().status() == 201))
                 .map(List::getFirst)
-                .filter(ingest -> ingest.document().equals(document))
+                .filter(ingest ->
+                    ingest.document().equals(document) && !ingest.recipe().mustBeRefused())
                 .toList());
   }
 

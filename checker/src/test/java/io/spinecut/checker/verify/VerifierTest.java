@@ -10,11 +10,14 @@ import io.spinecut.checker.model.Digest;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Table;
+import io.spinecut.checker.model.Text;
+import io.spinecut.checker.model.Trap;
 import io.spinecut.checker.model.Tree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each test spoils a good history in one way, and expects exactly that promise to be named. */
@@ -222,9 +225,38 @@ class VerifierTest {
     assertBroken(Promise.FRESH, Promise.DURABLE);
   }
 
+  @Test
+  void findsAMalformedSourceThatIsStoredOrRefusedForAnotherByte() {
+    Recipe recipe = new Recipe(Recipe.Shape.CHAIN, false, 200, 3, Recipe.Spelling.MALFORMED);
+    int offset = new Text(recipe).firstError();
+    String refusal = "'error': {'code': 'MISMATCHED_TAG', 'message': 'Line 1, byte %d: no match'}";
+    events.add(new Event.Ingest("d", "key3", recipe, 0, reply(400, refusal.formatted(offset))));
+    assertBroken();
+    events.add(new Event.Ingest("d", "key4", recipe, 0, reply(400, refusal.formatted(offset + 1))));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+    events.add(new Event.Ingest("d", "key5", recipe, 0, reply(201, "'version': 3")));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS, Promise.EXACT);
+  }
+
+  @Test
+  void findsAnErrorAboutAnotherNodeThanTheFirst() {
+    Tree tree = new Tree(recipe(1));
+    Trap trap =
+        IntStream.range(0, Trap.MODULUS)
+            .mapToObj(Trap::new)
+            .filter(each -> each.culprit(tree).isPresent())
+            .findFirst()
+            .orElseThrow();
+    long culprit = trap.culprit(tree).orElseThrow();
+    String error = "'error': {'code': 'NOT_A_NUMBER', 'message': 'found \\u0027%dx\\u0027'}";
+    events.add(new Event.Stumble("d", 1, "q", trap, reply(400, error.formatted(culprit))));
+    assertBroken();
+    events.add(new Event.Stumble("d", 1, "q", trap, reply(400, error.formatted(culprit + 1))));
+    assertBroken(Promise.EXACT);
+  }
+
   private void export(long version, int content) {
-    String body =
-        "'version': %d, 'digest': '%s'".formatted(version, Digest.of(new Tree(recipe(content))));
+    String body = "'version': %d, 'digest': '%s'".formatted(version, Digest.of(recipe(content)));
     events.add(new Event.Export("d", version, reply(200, body)));
   }
 

@@ -1,4 +1,4 @@
-package io.spinecut.checker.rig;
+package io.spinecut.checker.system;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,6 +33,11 @@ public final class Shell {
     return new ProcessBuilder(Stream.of(words).map(String::valueOf).toList())
         .redirectErrorStream(true)
         .start();
+  }
+
+  /** The words that run Spinecut's command line, to which its arguments can be added. */
+  public static List<String> spinecut(List<String> flags) {
+    return java(flags, "io.spinecut.cli.Main");
   }
 
   /** The words that run a class of this build in a new JVM. */
