@@ -18,7 +18,7 @@ public final class Query {
   private final String text;
   private final Compiler compiler;
 
-  Query(String text) {
+  private Query(String text) {
     this.text = text;
     this.compiler = Compiler.of(text);
   }
@@ -53,6 +53,10 @@ public final class Query {
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
+  }
+
+  boolean givesScalar() {
+    return compiler.givesScalar();
   }
 
   Plan plan(Profile profile, Page page) {

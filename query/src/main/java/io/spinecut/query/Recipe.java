@@ -1,5 +1,6 @@
 package io.spinecut.query;
 
+import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.plan.Wire;
@@ -13,12 +14,12 @@ import java.io.IOException;
 import java.util.function.Predicate;
 
 /**
- * A plan, and the few bytes from which a worker makes the same one: the query's text, the page, and
- * the answers that the document's profile gave the compiler, in the order it asked.
+ * A plan, and the few bytes from which a worker makes the same one: the query's text and form, the
+ * page, and the answers that the document's profile gave the compiler, in the order it asked.
  */
 record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 2;
+  private static final int ENGINE_VERSION = 3;
 
   static Recipe write(Query query, Profile profile, Page page) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
@@ -34,6 +35,7 @@ record Recipe(Plan plan, byte[] bytes) {
         Messages.encode(out -> {
           Wire.writeLong(out, ENGINE_VERSION);
           Wire.writeString(out, query.text());
+          out.writeBoolean(query.givesScalar());
           Wire.writeLong(out, page.offset());
           Wire.writeLong(out, page.limit());
           Wire.writeBytes(out, answers.toByteArray());
@@ -46,10 +48,12 @@ record Recipe(Plan plan, byte[] bytes) {
       throw SpinecutException.unavailable(
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
     }
-    Query query = new Query(Wire.readString(in));
+    String text = Wire.readString(in);
+    boolean scalar = in.readBoolean();
     Page page = new Page(Wire.readLong(in), Wire.readInt(in));
     ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
-    return query.plan(profile(_ -> answers.read() == 1), page);
+    return new Plan(
+        Compiler.compileAccepted(text, scalar, profile(_ -> answers.read() == 1)), page);
   }
 
   /** A profile that hands every question to one function. */

@@ -37,7 +37,7 @@ public final class Compiler {
 
   private Compiler(Program program) {
     this.program = program;
-    this.general = translate(program, ANY_DOCUMENT, Results.Form.EITHER);
+    this.general = DeepStack.run(program, () -> general(program));
   }
 
   /**
@@ -46,7 +46,7 @@ public final class Compiler {
    * @throws SpinecutException if it is malformed, past a limit, or can't run in linear time
    */
   public static Compiler of(String text) {
-    return DeepStack.run(text, () -> new Compiler(Parser.parse(text)));
+    return new Compiler(Parser.parse(text));
   }
 
   /** The operators for a document about which nothing is known: the most that the query needs. */
@@ -54,22 +54,37 @@ public final class Compiler {
     return general;
   }
 
-  /** The operators for one document. They depend only on the answers that the profile gives. */
-  public Output compile(Profile profile) {
-    return DeepStack.run(program.source().text(), () -> specialize(profile));
+  public boolean givesScalar() {
+    return general.result() instanceof Output.Scalar;
   }
 
-  private Output specialize(Profile profile) {
-    Output output;
-    try {
-      boolean scalar = general.result() instanceof Output.Scalar;
-      output = translate(program, profile, scalar ? Results.Form.SCALAR : Results.Form.TABLE);
-    } catch (SpinecutException _) {
-      // A simplification can hide from a later rule the form that it accepts.
-      output = general;
-    }
+  /** The operators for one document. They depend only on the answers that the profile gives. */
+  public Output compile(Profile profile) {
+    Output output = specialize(program, givesScalar(), profile);
     Output.Result result = Results.withColumnsOf(general.result(), output.result());
     return new Output(result, output.checks(), output.expanded(), Hints.of(program, profile));
+  }
+
+  /** The operators of {@link #compile}, for a query that has been accepted elsewhere. */
+  public static Output compileAccepted(String text, boolean givesScalar, Profile profile) {
+    return specialize(Parser.parse(text), givesScalar, profile);
+  }
+
+  private static Output general(Program program) {
+    return translate(program, ANY_DOCUMENT, Results.Form.EITHER);
+  }
+
+  private static Output specialize(Program program, boolean scalar, Profile profile) {
+    return DeepStack.run(
+        program,
+        () -> {
+          try {
+            return translate(program, profile, scalar ? Results.Form.SCALAR : Results.Form.TABLE);
+          } catch (SpinecutException _) {
+            // A simplification can hide from a later rule the form that it accepts.
+            return general(program);
+          }
+        });
   }
 
   private static Output translate(Program program, Profile profile, Results.Form form) {

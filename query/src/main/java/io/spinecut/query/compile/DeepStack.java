@@ -1,5 +1,8 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Exprs;
+import io.spinecut.query.syntax.Program;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -8,13 +11,14 @@ import java.util.function.Supplier;
 final class DeepStack {
   private static final long BYTES = 16 << 20;
 
-  /** A query this short can't nest deep enough to matter, so it saves starting a thread. */
-  private static final int SHALLOW_CHARACTERS = 64;
+  /** A query that nests no deeper than this saves starting a thread. */
+  private static final int SHALLOW = 40;
 
   private DeepStack() {}
 
-  static <T> T run(String query, Supplier<T> translation) {
-    if (query.length() <= SHALLOW_CHARACTERS) {
+  static <T> T run(Program program, Supplier<T> translation) {
+    int inCalls = program.functions().stream().mapToInt(it -> depth(it.body())).sum();
+    if (depth(program.body()) + inCalls <= SHALLOW) {
       return translation.get();
     }
     Thread.Builder threads = Thread.ofPlatform().name("compiler").daemon().stackSize(BYTES);
@@ -23,5 +27,11 @@ final class DeepStack {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /** Each clause of a FLWOR expression is translated inside the one before. */
+  private static int depth(Expr expr) {
+    int deepest = Exprs.operands(expr).stream().mapToInt(DeepStack::depth).max().orElse(0);
+    return deepest + 1 + (expr instanceof Expr.Flwor flwor ? flwor.clauses().size() : 0);
   }
 }

@@ -33,16 +33,20 @@ sealed interface Link {
   }
 
   /** Wherever an automaton can walk, each target once. There may be known to be at most one. */
-  record Walk(Course course, Walker walker, List<Mask> guards, boolean single)
+  record Walk(Course course, Walker walker, List<Mask> guards, boolean single, boolean backward)
       implements Link, Carrier {
     @Override
     public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
       return new WalkTotal<>(
-          walker, guards.stream().map(Mask::operator).toList(), combiner, values);
+          (backward ? "the reverse of " : "") + PathText.of(course),
+          walker,
+          guards.stream().map(Mask::operator).toList(),
+          combiner,
+          values);
     }
 
     Walk reversed() {
-      return new Walk(course, walker.reversed(), guards, false);
+      return new Walk(course, walker.reversed(), guards, false, !backward);
     }
   }
 

@@ -86,6 +86,11 @@ final class Mask {
     return factors.isEmpty() && labels.equals(Labels.ROWS);
   }
 
+  /** Whether it asks for more than a label. */
+  boolean hasConditions() {
+    return !factors.isEmpty();
+  }
+
   boolean isNone() {
     return labels.isEmpty();
   }

@@ -48,7 +48,7 @@ final class WalkerBuilder {
         builder.operands.size() <= Walker.MAX_OPERANDS
             && builder.guards.size() <= Walker.MAX_GUARDS
             && walker.moves().size() <= Walker.MAX_MOVES;
-    return fits ? new Link.Walk(course, walker, List.copyOf(builder.guards), single) : null;
+    return fits ? new Link.Walk(course, walker, List.copyOf(builder.guards), single, false) : null;
   }
 
   /** Whether one automaton can follow the link. */

@@ -3,10 +3,12 @@ package io.spinecut.query.engine;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.walk.WalkTotal;
 import io.spinecut.tree.LabelTest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,14 +51,8 @@ final class Wording {
   String name(int id) {
     String name = names.get(id);
     if (name == null) {
-      // A Boolean scan is the "or" of what a tile holds and what its boundary brings: it reads as
-      // one.
-      List<String> inputs =
-          graph.inputs(id).stream()
-              .filter(input -> !graph.operator(input).name().equals("within tile"))
-              .map(this::name)
-              .toList();
-      name = formula(graph.operator(id), inputs);
+      Operator<?> operator = graph.operator(id);
+      name = operator instanceof WalkTotal ? walk(id) : formula(operator, inputs(id));
       if (graph.isScan(id) || graph.isSink(id) || name.length() > LONGEST_INLINE) {
         definitions.add("#" + (definitions.size() + 1) + " = " + name);
         name = "#" + definitions.size();
@@ -64,6 +60,36 @@ final class Wording {
       names.put(id, name);
     }
     return name;
+  }
+
+  /**
+   * A Boolean scan is the "or" of what a tile holds and what its boundary brings: it reads as one.
+   */
+  private List<String> inputs(int id) {
+    return graph.inputs(id).stream()
+        .filter(input -> !graph.operator(input).name().equals("within tile"))
+        .map(this::name)
+        .toList();
+  }
+
+  /** A walk's name has its path. Of the masks that guard its moves, only the totals are told. */
+  private String walk(int id) {
+    List<Integer> inputs = graph.inputs(id);
+    Set<String> totals = new LinkedHashSet<>();
+    BitSet seen = new BitSet();
+    inputs.stream().skip(1).forEach(guard -> addTotals(guard, seen, totals));
+    return graph.operator(id).name()
+        + (" of " + name(inputs.getFirst()))
+        + (totals.isEmpty() ? "" : ", guided by " + String.join(", ", totals));
+  }
+
+  private void addTotals(int id, BitSet seen, Set<String> totals) {
+    if (graph.isScan(id) || graph.isSink(id)) {
+      totals.add(name(id));
+    } else if (!seen.get(id)) {
+      seen.set(id);
+      graph.inputs(id).forEach(input -> addTotals(input, seen, totals));
+    }
   }
 
   private static String formula(Operator<?> operator, List<String> inputs) {
@@ -85,7 +111,9 @@ final class Wording {
       case "and" -> String.join(" and ", inputs);
       case "where" -> "(" + inputs.getLast() + " where " + inputs.getFirst() + ")";
       case "choose number", "choose string" ->
-          "(if %s then %s else %s)".formatted(inputs.toArray());
+          inputs.getFirst().equals(call("valid", "", inputs.subList(1, 2)))
+              ? "(" + inputs.get(1) + " or else " + inputs.getLast() + ")"
+              : "(if %s then %s else %s)".formatted(inputs.toArray());
       case "attribute" -> "@" + first;
       case "label", "number" -> parameter(first);
       case "value" -> "value(" + parameter(first) + ")";

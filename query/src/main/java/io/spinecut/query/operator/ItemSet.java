@@ -107,7 +107,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
 
     @Override
     public String title() {
-      return (keep == 0 ? "set" : "first " + keep) + " by " + order + " of " + width;
+      return keep == 0 ? "set" : "first " + keep + " by " + order;
     }
 
     @Override

@@ -73,13 +73,15 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
   private final Circuit<V> hole;
   private final Circuit<V> deadEnd;
 
+  /** The path is what {@code explain} calls the walk. */
   public WalkTotal(
+      String path,
       Walker walker,
       List<Operator<long[]>> guards,
       Combiner<V> combiner,
       Operator<Cells<V>> input) {
     super(
-        combiner.title() + " over a walk",
+        combiner.title() + " over a walk along " + path,
         List.of(walker, combiner),
         Stream.<Operator<?>>concat(Stream.of(input), guards.stream()).toList());
     this.walker = walker;

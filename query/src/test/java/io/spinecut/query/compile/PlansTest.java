@@ -64,6 +64,14 @@ class PlansTest {
   }
 
   @Test
+  void explainsAWalkByItsPath() {
+    assertThat(Query.parse("count(//a[preceding::a[2]/@w > 3])").explain())
+        .contains("over a walk along preceding::a[2] of ");
+    assertThat(Query.parse("max(//a/count(ancestor::a/*//b))").explain())
+        .contains("#1 = sum over a walk along ancestor::a/child::*/descendant::b of ");
+  }
+
+  @Test
   void expandsOnlyForNodesThatHaveNoRow() {
     assertThat(Query.parse("count(//a/@w/..//(b | c)[1])").explain()).doesNotContain("a row for");
     assertThat(Query.parse("count(//a/text())").explain()).contains("a row for");
