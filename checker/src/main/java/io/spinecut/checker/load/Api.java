@@ -190,7 +190,7 @@ public final class Api implements AutoCloseable {
   }
 
   Reply stumble(String url, Saved saved, String id, Trap trap) throws InterruptedException {
-    ObjectNode body = body(saved.document(), saved.version(), trap.text(saved.recipe().json()));
+    ObjectNode body = body(saved.document(), saved.version(), trap.text());
     var request =
         request(url, "/v1/queries/" + id + "?wait=3000")
             .PUT(HttpRequest.BodyPublishers.ofString(body.toString()));

@@ -26,7 +26,7 @@ public record Table(Kind kind, int threshold) {
     HEAVIEST_GROUPS(
         "for $x in //N[W > K] group by $g := substring($x/t, 1, 3) order by sum($x/t) descending, $g"
             + " return [$g, sum($x/t)]"),
-    /** Nodes, known by their text. A tail follows the tails of its node's descendants. */
+    /** Nodes, known by their text. */
     NODES("//N[W > K]/t");
 
     private final String template;
@@ -80,15 +80,7 @@ public record Table(Kind kind, int threshold) {
               .sorted(Comparator.comparingLong(group -> -group.getValue()))
               .map(group -> row(group.getKey(), group.getValue()))
               .toList();
-      case NODES -> {
-        long[] descendants = tree.descendants();
-        yield heavy
-            .sorted(
-                Comparator.<Integer>comparingLong(node -> node + descendants[node])
-                    .thenComparing(Comparator.reverseOrder()))
-            .map(node -> row(tail[node]))
-            .toList();
-      }
+      case NODES -> heavy.sorted(tree.orderOfTails()).map(node -> row(tail[node])).toList();
     };
   }
 

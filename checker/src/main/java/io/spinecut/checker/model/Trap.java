@@ -7,16 +7,17 @@ import java.util.stream.IntStream;
 public record Trap(int remainder) {
   public static final int MODULUS = 2_000;
 
-  public String text(boolean json) {
-    return Question.fill(
-        "sum(//N[t mod " + MODULUS + " = K]/xs:decimal(concat(t, 'x')))", json, remainder);
+  public String text() {
+    return "sum(//t[. mod " + MODULUS + " = " + remainder + "]/xs:decimal(concat(., 'x')))";
   }
 
-  /** The tail of the first node at fault. */
+  /** The first tail at fault. */
   public OptionalLong culprit(Tree tree) {
     return IntStream.range(0, tree.tail.length)
+        .filter(node -> tree.tail[node] % MODULUS == remainder)
+        .boxed()
+        .sorted(tree.orderOfTails())
         .mapToLong(node -> tree.tail[node])
-        .filter(tail -> tail % MODULUS == remainder)
         .findFirst();
   }
 }

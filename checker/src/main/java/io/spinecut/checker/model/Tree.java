@@ -1,6 +1,7 @@
 package io.spinecut.checker.model;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Random;
 
 /**
@@ -42,6 +43,13 @@ public final class Tree {
       sums[node] = sums[parent[node]] + values[parent[node]];
     }
     return sums;
+  }
+
+  /** A tail is written after the tails of its node's descendants. */
+  Comparator<Integer> orderOfTails() {
+    long[] descendants = descendants();
+    return Comparator.<Integer>comparingLong(node -> node + descendants[node])
+        .thenComparing(Comparator.reverseOrder());
   }
 
   long[] descendants() {
