@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,7 +51,9 @@ final class Uploader {
     List<String> words = Shell.spinecut(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     words.addAll(List.of("ingest", upload.document(), file.toString(), "--json"));
     words.addAll(List.of("--id", upload.key(), "--format", upload.recipe().format()));
-    words.addAll(List.of("--connections", "3"));
+    if (upload.recipe().spelling() != Recipe.Spelling.GZIP) {
+      words.addAll(List.of("--connections", "3"));
+    }
     if (upload.ifMatch() != 0) {
       words.addAll(List.of("--if-version", Long.toString(upload.ifMatch())));
     }
