@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query's supersteps on the workers. Other threads may watch it or stop it. */
@@ -38,24 +39,27 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
    */
   @Override
   public void stream(Superstep superstep, Receiver receiver) {
-    BitSet left = new BitSet();
-    left.set(0, superstep.tasks().size());
-    int waveSize = superstep.tasks().size();
-    do {
-      int[] wave = left.stream().limit(waveSize).toArray();
-      List<Superstep.Task> tasks =
-          wave.length == superstep.tasks().size()
-              ? superstep.tasks()
-              : Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
-      int before = left.cardinality();
+    int count = superstep.tasks().size();
+    BitSet done = new BitSet(count);
+    runWave(
+        superstep,
+        (task, output) -> {
+          done.set(task);
+          receiver.accept(task, output);
+        });
+    for (int before = 0; done.cardinality() < count; ) {
+      int waveSize = done.cardinality() - before;
+      before = done.cardinality();
+      int[] wave =
+          IntStream.range(0, count).filter(task -> !done.get(task)).limit(waveSize).toArray();
+      List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
       runWave(
           new Superstep(superstep.number(), superstep.shared(), tasks),
           (slot, output) -> {
-            left.clear(wave[slot]);
+            done.set(wave[slot]);
             receiver.accept(wave[slot], output);
           });
-      waveSize = before - left.cardinality();
-    } while (!left.isEmpty());
+    }
   }
 
   /** Hands over at least one result, and all of them unless the receiver falls behind. */

@@ -224,14 +224,13 @@ public final class Dispatcher implements AutoCloseable {
               .setSender(sender)
               .setBatchNanos(call.batchNanos())
               .setAgeNanos(System.nanoTime() - job.startNanos());
-      for (int slot : call.tasks()) {
-        Superstep.Task task = call.superstep().tasks().get(slot);
+      for (Slot slot : call.slots) {
         request.addTasks(
             TaskRequest.Task.newBuilder()
-                .setSlot(slot)
-                .setChunk(task.chunk())
-                .setChecksum(job.locations().checksum(task.chunk()))
-                .setInput(UnsafeByteOperations.unsafeWrap(task.input())));
+                .setSlot(slot.index)
+                .setChunk(slot.chunk)
+                .setChecksum(slot.checksum)
+                .setInput(UnsafeByteOperations.unsafeWrap(slot.input)));
       }
       return request.build();
     }

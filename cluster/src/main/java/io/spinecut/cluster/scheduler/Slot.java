@@ -16,7 +16,9 @@ final class Slot {
   final long cost;
   final Share[] copies;
   final @Nullable Call[] attempts;
+  final byte[] input;
   final int inputBytes;
+  final int checksum;
 
   /** By copy; null until an attempt breaks. */
   private @Nullable SpinecutException @Nullable [] failures;
@@ -26,13 +28,28 @@ final class Slot {
 
   @Nullable Outcome outcome;
 
-  Slot(int index, Superstep.Task task, long cost, Share[] copies) {
+  Slot(int index, Superstep.Task task, Locations locations, Share[] copies) {
     this.index = index;
     this.chunk = task.chunk();
     this.inputBytes = task.input().length;
-    this.cost = cost;
+    this.input = task.input();
+    this.cost = locations.cost(chunk);
+    this.checksum = locations.checksum(chunk);
     this.copies = copies;
     this.attempts = new Call[copies.length];
+  }
+
+  /** A copy of a slot that has had no attempt. */
+  Slot(Slot other) {
+    index = other.index;
+    chunk = other.chunk;
+    input = other.input;
+    inputBytes = other.inputBytes;
+    cost = other.cost;
+    checksum = other.checksum;
+    copies = other.copies;
+    chosen = other.chosen;
+    attempts = new Call[copies.length];
   }
 
   /** Chooses this worker's copy, if it has one. */

@@ -18,7 +18,7 @@ public final class SuperstepRun {
   /** The code with which a streaming run ends when its receiver has no more room. */
   static final String BEHIND = "MERGE_BEHIND";
 
-  private static final byte[] HANDED_OVER = {};
+  private static final Outcome HANDED_OVER = new Outcome.Output(-1, new byte[0], 0);
   private static final int LISTED_WORKERS = 64;
 
   private static final int MANY_CALLS = 200;
@@ -88,7 +88,7 @@ public final class SuperstepRun {
     if (!arrivals.add(output)) {
       fail(SpinecutException.unavailable(BEHIND, "outputs come faster than they are merged"), now);
     }
-    return new Outcome.Output(output.slot(), HANDED_OVER, output.nanos());
+    return HANDED_OVER;
   }
 
   /** Calls that report less often are looked at less often. */

@@ -73,11 +73,12 @@ public final class Driver {
     });
   }
 
-  /** The driver's half of a pass. Partial results are merged as they come, and summaries kept. */
+  /** The driver's half of a pass. Large partial results are merged as they come. */
   private final class Solving implements SuperstepExecutor.Receiver {
     private final Pass pass;
     private final List<Superstep.Task> tasks;
     private final BitSet received = new BitSet();
+    private final SmallOutputs small;
     private final Object[][] summaries;
     private final Object[][][] outcomes;
 
@@ -85,7 +86,8 @@ public final class Driver {
       this.pass = pass;
       this.tasks = tasks;
       summaries = new Object[pass.summarized().length][skeleton.size()];
-      outcomes = new Object[skeleton.size()][pass.guesses().worlds()][];
+      outcomes = pass.guesses().newOutcomes(skeleton);
+      small = new SmallOutputs(tasks.size());
       for (int id : pass.collected()) {
         results[id] = graph.sink(id).start();
       }
@@ -97,23 +99,26 @@ public final class Driver {
         throw new IllegalStateException("task " + task + " has two results");
       }
       received.set(task);
+      if (!small.keep(task, output)) {
+        readOutput(task, Messages.reader(output));
+      }
+    }
+
+    private void readOutput(int task, DataInput output) {
       try {
-        read(tasks.get(task).chunk(), Messages.reader(output));
+        read(tasks.get(task).chunk(), output);
       } catch (IOException e) {
         throw new UncheckedIOException("a task's output is malformed", e);
       }
     }
 
     private void read(int chunk, DataInput in) throws IOException {
-      Guesses guesses = pass.guesses();
       for (int place = places.first(chunk); place < places.first(chunk + 1); place++) {
         int piece = places.piece(place);
         for (int at = 0; at < summaries.length; at++) {
           summaries[at][piece] = graph.scan(pass.summarized()[at]).read(in);
         }
-        for (int world = 0; world < guesses.worlds(); world++) {
-          outcomes[piece][world] = guesses.read(in);
-        }
+        pass.guesses().read(in, outcomes, piece);
       }
       for (int id : pass.collected()) {
         results[id] = graph.sink(id).absorb(requireNonNull(results[id]), in);
@@ -124,13 +129,13 @@ public final class Driver {
       if (received.cardinality() != tasks.size()) {
         throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
       }
+      small.forEach(this::readOutput);
       for (int at = 0; at < summaries.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
         Boundary<Object> nothing = new Boundary<>(scan.hole(), scan.empty());
         boundaries.put(pass.summarized()[at], Solver.solve(skeleton, scan, summaries[at], nothing));
       }
-      Guesses guesses = pass.guesses();
-      guesses.storeResults(guesses.resolve(skeleton, outcomes, 0), results);
+      pass.guesses().storeResults(skeleton, outcomes, results);
     }
   }
 }

@@ -139,45 +139,81 @@ final class Guesses {
         : new Boundary<>(scan.hole(), scan.empty());
   }
 
-  /** A tile's outcome in every world. */
-  Object[][] outcomes(TileFrame frame) {
+  /**
+   * Room for the outcomes of a skeleton's parts: by world, then by scan or sink, then by part. A
+   * part thus costs no array of its own.
+   */
+  Object[][][] newOutcomes(Skeleton skeleton) {
+    return new Object[worlds()][scans.length + sinks.length][skeleton.size()];
+  }
+
+  /** Adds a tile's outcome in every world. */
+  void add(TileFrame frame, Object[][][] outcomes, int part) {
     int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
-    Object[][] outcomes = new Object[worlds()][scans.length + sinks.length];
     for (int world = 0; world < outcomes.length; world++) {
       frame.enter(world & relevant);
       for (int at = 0; at < scans.length + sinks.length; at++) {
         int id = at < scans.length ? scans[at] : sinks[at - scans.length];
         int same = world & relevant & dependence[id] & ~outsideBit[id] & ~insideBit[id];
         if (same != world) {
-          outcomes[world][at] = outcomes[same][at];
+          outcomes[world][at][part] = outcomes[same][at][part];
         } else if (at < scans.length) {
-          outcomes[world][at] = graph.scan(id).summarize(frame);
+          outcomes[world][at][part] = graph.scan(id).summarize(frame);
         } else {
-          outcomes[world][at] = graph.sink(id).collect(graph.sink(id).start(), frame);
+          outcomes[world][at][part] = graph.sink(id).collect(graph.sink(id).start(), frame);
         }
       }
     }
     frame.enter(0);
-    return outcomes;
   }
 
-  /** The outcome of a whole skeleton in one world, from those of its parts in every world. */
-  Object[] resolve(Skeleton skeleton, Object[][][] parts, int world) {
+  /** Writes the outcome of a whole skeleton in every world, from those of its parts. */
+  void write(Skeleton skeleton, Object[][][] parts, DataOutput out) throws IOException {
+    for (int world = 0; world < worlds(); world++) {
+      Object[][] summaries = new Object[scans.length][skeleton.size()];
+      Object[] totals = resolve(skeleton, parts, world, summaries);
+      for (int at = 0; at < scans.length; at++) {
+        Homomorphism<Object, ?> scan = graph.scan(scans[at]);
+        scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
+      }
+      for (int at = 0; at < sinks.length; at++) {
+        graph.sink(sinks[at]).write(totals[at], out);
+      }
+    }
+  }
+
+  /** Adds a piece's outcome in every world, as {@link #write} wrote it. */
+  void read(DataInput in, Object[][][] outcomes, int part) throws IOException {
+    for (Object[][] inWorld : outcomes) {
+      for (int at = 0; at < scans.length; at++) {
+        inWorld[at][part] = graph.scan(scans[at]).read(in);
+      }
+      for (int at = 0; at < sinks.length; at++) {
+        inWorld[scans.length + at][part] = graph.sink(sinks[at]).read(in);
+      }
+    }
+  }
+
+  /** Stores the sinks' results for the whole document, by operator. */
+  void storeResults(Skeleton skeleton, Object[][][] parts, @Nullable Object[] results) {
+    Object[] totals = resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()]);
+    for (int at = 0; at < sinks.length; at++) {
+      results[sinks[at]] = totals[at];
+    }
+  }
+
+  /** Each sink's result if the whole is in this world. It fills in the parts' true summaries. */
+  private Object[] resolve(Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries) {
     int size = skeleton.size();
     int[] worlds = new int[size];
     BigDecimal[] shifts = new BigDecimal[size];
-    Object[] outcome = new Object[scans.length + sinks.length];
-    Object[] summaries = new Object[size];
     for (int at = 0; at < scans.length; at++) {
       int id = scans[at];
       for (int part = 0; part < size; part++) {
-        if (part != skeleton.hole()) {
-          summaries[part] = parts[part][worlds[part]][at];
-        }
+        summaries[at][part] = parts[worlds[part]][at][part];
       }
-      outcome[at] = Solver.compose(skeleton, graph.scan(id), summaries);
       List<Boundary<Object>> solved =
-          Solver.solve(skeleton, graph.scan(id), summaries, boundary(id, world));
+          Solver.solve(skeleton, graph.scan(id), summaries[at], boundary(id, world));
       for (int part = 0; part < size; part++) {
         Boundary<Object> boundary = solved.get(part);
         if (shifted.get(id)) {
@@ -188,47 +224,21 @@ final class Guesses {
         }
       }
     }
+    Object[] totals = new Object[sinks.length];
     for (int at = 0; at < sinks.length; at++) {
       Sink<Object> sink = graph.sink(sinks[at]);
       Object total = sink.start();
       for (int part = 0; part < size; part++) {
         if (part != skeleton.hole()) {
-          Object partial = parts[part][worlds[part]][scans.length + at];
+          Object partial = parts[worlds[part]][scans.length + at][part];
           total =
               sink.merge(
                   total, shifted.get(sinks[at]) ? sink.shift(partial, shifts[part]) : partial);
         }
       }
-      outcome[scans.length + at] = total;
+      totals[at] = total;
     }
-    return outcome;
-  }
-
-  /** Stores the sinks' results from the outcome of the whole document, by operator. */
-  void storeResults(Object[] outcome, @Nullable Object[] results) {
-    for (int at = 0; at < sinks.length; at++) {
-      results[sinks[at]] = outcome[scans.length + at];
-    }
-  }
-
-  void write(Object[] outcome, DataOutput out) throws IOException {
-    for (int at = 0; at < scans.length; at++) {
-      graph.scan(scans[at]).write(outcome[at], out);
-    }
-    for (int at = 0; at < sinks.length; at++) {
-      graph.sink(sinks[at]).write(outcome[scans.length + at], out);
-    }
-  }
-
-  Object[] read(DataInput in) throws IOException {
-    Object[] outcome = new Object[scans.length + sinks.length];
-    for (int at = 0; at < scans.length; at++) {
-      outcome[at] = graph.scan(scans[at]).read(in);
-    }
-    for (int at = 0; at < sinks.length; at++) {
-      outcome[scans.length + at] = graph.sink(sinks[at]).read(in);
-    }
-    return outcome;
+    return totals;
   }
 
   @SuppressWarnings("unchecked")

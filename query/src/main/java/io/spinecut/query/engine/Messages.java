@@ -42,7 +42,11 @@ public final class Messages {
   }
 
   public static DataInput reader(byte[] message) {
-    return new DataInputStream(new UnlockedInput(message));
+    return reader(message, 0, message.length);
+  }
+
+  static DataInput reader(byte[] bytes, int offset, int length) {
+    return new DataInputStream(new UnlockedInput(bytes, offset, length));
   }
 
   /** Messages are written a byte at a time, and the parent's lock costs more than the byte. */
@@ -60,8 +64,8 @@ public final class Messages {
 
   @SuppressWarnings({"UnsynchronizedOverridesSynchronized", "InputStreamSlowMultibyteRead"})
   private static final class UnlockedInput extends ByteArrayInputStream {
-    UnlockedInput(byte[] bytes) {
-      super(bytes);
+    UnlockedInput(byte[] bytes, int offset, int length) {
+      super(bytes, offset, length);
     }
 
     @Override

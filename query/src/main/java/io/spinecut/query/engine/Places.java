@@ -8,9 +8,9 @@ import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Layout;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A version's pieces in the order of their chunks, each with its slot and origin as a task's input
@@ -19,6 +19,9 @@ import java.util.List;
 final class Places {
   private static final LoadingCache<Layout, Places> KNOWN =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Places::new);
+
+  /** From here on, writing the inputs takes long enough to share among threads. */
+  private static final int MANY_PIECES = 20_000;
 
   private final int[] firstOfChunk;
   private final int[] pieces;
@@ -79,13 +82,11 @@ final class Places {
 
   /** A task for each chunk that has pieces. */
   List<Superstep.Task> tasks(Known known) {
-    List<Superstep.Task> tasks = new ArrayList<>(firstOfChunk.length);
-    for (int chunk = 0; chunk + 1 < firstOfChunk.length; chunk++) {
-      if (first(chunk) < first(chunk + 1)) {
-        tasks.add(new Superstep.Task(chunk, input(first(chunk), first(chunk + 1), known)));
-      }
-    }
-    return List.copyOf(tasks);
+    IntStream chunks = IntStream.range(0, firstOfChunk.length - 1);
+    return (pieces.length < MANY_PIECES ? chunks : chunks.parallel())
+        .filter(chunk -> first(chunk) < first(chunk + 1))
+        .mapToObj(chunk -> new Superstep.Task(chunk, input(first(chunk), first(chunk + 1), known)))
+        .toList();
   }
 
   private byte[] input(int from, int to, Known known) {

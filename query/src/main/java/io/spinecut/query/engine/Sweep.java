@@ -117,7 +117,7 @@ public final class Sweep {
       int[] summarized = pass.summarized();
       Guesses guesses = pass.guesses();
       Object[][] summaries = new Object[summarized.length][skeleton.size()];
-      Object[][][] outcomes = new Object[skeleton.size()][][];
+      Object[][][] outcomes = guesses.newOutcomes(skeleton);
       forEachTile(part -> {
         for (int at = 0; at < summarized.length; at++) {
           summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
@@ -125,16 +125,14 @@ public final class Sweep {
         for (int at = 0; at < partials.length; at++) {
           partials[at] = graph.sink(pass.collected()[at]).collect(partials[at], frame);
         }
-        outcomes[part] = guesses.outcomes(frame);
+        guesses.add(frame, outcomes, part);
       });
       for (int at = 0; at < summarized.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(summarized[at]);
         scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
         kept.byScan.put(new TileSummaries.Key(slot, summarized[at]), summaries[at]);
       }
-      for (int world = 0; world < guesses.worlds(); world++) {
-        guesses.write(guesses.resolve(skeleton, outcomes, world), out);
-      }
+      guesses.write(skeleton, outcomes, out);
     }
 
     private void forEachTile(IntConsumer work) {

@@ -1,0 +1,55 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.memory.Heap;
+import java.io.DataInput;
+import java.util.Arrays;
+
+/**
+ * A pass's small outputs, side by side in one array until the last has come. They arrive worker by
+ * worker, all over the skeleton. Read in that order, each would miss the processor's cache several
+ * times, and leave objects that the solver then misses too.
+ */
+final class SmallOutputs {
+  private static final int LARGEST = 255;
+
+  /** By task: where its length and then its bytes are, or 0 if it isn't kept. */
+  private final int[] starts;
+
+  private byte[] bytes = new byte[2 * LARGEST];
+  private int size = 1;
+
+  @FunctionalInterface
+  interface Reader {
+    void read(int task, DataInput output);
+  }
+
+  SmallOutputs(int tasks) {
+    starts = new int[tasks];
+  }
+
+  /** Returns false if the output is too large. */
+  boolean keep(int task, byte[] output) {
+    if (output.length > LARGEST) {
+      return false;
+    }
+    if (size + 1 + output.length > bytes.length) {
+      Heap.expect(2L * bytes.length);
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
+    starts[task] = size;
+    bytes[size++] = (byte) output.length;
+    System.arraycopy(output, 0, bytes, size, output.length);
+    size += output.length;
+    return true;
+  }
+
+  /** In the order of the tasks. */
+  void forEach(Reader reader) {
+    for (int task = 0; task < starts.length; task++) {
+      int start = starts[task];
+      if (start > 0) {
+        reader.read(task, Messages.reader(bytes, start + 1, Byte.toUnsignedInt(bytes[start])));
+      }
+    }
+  }
+}
