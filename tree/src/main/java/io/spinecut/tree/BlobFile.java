@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 
 /** Reads what a {@link BlobWriter} wrote. */
@@ -22,13 +23,18 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
 
   /** Checks every byte, and returns the CRC32C of the whole file. */
   int verify() {
+    return verify((_, _) -> {});
+  }
+
+  /** The same, showing each block's bytes and length to the reader. */
+  int verify(ObjIntConsumer<byte[]> reader) {
     int expected = message().readInt();
     CRC32C crc = new CRC32C();
-    update(crc, 0, indexStart());
+    update(crc, 0, indexStart(), reader);
     if ((int) crc.getValue() != expected) {
       throw format.corrupt("its checksum doesn't match");
     }
-    update(crc, indexStart(), bytes.byteSize());
+    update(crc, indexStart(), bytes.byteSize(), reader);
     return (int) crc.getValue();
   }
 
@@ -66,12 +72,13 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
     return Bytes.getInt(four, 0);
   }
 
-  private void update(CRC32C crc, long start, long end) {
+  private void update(CRC32C crc, long start, long end, ObjIntConsumer<byte[]> reader) {
     byte[] buffer = new byte[(int) Math.min(CHECKSUM_STEP, bytes.byteSize())];
     for (long at = start; at < end; at += CHECKSUM_STEP) {
       int length = (int) Math.min(CHECKSUM_STEP, end - at);
       copy(at, buffer, length);
       crc.update(buffer, 0, length);
+      reader.accept(buffer, length);
     }
   }
 
@@ -80,14 +87,15 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
     long end = bytes.byteSize() - TRAILER_BYTES;
     // Checked in steps first, so that a damaged length is refused before it is allocated.
     CRC32C crc = new CRC32C();
-    update(crc, start + 4, end);
+    update(crc, start + 4, end, (_, _) -> {});
     if (readInt(start) != (int) crc.getValue()) {
       throw format.corrupt("the checksum of its index doesn't match");
     }
     byte[] message = new byte[(int) (end - start)];
     copy(start, message, message.length);
     ByteReader index = format.read(message);
-    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0))) != format.header()) {
+    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0)))
+        != format.outwardly().header()) {
       throw format.corrupt("its header is wrong");
     }
     return index;

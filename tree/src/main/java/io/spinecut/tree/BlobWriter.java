@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a draft, a run or a chunk front to back: the format's header, blobs, an index, and the
@@ -16,13 +17,23 @@ final class BlobWriter {
   private final StoredFormat format;
   private final CRC32C crc = new CRC32C();
   private final ByteWriter buffer = new ByteWriter();
+  private final @Nullable BlobFile draft;
   private long size;
 
   BlobWriter(OutputStream out, StoredFormat format) {
     this.out = out;
     this.format = format;
-    buffer.writeLong(format.header());
+    this.draft = null;
+    buffer.writeLong(format.outwardly().header());
     write(buffer.array(), buffer.size());
+  }
+
+  /** Starts a chunk with all of a draft, checked. Its blobs then need no copying. */
+  BlobWriter(OutputStream out, BlobFile draft) {
+    this.out = out;
+    this.format = StoredFormat.CHUNK;
+    this.draft = draft;
+    draft.verify(this::write);
   }
 
   Blob append(ByteWriter bytes) {
@@ -33,6 +44,9 @@ final class BlobWriter {
 
   /** Appends a blob of another file, after checking it. */
   Blob copy(BlobFile source, Blob blob) {
+    if (source.equals(draft)) {
+      return blob;
+    }
     source.read(blob, buffer);
     Blob copy = new Blob(size, blob.length(), blob.checksum());
     write(buffer.array(), buffer.size());

@@ -1,6 +1,5 @@
 package io.spinecut.tree;
 
-import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +18,8 @@ final class Sealer {
   private long weight;
   private @Nullable Mismatch mismatch;
 
-  Sealer(OutputStream stream, TileLimits limits, Census drafted, Arena arena) {
-    out = new BlobWriter(stream, StoredFormat.CHUNK);
+  Sealer(BlobWriter out, TileLimits limits, Census drafted, Arena arena) {
+    this.out = out;
     census.merge(drafted);
     tiler = new Tiler(limits, workspace, out, census, arena);
   }

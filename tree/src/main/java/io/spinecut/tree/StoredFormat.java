@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * the rest, four magic letters, a 32-bit version and a body.
  */
 enum StoredFormat {
-  DRAFT("SPdr", 2),
+  DRAFT("SPdr", 3),
   RUN("SPru", 2),
   CHUNK("SPch"),
   DRAFT_REPORT("SPdp"),
@@ -34,6 +34,11 @@ enum StoredFormat {
   /** The magic letters and the version. */
   long header() {
     return (long) version << 32 | magic;
+  }
+
+  /** The kind whose header a file starts with. A draft has a chunk's, since it may become one. */
+  StoredFormat outwardly() {
+    return this == DRAFT ? CHUNK : this;
   }
 
   byte[] write(Consumer<ByteWriter> body) {

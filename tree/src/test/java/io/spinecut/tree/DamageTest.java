@@ -107,6 +107,18 @@ class DamageTest {
   }
 
   @Test
+  void sealingADraftInPlace() {
+    ChunkPlan plan = ingested.plan().chunk(1);
+    byte[] draft = ingested.drafts().get(1);
+    assertThat(ingested.files().get(1)).startsWith(draft);
+    assertNoticed(
+        draft,
+        bytes ->
+            Draft.of(MemorySegment.ofArray(bytes))
+                .sealInPlace(plan, List.of(), new ByteArrayOutputStream()));
+  }
+
+  @Test
   void messages() {
     assertNoticed(ingested.manifest().toBytes(), Manifest::fromBytes);
     assertNoticed(ingested.plan().chunk(0).toBytes(), ChunkPlan::fromBytes);

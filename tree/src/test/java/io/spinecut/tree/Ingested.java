@@ -31,6 +31,7 @@ record Ingested(
     return ofSlices(slices, limits);
   }
 
+  /** Every other chunk is sealed in place. */
   static Ingested ofSlices(List<Consumer<TokenSink>> slices, TileLimits limits) {
     List<byte[]> drafts = new ArrayList<>();
     List<DraftReport> draftReports = new ArrayList<>();
@@ -54,7 +55,10 @@ record Ingested(
         runs.add(MemorySegment.ofArray(extract(opened.get(run.source()), run)));
       }
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      reports.add(ChunkReport.fromBytes(opened.get(chunk).seal(share, runs, out).toBytes()));
+      Draft draft = opened.get(chunk);
+      ChunkReport report =
+          chunk % 2 == 0 ? draft.seal(share, runs, out) : draft.sealInPlace(share, runs, out);
+      reports.add(ChunkReport.fromBytes(report.toBytes()));
       files.add(out.toByteArray());
     }
     return new Ingested(plan, drafts, files, reports);

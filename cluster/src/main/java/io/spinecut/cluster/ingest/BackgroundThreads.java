@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class BackgroundThreads implements IngestWorker.Compute {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
 
-  /** About a tenth of a core when a query wants all of it. */
-  private static final int NICENESS = Integer.getInteger("spinecut.storage.ingestNiceness", 10);
+  /** A quarter of a core that a query wants too. With less, a busy host starves an upload. */
+  private static final int NICENESS = Integer.getInteger("spinecut.storage.ingestNiceness", 5);
 
   /**
    * Wakes the callers. Waking a virtual thread may start a carrier, and a thread inherits its

@@ -42,6 +42,11 @@ public final class IngestWorker {
     default void giveWay() {}
   }
 
+  /** A chunk is sealed in its draft's file if that wastes at most a 32nd of it and a sector. */
+  private static final int WASTED_SHARE = 32;
+
+  private static final int SECTOR_BYTES = 512;
+
   private final WorkerStore store;
   private final StorageService files;
   private final IngestService.Network network;
@@ -72,9 +77,8 @@ public final class IngestWorker {
     SourceSlice slice =
         SourceSlice.of(request.getContext().toByteArray(), buffer, request.getPayloadBytes());
     return produce(
-        request.getTarget(),
-        FileName.Kind.DRAFT,
-        slice.from().offset(),
+        content ->
+            store.write(request.getTarget(), FileName.Kind.DRAFT, slice.from().offset(), content),
         out -> prolog.tokenize(slice, out, tiles).toBytes(),
         read);
   }
@@ -112,21 +116,34 @@ public final class IngestWorker {
       fetched.add(fetch(run, request.getIncoming(fetched.size()), drafts));
     }
     List<MemorySegment> runs = fetched.stream().map(MemorySegment::ofBuffer).toList();
-    Function<OutputStream, byte[]> sealer =
-        out ->
-            store.withMapped(
-                drafts,
-                FileName.parse(own.getFile()),
-                bytes -> Draft.of(bytes).seal(plan, runs, out).toBytes());
-    Product product;
-    if (request.getDiscard()) {
-      byte[] report = compute.run(() -> sealer.apply(OutputStream.nullOutputStream()));
-      product = Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
-    } else {
-      product = produce(target, FileName.Kind.CHUNK, plan.chunk(), sealer, () -> {});
-    }
+    Product product =
+        store.withMapped(
+            drafts,
+            FileName.parse(own.getFile()),
+            bytes -> seal(request, Draft.of(bytes), plan, runs));
     fetched.forEach(Buffers.SHARED::give);
     return product;
+  }
+
+  private Product seal(SealRequest request, Draft draft, ChunkPlan plan, List<MemorySegment> runs) {
+    FileName file = FileName.parse(request.getOwn().getFile());
+    boolean inPlace = draft.spentBytes(plan) <= file.length() / WASTED_SHARE + SECTOR_BYTES;
+    Function<OutputStream, byte[]> sealer =
+        out ->
+            WorkerStore.readMapping(() ->
+                (inPlace ? draft.sealInPlace(plan, runs, out) : draft.seal(plan, runs, out))
+                    .toBytes());
+    if (request.getDiscard()) {
+      byte[] report = compute.run(() -> sealer.apply(OutputStream.nullOutputStream()));
+      return Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
+    }
+    return produce(
+        content ->
+            inPlace
+                ? store.writeAfter(file, request.getTarget(), plan.chunk(), content)
+                : store.write(request.getTarget(), FileName.Kind.CHUNK, plan.chunk(), content),
+        sealer,
+        () -> {});
   }
 
   /** Reads a run from this worker's own copy of its draft, or else from another's. */
@@ -159,22 +176,15 @@ public final class IngestWorker {
 
   /** Only the writer takes a turn at computing, so the next one starts while this file syncs. */
   private Product produce(
-      Target target,
-      FileName.Kind kind,
-      long number,
+      Function<WorkerStore.Content, FileName> storer,
       Function<OutputStream, byte[]> writer,
       Runnable written) {
     Product.Builder product = Product.newBuilder();
     FileName file =
-        store.write(
-            target,
-            kind,
-            number,
-            out -> {
-              product.setReport(
-                  ByteString.copyFrom(compute.run(() -> writer.apply(givingWay(out)))));
-              written.run();
-            });
+        storer.apply(out -> {
+          product.setReport(ByteString.copyFrom(compute.run(() -> writer.apply(givingWay(out)))));
+          written.run();
+        });
     return product.setFile(file.toString()).build();
   }
 

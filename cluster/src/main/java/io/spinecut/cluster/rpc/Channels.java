@@ -109,6 +109,7 @@ public final class Channels implements AutoCloseable {
                 "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
             .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RpcServer.WRITE_AHEAD)
             .withOption(ChannelOption.RECVBUF_ALLOCATOR, RpcServer.READS)
+            .flowControlWindow(RpcServer.WINDOW_BYTES)
             .executor(callbacks)
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()

@@ -49,6 +49,13 @@ public final class RpcServer implements AutoCloseable {
   static final RecvByteBufAllocator READS =
       new AdaptiveRecvByteBufAllocator(64, 2 << 10, 256 << 10);
 
+  /**
+   * What a call may be sent before it reads. Left to adapt this, gRPC measures each connection with
+   * a ping for every burst that it receives.
+   */
+  static final int WINDOW_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 4 << 20);
+
   static {
     // It records a stack trace for one buffer in 128.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -84,6 +91,7 @@ public final class RpcServer implements AutoCloseable {
                     .build())
             .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_AHEAD)
             .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
+            .flowControlWindow(WINDOW_BYTES)
             .directExecutor()
             .callExecutor(
                 new ServerCallExecutorSupplier() {

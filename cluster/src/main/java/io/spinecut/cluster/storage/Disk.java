@@ -25,8 +25,14 @@ public interface Disk {
 
   void syncFolder(String folder) throws IOException;
 
-  /** Creates a file, or empties it. */
+  /** Creates an empty file, in place of any that has this name. */
   Output create(String file) throws IOException;
+
+  /** Writes at the end of a file. */
+  Output append(String file) throws IOException;
+
+  /** Gives a file a second name, if the name is free and the file system can. */
+  boolean link(String file, String name) throws IOException;
 
   /** Renames a file in one step, replacing the target. */
   void move(String from, String to) throws IOException;

@@ -58,6 +58,11 @@ public record FileName(Kind kind, long number, long length, int checksum) {
             HexFormat.fromHexDigits(parts.group(4))));
   }
 
+  /** Whether a file of this size may be a copy. A draft's file goes on if a chunk shares it. */
+  boolean fits(long size) {
+    return kind == Kind.DRAFT ? size >= length : size == length;
+  }
+
   /** Identifies the permanent files among these, in any order, in 64 bits. 0 if there are none. */
   public static long digest(Collection<FileName> files) {
     long digest = 0;

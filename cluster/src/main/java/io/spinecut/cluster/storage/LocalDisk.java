@@ -1,8 +1,8 @@
 package io.spinecut.cluster.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.spinecut.cluster.catalog.state.DurableFiles;
@@ -75,7 +75,31 @@ public final class LocalDisk implements Disk {
 
   @Override
   public Output create(String file) throws IOException {
-    FileChannel channel = FileChannel.open(root.resolve(file), CREATE, TRUNCATE_EXISTING, WRITE);
+    try {
+      return output(FileChannel.open(root.resolve(file), CREATE_NEW, WRITE));
+    } catch (FileAlreadyExistsException stale) {
+      // It may have another name, so it must not be emptied.
+      delete(file);
+      return output(FileChannel.open(root.resolve(file), CREATE_NEW, WRITE));
+    }
+  }
+
+  @Override
+  public Output append(String file) throws IOException {
+    return output(FileChannel.open(root.resolve(file), APPEND));
+  }
+
+  @Override
+  public boolean link(String file, String name) {
+    try {
+      Files.createLink(root.resolve(name), root.resolve(file));
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
+    }
+  }
+
+  private static Output output(FileChannel channel) {
     return new Output() {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {

@@ -9,7 +9,6 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.SpinecutException;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,7 +27,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +40,8 @@ import org.slf4j.LoggerFactory;
  * holdings/UPLOAD-GROUP-SINCE/FILE           whole, and synced before it got this name
  *                             FILE.corrupt   failed its checksum; kept until a good copy arrives
  *                             partial-N      being written
- * holdings/UPLOAD-drafts/FILE                what an open upload has saved
+ * holdings/UPLOAD-drafts/FILE                what an open upload has saved. A chunk may share a draft's
+ *                                            file, and then adds to its end
  * </pre>
  */
 public final class WorkerStore implements AutoCloseable {
@@ -61,6 +60,7 @@ public final class WorkerStore implements AutoCloseable {
   private final AtomicLong corruptCopies = new AtomicLong();
   private final Set<Holding> syncedFolders = ConcurrentHashMap.newKeySet();
   private final Set<String> beingWritten = ConcurrentHashMap.newKeySet();
+  private final Set<String> beingExtended = ConcurrentHashMap.newKeySet();
 
   /** Counts the renames in each holding that no sync is known to have covered. */
   private final Map<Holding, Integer> unsyncedRenames = new ConcurrentHashMap<>();
@@ -75,6 +75,10 @@ public final class WorkerStore implements AutoCloseable {
   /** Writes a file's content. */
   public interface Content {
     void writeTo(OutputStream out) throws IOException;
+  }
+
+  private interface Opener {
+    FileWriter open(String partial) throws IOException;
   }
 
   private WorkerStore(Disk disk, long diskId, long reserveBytes) {
@@ -180,12 +184,37 @@ public final class WorkerStore implements AutoCloseable {
 
   /** Stores a new file durably, and names it after its content. */
   public FileName write(Target target, FileName.Kind kind, long number, Content content) {
-    return write(target, kind, number, null, content);
+    return write(target, kind, number, null, this::create, content);
   }
 
   /** Stores a copy of a file durably, unless the content doesn't match the name. */
   public void write(Target target, FileName name, Content content) {
-    write(target, name.kind(), name.number(), name, content);
+    write(target, name.kind(), name.number(), name, this::create, content);
+  }
+
+  /**
+   * Stores a chunk whose content starts with all of a draft, read from this disk. As a rule the two
+   * then share one file, and only the rest is written. A draft's file takes one such chunk.
+   */
+  public FileName writeAfter(FileName draft, Target target, long chunk, Content content) {
+    String path = path(Holdings.drafts(target.getHolding().getUpload()), draft);
+    if (!beingExtended.add(path)) {
+      return write(target, FileName.Kind.CHUNK, chunk, content);
+    }
+    try {
+      Opener opener =
+          partial ->
+              disk.link(path, partial) && disk.length(partial) == draft.length()
+                  ? new FileWriter(disk.append(partial), draft.length())
+                  : create(partial);
+      return write(target, FileName.Kind.CHUNK, chunk, null, opener, content);
+    } finally {
+      beingExtended.remove(path);
+    }
+  }
+
+  private FileWriter create(String partial) throws IOException {
+    return new FileWriter(disk.create(partial), 0);
   }
 
   private FileName write(
@@ -193,6 +222,7 @@ public final class WorkerStore implements AutoCloseable {
       FileName.Kind kind,
       long number,
       @Nullable FileName expected,
+      Opener opener,
       Content content) {
     requireDisk(target);
     Holding holding = target.getHolding();
@@ -206,12 +236,9 @@ public final class WorkerStore implements AutoCloseable {
       }
       disk.createFolder(folder(holding));
       FileName name;
-      try (Disk.Output file = disk.create(partial)) {
-        CRC32C checksum = new CRC32C();
-        var out = new BufferedOutputStream(new CheckedOutputStream(file, checksum), BUFFER_BYTES);
-        content.writeTo(out);
-        out.flush();
-        name = new FileName(kind, number, disk.length(partial), (int) checksum.getValue());
+      try (FileWriter file = opener.open(partial)) {
+        content.writeTo(file);
+        name = new FileName(kind, number, file.length(), file.checksum());
         if (expected != null && !name.equals(expected)) {
           throw corrupt(expected);
         }
@@ -244,7 +271,7 @@ public final class WorkerStore implements AutoCloseable {
     try {
       List<FileName> missing = new ArrayList<>();
       for (FileName file : files) {
-        if (disk.length(path(target.getHolding(), file)) != file.length()) {
+        if (!file.fits(disk.length(path(target.getHolding(), file)))) {
           missing.add(file);
         }
       }
@@ -296,7 +323,9 @@ public final class WorkerStore implements AutoCloseable {
   /** Maps a file for a reader that checks what it reads. If that fails, the file is set aside. */
   public <T> T withMapped(Holding holding, FileName file, Function<MemorySegment, T> reader) {
     try (Disk.Mapping mapping = map(holding, file)) {
-      return readMapping(() -> reader.apply(mapping.bytes()));
+      MemorySegment bytes = mapping.bytes();
+      return readMapping(
+          () -> reader.apply(bytes.asSlice(0, Math.min(file.length(), bytes.byteSize()))));
     } catch (SpinecutException e) {
       if (e.kind() == CORRUPT) {
         check(holding, file, _ -> {});
@@ -344,11 +373,11 @@ public final class WorkerStore implements AutoCloseable {
     try (InputStream in = opened) {
       byte[] block = new byte[Math.clamp(file.length(), 1, 4 * BUFFER_BYTES)];
       for (int count = in.read(block); count > 0; count = in.read(block)) {
-        checksum.update(block, 0, count);
+        checksum.update(block, 0, Math.clamp(file.length() - length, 0, count));
         length += count;
         progress.accept(count);
       }
-      if (length == file.length() && (int) checksum.getValue() == file.checksum()) {
+      if (file.fits(length) && (int) checksum.getValue() == file.checksum()) {
         return true;
       }
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.Splitter;
@@ -110,6 +111,69 @@ final class WorkerStoreTest {
     assertRefused("DISK_FULL", () -> store.write(target, huge, _ -> {}));
     assertThat(store.acceptsData()).isFalse();
     assertThat(store.read(target.getHolding(), name, 0, 1 << 20)).isEqualTo(content);
+  }
+
+  @Test
+  void oneChunkSharesADraftsFileAndTheDraftStaysWhole() throws IOException {
+    FileName draft = writeDraft();
+    FileName first = writeAfter(draft, "+first");
+    FileName rival = writeAfter(draft, "+rival");
+    assertThat(chunkPath(first)).hasContent("draft+first");
+    assertThat(chunkPath(rival)).hasContent("draft+rival");
+    assertThat(Files.isSameFile(chunkPath(first), draftPath(draft))).isTrue();
+
+    Holding drafts = Holdings.drafts("ab");
+    assertThat(store.check(drafts, draft, _ -> {})).isTrue();
+    assertThat(store.check(target.getHolding(), first, _ -> {})).isTrue();
+    assertThat(store.missing(Holdings.target(store.diskId(), drafts), List.of(draft))).isEmpty();
+    assertThat(store.withMapped(drafts, draft, MemorySegment::byteSize)).isEqualTo(draft.length());
+
+    store.drop(Holdings.target(store.diskId(), drafts));
+    assertThat(chunkPath(first)).hasContent("draft+first");
+  }
+
+  @Test
+  void chunksThatAreWrittenAtOnceDoNotShareAFile() {
+    FileName draft = writeDraft();
+    FileName outer =
+        store.writeAfter(
+            draft,
+            target,
+            1,
+            out -> {
+              assertThat(chunkPath(writeAfter(draft, "+inner"))).hasContent("draft+inner");
+              out.write(ascii("draft+outer"));
+            });
+    assertThat(chunkPath(outer)).hasContent("draft+outer");
+  }
+
+  @Test
+  void aLinkThatACrashLeftIsNotWrittenThrough() throws IOException {
+    FileName draft = writeDraft();
+    Files.createLink(dir.resolve("holdings/ab-2-0/partial-1"), draftPath(draft));
+    open(0).write(target, name, out -> out.write(content));
+    assertThat(draftPath(draft)).hasContent("draft");
+  }
+
+  private FileName writeDraft() {
+    Target drafts = Holdings.target(store.diskId(), Holdings.drafts("ab"));
+    return store.write(drafts, FileName.Kind.DRAFT, 0, out -> out.write(ascii("draft")));
+  }
+
+  private FileName writeAfter(FileName draft, String rest) {
+    return store.writeAfter(draft, target, 1, out -> out.write(ascii("draft" + rest)));
+  }
+
+  private Path draftPath(FileName draft) {
+    return dir.resolve("holdings/ab-drafts/" + draft);
+  }
+
+  private Path chunkPath(FileName chunk) {
+    return dir.resolve("holdings/ab-2-0/" + chunk);
+  }
+
+  private static byte[] ascii(String text) {
+    return text.getBytes(StandardCharsets.US_ASCII);
   }
 
   @Test

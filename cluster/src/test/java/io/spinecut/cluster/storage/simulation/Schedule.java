@@ -122,10 +122,11 @@ final class Schedule {
       case FLIP_BIT -> {
         List<String> paths = victim.disk.paths();
         String path = paths.isEmpty() ? "" : pick(paths);
-        if (path.isEmpty() || path.contains("partial")) {
+        List<String> names = victim.disk.names(path);
+        if (path.isEmpty() || names.stream().anyMatch(name -> name.contains("partial"))) {
           return;
         }
-        invariants.excuse(victim, path);
+        names.forEach(name -> invariants.excuse(victim, name));
         victim.disk.flipBit(path, random);
       }
       case FULL_DISK -> worker.disk.full = true;

@@ -68,6 +68,18 @@ public final class SimulatedDisk implements Disk {
   public Output create(String path) throws IOException {
     File file = new File();
     parent(path).entries.put(name(path), file);
+    return append(path);
+  }
+
+  @Override
+  public boolean link(String path, String name) throws IOException {
+    return find(path) instanceof File file
+        && parent(name).entries.putIfAbsent(name(name), file) == null;
+  }
+
+  @Override
+  public Output append(String path) throws IOException {
+    File file = file(path);
     return new Output() {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
@@ -157,6 +169,11 @@ public final class SimulatedDisk implements Disk {
     Map<String, File> files = new TreeMap<>();
     walk(root, "", false, files::put);
     return List.copyOf(files.keySet());
+  }
+
+  /** Every path of the file that has this one. */
+  List<String> names(String path) {
+    return paths().stream().filter(other -> find(other) == find(path)).toList();
   }
 
   private static void walk(
