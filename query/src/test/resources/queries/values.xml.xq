@@ -96,7 +96,7 @@ tokenize('a b') != 'a', tokenize('a a') != 'a', tokenize('a b') > 'b', tokenize(
 tokenize('1 2') = 1 (: => error TYPE_ERROR :)
 string(tokenize('a b')) (: => error MORE_THAN_ONE :)
 tokenize('a', ' *') (: => error BAD_PATTERN :)
-//t/tokenize(.) (: => error UNSUPPORTED :)
+//t/tokenize(.) (: => one; two; three :)
 //p:n/[year-from-date(@d), month-from-date(@d), day-from-date(xs:date(@d))] (: => 2024, 2, 29 :)
 //s/[year-from-dateTime(@t), day-from-dateTime(@t), hours-from-dateTime(@t), minutes-from-dateTime(@t)] (: => 2023, 31, 23, 30 :)
 seconds-from-dateTime(xs:dateTime('1969-12-31T23:59:58.25')), count(year-from-date(//nothing)) (: => 58.25; 0 :)

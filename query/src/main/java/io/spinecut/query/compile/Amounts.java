@@ -4,9 +4,12 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,17 @@ record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal lite
   Amounts both(BinaryOperator<Operator<Numbers>> body, Amounts other) {
     Mask rows = valid.and(other.valid);
     return rows.isNone() ? NONE : new Amounts(body.apply(operator, other.operator), rows, null);
+  }
+
+  /** A pure function of each number, which the name tells from all others. */
+  Amounts map(Context context, String name, UnaryOperator<BigDecimal> body) {
+    var result =
+        RowFunctions.number(
+            name,
+            (isConstant() ? Mask.ALL : context.candidates()).operator(),
+            List.of(operator),
+            row -> row.number(0) instanceof BigDecimal value ? body.apply(value) : null);
+    return new Amounts(result, valid, null);
   }
 
   Amounts plus(Amounts other) {

@@ -2,13 +2,17 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Grouping;
 import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Parts;
 import io.spinecut.query.syntax.Program;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -140,6 +144,14 @@ final class Compilation {
    */
   void check(Mask failing, String code, String message, @Nullable Operator<Texts> value) {
     if (failing.isNone()) {
+      return;
+    }
+    if (failing.scope() == Operator.Scope.PARTS) {
+      // An error names a node, and parts have no order across tiles.
+      var parts = Parts.under(failing.operator());
+      var ones = Carrying.ofNumbers(failing.indicator().operator());
+      var owners = Carrying.valid(PartColumns.toOwner(parts, Combiner.OfNumbers.MAX, ones));
+      check(Mask.of(owners), code, message, null);
       return;
     }
     boolean inDocument = failing.scope() == Operator.Scope.DOCUMENT;

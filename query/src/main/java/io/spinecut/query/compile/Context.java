@@ -69,11 +69,23 @@ record Context(
   /** The context for the rows of another, which doesn't depend on the rows in hand. */
   Context enter(Context rows) {
     if (grouping != null && grouping.members().focus.equals(rows.focus)) {
-      Groups groups = grouping;
-      Focus members = focus.jump(rows.focus, value -> GroupMembers.send(this, groups, value));
-      return at(members, rows.live.and(groups.membersOf(this)), rows.wanted, rows.grouping);
+      return at(
+          focus.members(this, grouping),
+          rows.live.and(grouping.membersOf(this)),
+          rows.wanted,
+          rows.grouping);
     }
-    return at(focus.jump(rows.focus, null), rows.live.and(live.any()), rows.wanted, rows.grouping);
+    return at(focus.jump(rows.focus), rows.live.and(live.any()), rows.wanted, rows.grouping);
+  }
+
+  /** The context for the parts of the rows in hand. */
+  Context enter(PartRows parts) {
+    return at(focus.enter(parts), parts.ownedBy(live), parts.ownedBy(wanted), null);
+  }
+
+  /** Whether the rows in hand are the document's own. */
+  boolean isInDocument() {
+    return !focus.isSingle() && grouping == null && focus.parts() == null;
   }
 
   Context where(Mask rows) {
@@ -111,6 +123,10 @@ record Context(
 
   /** The order of the rows in hand where nothing else decides it. */
   List<SortKey> naturalOrder() {
+    if (focus.parts() instanceof PartRows parts) {
+      return List.of(
+          SortKey.ascending(SortKey.DOCUMENT_ORDER.value().via(parts.toOwner())), parts.order());
+    }
     return grouping == null
         ? List.of(SortKey.DOCUMENT_ORDER)
         : grouping.keys().stream().map(SortKey::ascending).toList();
@@ -132,6 +148,23 @@ record Context(
             inner instanceof Expr.Variable(_, String name)
                 && variables.get(name) instanceof Binding binding
                 && !binding.value().isConstant());
+  }
+
+  /**
+   * The context of the groups around this one, if an expression is about a whole group and uses
+   * nothing else that is in hand here. Otherwise null.
+   */
+  @Nullable Context groupOf(Expr expr) {
+    Context groups = focus.groupsAround();
+    if (groups == null || Exprs.usesContextItem(expr)) {
+      return null;
+    }
+    List<String> names = Exprs.variables(expr);
+    boolean same =
+        names.stream().allMatch(name -> variables.get(name) == groups.variables.get(name));
+    boolean whole =
+        names.stream().anyMatch(name -> variables.get(name) instanceof Binding(Value.Members _, _));
+    return same && whole ? groups : null;
   }
 
   Value contextItem() {

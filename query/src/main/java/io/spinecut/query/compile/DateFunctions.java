@@ -49,8 +49,7 @@ final class DateFunctions {
     add(
         library,
         part + (unit == Unit.DATE ? "-from-date" : "-from-dateTime"),
-        (context, atom) ->
-            Numeric.of(Dates.compute(context, part, Dates.seconds(context, atom), ofSeconds)));
+        (context, atom) -> Numeric.of(Dates.seconds(context, atom).map(context, part, ofSeconds)));
   }
 
   private static UnaryOperator<BigDecimal> field(ToIntFunction<LocalDateTime> field) {

@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** ISO dates and times, held as the instant when they start. A missing time zone means UTC. */
@@ -30,7 +29,7 @@ final class Dates {
     if (atom instanceof Numeric date && date.unit() != Unit.NUMBER) {
       Amounts seconds = date.amounts();
       return new Numeric(
-          unit == Unit.DATE ? compute(context, "midnight", seconds, Dates::midnight) : seconds,
+          unit == Unit.DATE ? seconds.map(context, "midnight", Dates::midnight) : seconds,
           Mask.NONE,
           unit);
     }
@@ -70,21 +69,6 @@ final class Dates {
     Atoms.refuseValue(
         present, text.text(), seconds.valid().not(), "NOT_A_DATE", "expected the form " + form);
     return seconds;
-  }
-
-  /** A function of the seconds on each row that has some. */
-  static Amounts compute(
-      Context context, String name, Amounts seconds, UnaryOperator<BigDecimal> body) {
-    var result =
-        RowFunctions.number(
-            name,
-            (seconds.isConstant() ? Mask.ALL : context.candidates()).operator(),
-            List.of(seconds.operator()),
-            row -> {
-              BigDecimal value = row.number(0);
-              return value == null ? null : body.apply(value);
-            });
-    return new Amounts(result, seconds.valid(), null);
   }
 
   private static BigDecimal midnight(BigDecimal seconds) {

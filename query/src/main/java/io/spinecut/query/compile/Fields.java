@@ -1,11 +1,15 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.Cells;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.operator.Abridgement;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Datum;
 import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +30,29 @@ final class Fields {
               new Field.StringCase(when, text.text().whole(context.where(text.present())));
           case Remote _ -> throw new IllegalStateException("the value was brought here");
         });
+  }
+
+  /** The way back: values that fields gave, as an atom of the same type as the model. */
+  static Atom atom(Operator<Cells<Datum>> values, Atom model) {
+    Mask present = Mask.of(Carrying.valid(values));
+    return switch (model.here()) {
+      case Numeric number -> {
+        Amounts amounts = Amounts.of(Carrying.numbers("result", values, Datum::number));
+        yield new Numeric(amounts, present.and(amounts.valid().not()), number.unit());
+      }
+      case Textual text ->
+          new Textual(
+              new Text.Column(
+                  Carrying.texts("result", values, Datum::text),
+                  Mask.NONE,
+                  text.text().column().growth(),
+                  null),
+              present,
+              text.untyped());
+      default ->
+          new Truth(
+              Mask.of(Carrying.test("true", values, it -> it.text().equals("true"))), present);
+    };
   }
 
   static List<Output.Order> order(Context context, List<SortKey> keys) {
@@ -51,7 +78,13 @@ final class Fields {
       items.forEach(item -> cases.addAll(shown(context, item).cases()));
       return new Field(List.copyOf(cases));
     }
-    Atom atom = Sequences.single(context, value);
+    return new Field(
+        Sequences.singleOfEachType(context, value).stream()
+            .flatMap(atom -> shown(context, atom).cases().stream())
+            .toList());
+  }
+
+  private static Field shown(Context context, Atom atom) {
     boolean date = atom.here() instanceof Numeric number && number.unit() != Atom.Unit.NUMBER;
     Atom printed = date ? Atoms.string(atom.here()) : atom.here();
     return key(

@@ -7,9 +7,11 @@ import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Parted;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -33,9 +35,14 @@ final class Flattening {
     }
     Flattening run = new Flattening();
     run.add(context, List.of(), value, backward);
-    if (run.parts.stream().map(part -> part.rows().grouping()).distinct().count() > 1) {
+    if (run.parts.stream()
+            .map(part -> Arrays.asList(part.rows().grouping(), part.rows().focus().parts()))
+            .distinct()
+            .count()
+        > 1) {
       throw Refusal.unsupported(
-          "a table lists either groups or their members: for several columns write [$a, $b]");
+          "a table lists one kind of thing, such as groups, their members or words: for several"
+              + " columns write [$a, $b]");
     }
     return run.parts.isEmpty() ? List.of() : List.of(List.copyOf(run.parts));
   }
@@ -48,6 +55,16 @@ final class Flattening {
           parts.add(new Flat(context.where(Sequences.presence(value)), order, value));
       case Nodes nodes when !single && nodes.route().moves().isEmpty() ->
           parts.add(new Flat(context.where(nodes.route().exists()), order, nodes.each()));
+      case Nodes nodes
+          when !single
+              && nodes.route().isFunctional()
+              && !context.focus().leadsBack(nodes.route()) ->
+          parts.add(
+              new Flat(
+                  context.where(nodes.route().exists()),
+                  order,
+                  nodes,
+                  Borrowed.node(context, nodes)));
       case Nodes nodes -> add(context, order, new Each(nodes, nodes.each()), backward);
       case Each each when single || context.focus().leadsBack(each.over().route()) -> {
         // What lies below rows that are apart is in their order already.
@@ -73,9 +90,17 @@ final class Flattening {
             each.body(),
             backward);
       }
-      case Arranged arranged when arranged.kind() == Arranged.Kind.DISTINCT ->
-          throw Arranged.refuseDistinct();
-      case Words _ -> throw Words.refuse();
+      case Arranged(Value atoms, Arranged.Kind kind, _) when kind == Arranged.Kind.DISTINCT ->
+          add(context, order, Tables.eachDistinct(context, atoms), backward);
+      case Words words -> add(context, order, words.onRows(context), backward);
+      case Parted parted -> {
+        Context inner = parted.enter(context);
+        add(
+            inner,
+            ofParts(context, inner, parted.rows(), order, backward),
+            parted.body(),
+            backward);
+      }
       case Items(List<Value> items, _)
           when items.stream().filter(item -> !isEmpty(item)).count() <= 1 ->
           items.forEach(item -> add(context, order, item, backward));
@@ -90,13 +115,42 @@ final class Flattening {
       }
       case Members members when !members.overlapping() ->
           addMembers(context, order, members, backward);
+      case Each(Nodes over, Value body) when over.route().isFunctional() && body instanceof Nodes ->
+          add(context, order, body.via(over.route()), backward);
+      case Each each when Borrowed.canList(context, each) ->
+          addBorrowed(context, order, each, backward);
       case Each _, Table _, Members _, Arranged _ ->
           throw Refusal.unsupported(
-              "a table can't list a node once for each node that leads to it. Return one value, as in"
-                  + " string($p/../@id), an array such as [$a, count($b)], or nodes below $p where"
-                  + " no $p is inside another, as in for $p in outermost(//a). For the nodes"
-                  + " alone write one path from the root");
+              "this lists a node once for each node that leads to it, which can be quadratic. Start from"
+                  + " nodes of which none is inside another, as in for $p in outermost(//a) return $p//b,"
+                  + " or take one node, as in $p/ancestor::a[1]. For each node only once, write one path"
+                  + " from the root, as in //a//b");
     }
+  }
+
+  private void addBorrowed(Context context, List<SortKey> order, Each each, boolean backward) {
+    if (each.body() instanceof Nodes own) {
+      Nodes nodes = own.via(each.over().route());
+      PartRows rows = Borrowed.nodes(context, nodes);
+      Context inner = context.enter(rows);
+      parts.add(
+          new Flat(
+              inner,
+              ofParts(context, inner, rows, order, backward),
+              nodes,
+              Borrowed.reference(Mask.ALL, rows.values())));
+    } else {
+      add(context, order, Borrowed.values(context, each), backward);
+    }
+  }
+
+  /** The order of some rows' parts, given that of the rows. */
+  private static List<SortKey> ofParts(
+      Context context, Context inner, PartRows rows, List<SortKey> order, boolean backward) {
+    List<SortKey> own = List.of(rows.order());
+    return SortKey.then(
+        SortKey.adopted(inner, SortKey.then(order, context.naturalOrder()), context.focus()),
+        backward ? SortKey.reversed(own) : own);
   }
 
   private void addEach(Context context, List<SortKey> order, Each each, boolean backward) {

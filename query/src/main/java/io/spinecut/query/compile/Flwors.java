@@ -5,9 +5,13 @@ import io.spinecut.query.compile.Tables.Flat;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Exprs;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,23 +28,64 @@ final class Flwors {
   private final Set<String> bound = new LinkedHashSet<>();
   private List<SortKey> order = List.of();
 
+  /** Whether the clauses in hand give tuples to sort or group. */
+  private boolean collecting;
+
   Flwors(Translator translator) {
     this.translator = translator;
   }
 
   Value translate(Context outer, Expr.Flwor flwor) {
     Value own = outer.focus().isSingle() ? null : sortOwn(outer, flwor.clauses(), flwor.result());
-    return own == null ? overDocument(outer, flwor) : own;
+    Value listed = own == null ? sortListed(outer, flwor) : own;
+    return listed == null ? overDocument(outer, flwor) : listed;
+  }
+
+  /** Null unless the clauses end by sorting what one {@code for} takes from a list of literals. */
+  private @Nullable Value sortListed(Context outer, Expr.Flwor flwor) {
+    List<Clause> loops = loops(flwor.clauses());
+    if (loops.size() != 2
+        || !(loops.getFirst() instanceof Clause.For each)
+        || !(flwor.clauses().getLast() instanceof Clause.OrderBy sort)
+        || !isListOfLiterals(each.source())) {
+      return null;
+    }
+    Context context = outer.detach();
+    List<Mask> present = new ArrayList<>();
+    List<List<SortKey>> keys = new ArrayList<>();
+    List<Value> results = new ArrayList<>();
+    var _ =
+        nest(
+            context,
+            flwor.clauses().subList(0, flwor.clauses().size() - 1),
+            tuple -> {
+              present.add(tuple.wanted());
+              keys.add(keys(tuple, sort));
+              results.add(translator.translate(tuple, flwor.result()));
+              return TUPLE;
+            });
+    return results.isEmpty()
+        ? new Value.Items(List.of(), false)
+        : Lists.sorted(context, present, keys, results);
+  }
+
+  private static boolean isListOfLiterals(Expr expr) {
+    return (expr instanceof Expr.Range || expr instanceof Expr.Sequence)
+        && Exprs.operands(expr).stream()
+            .allMatch(it -> it instanceof Expr.NumberLiteral || it instanceof Expr.StringLiteral);
+  }
+
+  private static List<Clause> loops(List<Clause> clauses) {
+    return clauses.stream()
+        .filter(it -> !(it instanceof Clause.Let || it instanceof Clause.Where))
+        .toList();
   }
 
   /**
    * Null unless the clauses sort a sequence that depends on the row in hand, with one {@code for}.
    */
   private @Nullable Value sortOwn(Context outer, List<Clause> clauses, Expr result) {
-    List<Clause> loops =
-        clauses.stream()
-            .filter(it -> !(it instanceof Clause.Let || it instanceof Clause.Where))
-            .toList();
+    List<Clause> loops = loops(clauses);
     if (loops.size() != 2
         || !(clauses.getFirst() instanceof Clause.For each)
         || !(loops.getLast() instanceof Clause.OrderBy sort)) {
@@ -110,7 +155,7 @@ final class Flwors {
                   case Clause.For each ->
                       Sequences.bind(
                           context,
-                          translator.translate(context, each.source()),
+                          source(context, each),
                           (inner, item, place) ->
                               nest(bind(inner, each, item, place), rest, result));
                   case Clause.Let(_, String name, Expr value) ->
@@ -122,6 +167,11 @@ final class Flwors {
                   case Clause.OrderBy _, Clause.GroupBy _ ->
                       throw new IllegalStateException("not nested");
                 });
+  }
+
+  private Value source(Context context, Clause.For each) {
+    Value source = translator.translate(context, each.source());
+    return collecting ? Lists.ofPaths(context, source) : source;
   }
 
   private Context bind(
@@ -140,6 +190,7 @@ final class Flwors {
   /** The context whose live rows are the tuples that come out of the clauses. */
   private Context tuples(Context context, List<Clause> clauses) {
     List<Context> innermost = new ArrayList<>();
+    collecting = true;
     Value tuples =
         nest(
             context,
@@ -148,6 +199,7 @@ final class Flwors {
               innermost.add(inner);
               return TUPLE;
             });
+    collecting = false;
     if (innermost.size() != 1) {
       throw Refusal.unsupported(
           "to sort or group, 'for' has to range over one path: join several with '|'");
@@ -176,20 +228,30 @@ final class Flwors {
   }
 
   private Context group(Context tuples, List<String> names) {
-    List<Atom> keys =
-        names.stream().map(name -> Sequences.single(tuples, tuples.variable(name))).toList();
+    // A key that may be of several types is one key for each.
+    Map<String, List<Atom>> typed = new LinkedHashMap<>();
+    names.forEach(
+        name -> typed.put(name, Sequences.singleOfEachType(tuples, tuples.variable(name))));
+    List<Atom> keys = typed.values().stream().flatMap(List::stream).toList();
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
     }
     Groups groups = new Groups(tuples, keys);
     List<SortKey> memberOrder = SortKey.then(order, tuples.naturalOrder());
     Context grouped = tuples.enter(groups);
+    Map<String, Value> values = new HashMap<>();
+    int first = 0;
+    for (var key : typed.entrySet()) {
+      List<Value> own = List.copyOf(groups.keys().subList(first, first + key.getValue().size()));
+      values.put(key.getKey(), own.size() == 1 ? own.getFirst() : new Value.Items(own, true));
+      first += own.size();
+    }
     for (String name : bound) {
       grouped =
           grouped.with(
               name,
-              names.contains(name)
-                  ? groups.key(names.indexOf(name))
+              values.get(name) instanceof Value key
+                  ? key
                   : new Value.Members(
                       groups, tuples.variable(name), Mask.ALL, memberOrder, false, false, false));
     }

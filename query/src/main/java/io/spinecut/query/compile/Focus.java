@@ -10,44 +10,72 @@ import org.jspecify.annotations.Nullable;
  * focus around it. The outermost focus has one row, and all of its values are constants.
  */
 final class Focus {
+  /** What is known of the rows. */
+  private record Rows(boolean single, boolean apart, @Nullable PartRows parts) {
+    static final Rows ONE = new Rows(true, false, null);
+    static final Rows ANY = new Rows(false, false, null);
+  }
+
   private final @Nullable Focus outer;
   private final UnaryOperator<Value> inward;
-  private final boolean single;
-  private final boolean apart;
+  private final Rows rows;
+
+  /** The context of the groups, if these rows are their members. */
+  private final @Nullable Context groups;
 
   /** The operator brings in a value of the outer focus that isn't constant. */
-  private Focus(@Nullable Focus outer, UnaryOperator<Value> inward, boolean single, boolean apart) {
+  private Focus(
+      @Nullable Focus outer, UnaryOperator<Value> inward, Rows rows, @Nullable Context groups) {
     this.outer = outer;
     this.inward = inward;
-    this.single = single;
-    this.apart = apart;
+    this.rows = rows;
+    this.groups = groups;
   }
 
   static Focus outermost() {
-    return new Focus(null, UnaryOperator.identity(), true, false);
+    return new Focus(null, UnaryOperator.identity(), Rows.ONE, null);
   }
 
   /** The targets of some rows of this focus. */
   Focus enter(Mask starts, Route route) {
-    boolean stillApart =
+    boolean apart =
         !route.links().isEmpty() && route.links().getLast() instanceof Jump jump
             ? jump.apart()
-            : apart && route.isDownByLevels();
+            : rows.apart && route.isDownByLevels();
     return new Focus(
         this,
         value -> route.moves().isEmpty() ? value : value.via(back(starts, route)),
-        false,
-        stillApart);
+        new Rows(false, apart, null),
+        null);
+  }
+
+  /** The parts of this focus's rows. */
+  Focus enter(PartRows parts) {
+    return new Focus(
+        this, value -> value.via(parts.toOwner()), new Rows(false, false, parts), null);
   }
 
   /** A focus of rows that have nothing to do with this one's. */
   Focus jump() {
-    return new Focus(this, Focus::refuse, false, false);
+    return new Focus(this, Focus::refuse, Rows.ANY, null);
   }
 
-  /** A focus with the rows of another, and perhaps a way to bring this one's values to them. */
-  Focus jump(Focus rows, @Nullable UnaryOperator<Value> way) {
-    return new Focus(this, way == null ? Focus::refuse : way, false, rows.apart);
+  /** A focus with the rows of another, into which only constants can be brought. */
+  Focus jump(Focus other) {
+    return new Focus(this, Focus::refuse, other.several(), null);
+  }
+
+  /** The members of the groups that are this focus's rows. */
+  Focus members(Context context, Groups grouping) {
+    return new Focus(
+        this,
+        value -> GroupMembers.send(context, grouping, value),
+        grouping.members().focus().several(),
+        context);
+  }
+
+  private Rows several() {
+    return new Rows(false, rows.apart, rows.parts);
   }
 
   /** A focus of one row, into which only constants can be brought. */
@@ -56,27 +84,38 @@ final class Focus {
         this,
         _ -> {
           throw Refusal.join(
-              "grouping, and sorting with several 'for', work on the whole document and can't depend on the node in hand."
-                  + " Use min or max, or move the 'for' to the outside");
+              "grouping, and sorting with several 'for', work on the whole document and can't depend"
+                  + " on the node or group in hand. Move the 'for' to the outside, and 'group by' both"
+                  + " keys at once. A second 'group by' can then drop one of them");
         },
-        true,
-        false);
+        Rows.ONE,
+        null);
+  }
+
+  /** Null unless the rows are parts. */
+  @Nullable PartRows parts() {
+    return rows.parts;
+  }
+
+  /** The context of the groups whose members this focus is at or inside, if any. */
+  @Nullable Context groupsAround() {
+    return groups != null || outer == null ? groups : outer.groupsAround();
   }
 
   boolean isSingle() {
-    return single;
+    return rows.single;
   }
 
   /** Whether none of the rows is above another. */
   boolean isApart() {
-    return apart;
+    return rows.apart;
   }
 
   /**
    * Whether each target of a route from these rows has only one start, whose values it can so use.
    */
   boolean leadsBack(Route route) {
-    return route.isDownByLevels() || (apart && route.staysInside());
+    return route.isDownByLevels() || (rows.apart && route.staysInside());
   }
 
   /** A value of a focus around this one, for the rows of this one. */
@@ -89,9 +128,9 @@ final class Focus {
   }
 
   /** The route from each target to its one start. */
-  private Route back(Mask starts, Route route) {
+  Route back(Mask starts, Route route) {
     if (!leadsBack(route)) {
-      throw join();
+      throw route.anyLink(Jump.class::isInstance) ? joinByValue() : joinByPath(route);
     }
     if (!route.isDownByLevels()) {
       return Route.SELF.then(new Move(Reach.ANCESTOR_OR_SELF, true)).keep(starts);
@@ -104,15 +143,26 @@ final class Focus {
   }
 
   private static Value refuse(Value value) {
-    throw join();
+    throw joinByValue();
   }
 
-  private static Refusal join() {
+  private static Refusal joinByValue() {
+    return Refusal.join(
+        "this goes through the document again for each item in hand, which is a join and can take"
+            + " quadratic time. Bring equal values together with 'group by', as in for $p in //a group"
+            + " by $k := $p/@k return [$k, count($p)]; over //a | //b, with the key ($p/@id, $p/@ref),"
+            + " it matches two kinds of node. To test for a match, write [@ref = //b/@id]");
+  }
+
+  private static Refusal joinByPath(Route route) {
     return Refusal.join(
         "this pairs every node of a path with the node where the path starts, which is a join and"
-            + " can take quadratic time. That is accepted along child and attribute steps, and below"
-            + " nodes of which none is inside another, such as /a/b or outermost(//b). Or try an"
-            + " aggregate, as in @w > max(ancestor::*/@w), or the nearest node, as in"
-            + " @w = ancestor::a[1]/@w");
+            + " can take quadratic time. "
+            + (route.staysInside()
+                ? "Start from nodes of which none is inside another, such as /a/b or outermost(//b),"
+                    + " or take child steps. Or compare with the whole path, as in @k = .//a/@k"
+                : "Compare with the whole path, as in @k = ancestor::a/@k, with an aggregate, as in"
+                    + " @w > max(ancestor::a/@w), or with the nearest node, ancestor::a[1]")
+            + ". To count the nodes that share a value, use 'group by'");
   }
 }

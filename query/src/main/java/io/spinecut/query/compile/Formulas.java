@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Cycle.Site;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Exprs;
 import java.util.List;
 import java.util.function.Function;
 
@@ -143,17 +144,9 @@ final class Formulas {
 
   /** Whether a path whose last predicate recurses has a node, as in {@code $n/*[local:f(.)]}. */
   private Formula exists(Site site, Expr expr) {
-    if (expr instanceof Expr.Path(int position, Expr left, Expr.Step step)
-        && !step.predicates().isEmpty()) {
-      List<Expr> predicates = step.predicates();
-      Expr rest =
-          new Expr.Step(
-              step.position(),
-              step.axis(),
-              step.test(),
-              predicates.subList(0, predicates.size() - 1));
-      Nodes nodes = cycle.nodes(site, new Expr.Path(position, left, rest));
-      return cycle.over(site, nodes, ANY, inner -> result(inner, predicates.getLast()));
+    if (expr instanceof Expr.Path
+        && Exprs.withoutLastPredicate(expr) instanceof Exprs.Filtered(Expr base, Expr predicate)) {
+      return cycle.over(site, cycle.nodes(site, base), ANY, inner -> result(inner, predicate));
     }
     return refuse();
   }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes values between groups and their members, by looking up their keys. */
 final class GroupMembers {
-  /** The farthest position that can be taken from either end of a group. */
-  static final int MAX_POSITION = 1_000;
-
   private GroupMembers() {}
 
   /** Each group's total of the objects on its members. */
@@ -49,7 +46,7 @@ final class GroupMembers {
               + " aggregate first, as in let $top := max($p/@w) return $p[@w = $top]");
     }
     Atom atom = Sequences.anyOne(context, value).here();
-    ItemSet.Union one = new ItemSet.Union(Ordering.ASCENDING, 1, 1);
+    ItemSet.Union one = ItemSets.ONE;
     ItemSets own = ItemSets.singletons(context.where(atom.present()), one, List.of(atom));
     Context members = groups.members();
     var sent =
@@ -60,8 +57,7 @@ final class GroupMembers {
 
   /** Each group's items in a range of positions. */
   static Value select(Context context, Members members, PositionRange range) {
-    if (members.overlapping()
-        || (range.isBounded() ? range.high() : range.low() - 1) > MAX_POSITION) {
+    if (members.overlapping() || !Leaders.reach(range)) {
       throw refusePosition();
     }
     Context all = members.enter(context);
@@ -105,7 +101,7 @@ final class GroupMembers {
   private static Refusal refusePosition() {
     return Refusal.unsupported(
         "a group takes positions up to "
-            + MAX_POSITION
+            + Leaders.MAX_POSITION
             + " from either end, among its members or their children: write $p[1]/.. for ($p/..)[1]");
   }
 
@@ -116,20 +112,52 @@ final class GroupMembers {
   /** The rows of a context whose position among those with the same keys is in a range. */
   private static Mask inRange(
       Context rows, List<Atom> keys, List<SortKey> order, PositionRange range) {
-    List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;
-    Mask upTo = range.isBounded() ? leading(rows, keys, fromEnd, range.high()) : Mask.ALL;
-    return upTo.and(leading(rows, keys, fromEnd, range.low() - 1).not());
+    return Leaders.inRange(
+        rows,
+        order,
+        range,
+        own ->
+            new ItemSets(
+                own.union(),
+                byKey(rows, keys, own.union(), own.cells())
+                    .at(rows.wanted().operator(), fields(rows, keys))));
   }
 
-  private static Mask leading(Context rows, List<Atom> keys, List<SortKey> order, int count) {
-    if (count == 0) {
-      return Mask.NONE;
+  /**
+   * The same items, each from one member only. The members that lead to one node meet there, and in
+   * each group the first of them keeps it, with its children.
+   */
+  static Members withoutOverlap(Context context, Members members) {
+    Value body = members.body();
+    Nodes nodes = body instanceof Each each ? each.over() : body instanceof Nodes all ? all : null;
+    Route route = nodes == null ? Route.NOWHERE : nodes.route();
+    Route toShared = route.upTo(route.functionalPrefix());
+    Route plain = Walks.unpicked(toShared);
+    if (nodes == null || plain == null || !route.from(route.functionalPrefix()).isDownByLevels()) {
+      throw new Refusal(
+          "AMBIGUOUS_PATH",
+          "the members of a group may share the nodes of this path, as when one is inside another."
+              + " If each is to count them all, write sum($p/count(.//a)). Or group nodes of which none"
+              + " is inside another, such as /a/b or outermost(//b). min, max and exists take any path");
     }
-    ItemSet.Union union = new ItemSet.Union(SortKey.ordering(order), order.size(), count);
-    ItemSets own = ItemSets.singletons(rows, union, order.stream().map(SortKey::value).toList());
-    var firsts =
-        byKey(rows, keys, union, own.cells()).at(rows.wanted().operator(), fields(rows, keys));
-    return own.meets(new ItemSets(union, firsts));
+    Context rows = members.enter(context);
+    List<Atom> keys = members.grouping().memberKeys();
+    List<Atom> item = new ArrayList<>(keys);
+    rows.naturalOrder().forEach(key -> item.add(key.value()));
+    ItemSets own =
+        ItemSets.singletons(rows, new ItemSet.Union(Ordering.ASCENDING, item.size(), 0), item);
+    ItemSets sharing =
+        new ItemSets(own.union(), plain.spread(new Carried<>(own.union()), own.cells()))
+            .along(toShared)
+            .checked(rows, "counting a node that members share", "write sum($p/count(../a))");
+    return new Members(
+        members.grouping(),
+        body.where(Mask.of(ItemSet.comesFirst(own.cells(), sharing.cells(), keys.size()))),
+        members.groups(),
+        members.order(),
+        false,
+        members.inDocumentOrder(),
+        members.single());
   }
 
   /**

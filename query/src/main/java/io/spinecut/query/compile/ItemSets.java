@@ -1,13 +1,11 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.compile.Atom.Numeric;
-import io.spinecut.query.compile.Atom.Textual;
-import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.ItemSet;
 import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
@@ -20,6 +18,8 @@ import java.util.stream.Collectors;
  */
 record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   static final ItemSet.Union DISTINCT = new ItemSet.Union(Ordering.ASCENDING, 1, 0);
+
+  static final ItemSet.Union ONE = new ItemSet.Union(Ordering.ASCENDING, 1, 1);
 
   /** The set of one item, made of some values, on the wanted rows. */
   static ItemSets singletons(Context context, ItemSet.Union union, List<Atom> values) {
@@ -83,30 +83,19 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
 
   /** The last value of each set's first item, which is of the same type as the model. */
   Atom first(Atom model) {
-    Mask present = present();
-    return switch (model.here()) {
-      case Numeric number -> {
-        Amounts amounts = Amounts.of(Carrying.numbers("first", cells, set -> first(set).number()));
-        yield new Numeric(amounts, present.and(amounts.valid().not()), number.unit());
-      }
-      case Textual text ->
-          new Textual(
-              new Text.Column(
-                  Carrying.texts("first", cells, set -> first(set).text()),
-                  Mask.NONE,
-                  text.text().column().growth(),
-                  null),
-              present,
-              text.untyped());
-      default ->
-          new Truth(
-              Mask.of(Carrying.test("true", cells, set -> first(set).text().equals("true"))),
-              present);
-    };
+    return Fields.atom(firstValues(), model);
   }
 
-  private static Datum first(ItemSet set) {
-    return set.items().first().getLast();
+  Operator<Cells<Datum>> firstValues() {
+    return PartColumns.map("first", cells, set -> set.items().first().getLast());
+  }
+
+  /** A part for the last value of each item. */
+  PartRows parts(Context context) {
+    var wanted = Carrying.where(context.wanted().operator(), cells);
+    return PartRows.of(
+        context,
+        PartColumns.map("items", wanted, set -> set.items().stream().map(List::getLast).toList()));
   }
 
   /** The last values of each set's items, one after another. */

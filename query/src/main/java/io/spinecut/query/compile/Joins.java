@@ -6,6 +6,7 @@ import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.compile.Value.Parted;
 import io.spinecut.query.operator.ItemSet;
 import io.spinecut.query.operator.Listing;
 import io.spinecut.query.operator.RowFunctions;
@@ -41,6 +42,9 @@ final class Joins {
     if (atoms instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
       return join(context, items, !backward);
+    }
+    if (atoms instanceof Words words) {
+      return join(context, words.onRows(context), backward);
     }
     if (atoms instanceof Items(List<Value> items, _)) {
       List<Atom> parts = items.stream().map(item -> join(context, item, backward)).toList();
@@ -84,7 +88,8 @@ final class Joins {
               when kind == Arranged.Kind.SORTED ->
               inOrder(context, each, keys, backward);
           case Arranged arranged -> distinct(context, arranged.items(), backward);
-          default -> throw Words.refuse();
+          case Parted parted -> ofParts(context, parted, backward);
+          default -> throw new IllegalArgumentException("not a row's own sequence");
         };
     sets.checked(
         context, "string-join", "take fewer, with [position() <= 10], or give each item a row");
@@ -108,6 +113,14 @@ final class Joins {
     Context inner = context.enter(each.over());
     return placed(inner, order, join(inner, each.body(), backward), backward)
         .along(each.over().route());
+  }
+
+  private ItemSets ofParts(Context context, Parted parted, boolean backward) {
+    Context inner = parted.enter(context);
+    ItemSets sets =
+        placed(
+            inner, List.of(parted.rows().order()), join(inner, parted.body(), backward), backward);
+    return new ItemSets(sets.union(), parted.total(new Carried<>(sets.union()), sets.cells()));
   }
 
   private ItemSets ofMembers(Context context, Members members, boolean backward) {

@@ -24,15 +24,26 @@ final class Library {
   /** What to write instead of some functions that aren't here. */
   private static final Map<String, String> ADVICE =
       Map.of(
-          "sort", "use 'for ... order by'",
-          "doc", "a query runs on one document, which is '/'",
-          "id", "write //*[@id = '...']",
-          "namespace-uri", "names match as written in the file: write prefix:*",
-          "node-name", "use name()",
-          "xs:dayTimeDuration", "subtract seconds, as in to-unix-time($b) - to-unix-time($a)",
-          "current-date", "an answer never changes, so write the date: xs:date('2026-01-31')",
-          "current-dateTime", "an answer never changes, so write the time in xs:dateTime('...')",
-          "format-number", "use round(x, places)");
+          "sort",
+          "to sort by a key, use 'for ... order by'",
+          "format-dateTime",
+          "take a part of the text, as in substring(@date, 1, 7) for the month",
+          "doc",
+          "a query runs on one document, which is '/'",
+          "id",
+          "write //*[@id = '...']",
+          "namespace-uri",
+          "names match as written in the file: write prefix:*",
+          "node-name",
+          "use name()",
+          "xs:dayTimeDuration",
+          "subtract seconds, as in to-unix-time($b) - to-unix-time($a)",
+          "current-date",
+          "an answer never changes, so write the date: xs:date('2026-01-31')",
+          "current-dateTime",
+          "an answer never changes, so write the time in xs:dateTime('...')",
+          "format-number",
+          "use round(x, places)");
 
   private final Map<String, Function> functions = new TreeMap<>();
 

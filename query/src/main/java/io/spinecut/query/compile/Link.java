@@ -4,6 +4,7 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.walk.WalkTotal;
@@ -62,6 +63,14 @@ sealed interface Link {
       var earliest = new Carried<>(new Combiner.Earliest<>(combiner, order, keys.size()));
       return Carrying.unplaced(
           among.backward(earliest, Carrying.placed(candidates().operator(), keys, values)));
+    }
+  }
+
+  /** From a part to the row that it is a part of. */
+  record Owner(PartRows rows) implements Link, Carrier {
+    @Override
+    public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
+      return PartColumns.fromOwner(rows.parts(), values);
     }
   }
 

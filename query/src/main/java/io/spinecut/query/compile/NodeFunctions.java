@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.syntax.Expr.SetOperator;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import java.util.Locale;
@@ -25,8 +26,8 @@ final class NodeFunctions {
         (context, value) ->
             Truth.of(Atoms.truth(context, ofNode(context, value, NodeFunctions::hasChildren))));
     library.addOfItem("root", NodeFunctions::root);
-    library.add("outermost", (context, value) -> without(context, value, Axis.ANCESTOR));
-    library.add("innermost", (context, value) -> without(context, value, Axis.DESCENDANT));
+    library.add("outermost", (context, value) -> without(context, value, Reach.ANCESTOR));
+    library.add("innermost", (context, value) -> without(context, value, Reach.DESCENDANT));
   }
 
   private static Atom ofNode(
@@ -72,8 +73,8 @@ final class NodeFunctions {
     return new Nodes(nodes.route().then(Route.ROOT), null);
   }
 
-  /** The nodes that see no other of them on an axis. */
-  private static Value without(Context context, Value value, Axis axis) {
+  /** The nodes that see no other of them within reach. */
+  private static Value without(Context context, Value value, Reach reach) {
     Nodes nodes = Sequences.nodes(context, value);
     if (nodes.attribute() != null
         || nodes.route().isDownByLevels()
@@ -82,10 +83,10 @@ final class NodeFunctions {
     }
     Link.Jump jump = nodes.route().absolute();
     if (jump == null) {
-      throw Refusal.unsupported(
-          "outermost and innermost take a path from the root: try a predicate, as in .//a[not(.//a)]");
+      Nodes seeing = nodes.along(nodes.route().then(Route.move(reach.inverse())));
+      return Sequences.combine(context, SetOperator.EXCEPT, nodes, seeing);
     }
-    Mask rows = jump.rows().and(jump.rows().scan(axis).not());
+    Mask rows = jump.rows().and(reach.gather(Gathers.ANY, jump.rows()).not());
     return nodes.along(Route.SELF.then(new Link.Jump(rows, false, true)));
   }
 }

@@ -3,21 +3,21 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
+import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.Arithmetic;
-import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Parser;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Arithmetic, the numeric functions and the casts. */
 final class NumberFunctions {
   /** The most items in {@code a to b}. */
   static final int MAX_RANGE = 200;
 
+  private static final int ROOT_PLACES = 18;
   private static final BigDecimal LARGEST_WHOLE_LITERAL = BigDecimal.valueOf(1_000_000_000);
 
   private NumberFunctions() {}
@@ -37,6 +37,11 @@ final class NumberFunctions {
         1,
         2,
         (context, atoms) -> round(context, atoms, RoundingMode.HALF_EVEN));
+    library.addOfAtoms(
+        "math:sqrt",
+        1,
+        1,
+        (context, atoms) -> root(context, Atoms.operand(context, atoms.getFirst())));
     for (String type : List.of("xs:decimal", "xs:double", "xs:float")) {
       library.addOfAtoms(type, 1, 1, (context, atoms) -> cast(context, atoms.getFirst()));
     }
@@ -118,23 +123,32 @@ final class NumberFunctions {
       throw new Refusal(
           "TOO_MANY_DIGITS", "rounding takes at most " + Parser.MAX_DIGITS + " places");
     }
-    Amounts amounts = number.amounts();
-    var rounded =
-        RowFunctions.number(
-            "round " + mode + " " + places,
-            (amounts.isConstant() ? Mask.ALL : context.candidates()).operator(),
-            List.of(amounts.operator()),
-            row -> round(row.number(0), places, mode));
-    return new Numeric(new Amounts(rounded, amounts.valid(), null), number.nan(), Unit.NUMBER);
+    Amounts rounded =
+        number
+            .amounts()
+            .map(context, "round " + mode + " " + places, it -> round(it, places, mode));
+    return new Numeric(rounded, number.nan(), Unit.NUMBER);
   }
 
-  private static @Nullable BigDecimal round(
-      @Nullable BigDecimal value, int places, RoundingMode mode) {
-    if (value == null) {
-      return null;
-    }
+  private static BigDecimal round(BigDecimal value, int places, RoundingMode mode) {
     return value.setScale(
         places, mode == RoundingMode.HALF_UP && value.signum() < 0 ? RoundingMode.HALF_DOWN : mode);
+  }
+
+  /** To the places of a quotient, rounded down. A negative number's root is NaN. */
+  private static Numeric root(Context context, Numeric number) {
+    Mask negative = number.amounts().compare(Relation.LESS, Amounts.ZERO);
+    Amounts root =
+        number
+            .amounts()
+            .where(negative.not())
+            .map(
+                context,
+                "square root",
+                it ->
+                    new BigDecimal(
+                        it.movePointRight(2 * ROOT_PLACES).toBigInteger().sqrt(), ROOT_PLACES));
+    return new Numeric(root, number.nan().or(negative), Unit.NUMBER);
   }
 
   static Value range(Value from, Value to) {

@@ -42,21 +42,26 @@ final class OwnOrder {
   }
 
   private static boolean isOnItsRow(Value item) {
-    return item instanceof Atom || (item instanceof Nodes nodes && nodes.route().moves().isEmpty());
+    return item instanceof Atom || Sequences.isOwnNode(item);
   }
 
-  /** The first or the last item of a node's sorted sequence. */
+  /** The items of a node's sorted sequence in a range of positions. */
   static Value select(Context context, Arranged sorted, PositionRange range) {
     Each each = (Each) sorted.items();
     Context all = context.enter(each.over());
-    if (range.high() != 1 || !Sequences.isAtMostOne(each.body())) {
-      throw Refusal.unsupported(
-          "a node's own sorted sequence takes [1] and [last()]. For more, sort the whole document"
-              + " and then use 'group by', after which $p[position() <= 3] is accepted");
+    if (!Sequences.isAtMostOne(each.body())) {
+      return select(context, onChildren(all, sorted), range);
     }
     Mask giving = Sequences.exists(all, each.body());
     Route among = each.over().route().keep(giving);
-    Route plain = among.hasPicks() ? Walks.whole(among) : among;
+    if (range.high() != 1) {
+      Nodes kept = Leaders.among(context, each.over().along(among), sorted.keys(), range);
+      if (kept == null) {
+        throw refusePosition();
+      }
+      return sorted.with(new Each(kept, each.body()));
+    }
+    Route plain = Walks.unpicked(among);
     if (plain == null) {
       throw Refusal.ambiguousPath();
     }
@@ -69,5 +74,26 @@ final class OwnOrder {
     return each.body() instanceof Nodes nodes
         ? nodes.via(first.route())
         : new Each(first, each.body());
+  }
+
+  /** The same sequence, going through the children that its nodes give instead. */
+  private static Arranged onChildren(Context rows, Arranged sorted) {
+    Each each = (Each) sorted.items();
+    Value body = each.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : each.body();
+    if (!(body instanceof Each(Nodes children, Value item)) || !children.route().isDownByLevels()) {
+      throw refusePosition();
+    }
+    List<SortKey> keys = SortKey.adopted(rows.enter(children), sorted.keys(), rows.focus());
+    return new Arranged(
+        new Each(children.via(each.over().route()), item),
+        Arranged.Kind.SORTED,
+        SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
+  }
+
+  private static Refusal refusePosition() {
+    return Refusal.unsupported(
+        "a node's own sorted sequence takes [1] and [last()], if each node gives one item or its children. Along"
+            + " child steps, and below nodes of which none is inside another, it takes positions up to "
+            + Leaders.MAX_POSITION);
   }
 }

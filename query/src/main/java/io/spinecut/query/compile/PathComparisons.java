@@ -135,7 +135,8 @@ final class PathComparisons {
       throw Refusal.join(
           "this compares every node of one path with every node of another, for each node, which is"
               + " a join and can take quadratic time. Let one side be a single value or a field, as in"
-              + " @id = ancestor::a/@id, or a path from the root");
+              + " @id = ancestor::a/@id, or a path from the root. Or bring equal values together with"
+              + " 'group by'");
     }
     ItemSets first = values(left);
     ItemSets second = values(right);
@@ -162,14 +163,9 @@ final class PathComparisons {
         || (atoms instanceof Each(Nodes over, Atom _) && over.route().isDownByLevels());
   }
 
-  /**
-   * Whether it reads children of one node, as a record's field does, and so is apt to be single.
-   */
   private static boolean isField(Value atoms) {
     return Sequences.isAtMostOne(atoms)
         || atoms instanceof Members
-        || (atoms instanceof Each(Nodes over, Atom _)
-            && over.route().moves().stream()
-                .allMatch(link -> Route.isFunctional(link) || link.is(Reach.CHILD)));
+        || (atoms instanceof Each(Nodes over, Atom _) && over.route().isField());
   }
 }

@@ -101,16 +101,17 @@ final class Paths {
   private Value slash(Context context, Value left, Right right) {
     if (left instanceof Members members) {
       Value body = members.body();
+      Context rows = members.enter(context);
       Value each =
           slash(
-              members.enter(context),
+              rows,
               body,
               (inner, self) -> right.at(inner.withItem(self, Sequences.UNKNOWN_PLACE), self));
       if (!Sequences.isNodes(each)) {
         return members.with(each);
       }
       boolean overlapping =
-          members.overlapping() || !(members.single() || (isOwn(body) && isOwn(each)));
+          members.overlapping() || !(members.single() || (isOwn(rows, body) && isOwn(rows, each)));
       return new Members(
           members.grouping(),
           each,
@@ -133,7 +134,7 @@ final class Paths {
   }
 
   /** A path drops duplicates, which a group's sum can do only if no two members share a node. */
-  private static boolean isOwn(Value nodes) {
-    return nodes instanceof Nodes(Route route, _) && route.isDownByLevels();
+  private static boolean isOwn(Context members, Value nodes) {
+    return nodes instanceof Nodes(Route route, _) && members.focus().leadsBack(route);
   }
 }

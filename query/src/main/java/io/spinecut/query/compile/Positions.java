@@ -23,9 +23,18 @@ final class Positions {
   private Positions() {}
 
   /** Each target's position from one end, or null if that depends on more than the target. */
-  static @Nullable Amounts position(Route route, boolean fromLast) {
+  private static @Nullable Amounts position(Route route, boolean fromLast) {
     Amounts others = others(route, fromLast, Gathers.SUM, Mask::indicator);
     return others == null ? null : others.orZero().plus(Amounts.ONE);
+  }
+
+  /** How many items the targets before each one give between them, or those after it. */
+  static Amounts itemsBefore(Route route, Amounts items, boolean fromLast) {
+    Amounts others = others(route, fromLast, Gathers.SUM, items::where);
+    if (others == null) {
+      throw Refusal.position();
+    }
+    return others.orZero();
   }
 
   /** Whether a target's position depends on more than the target. */
@@ -97,7 +106,7 @@ final class Positions {
    * The first target is a pick, the rest are a set operation, and the second is a pick among those.
    */
   private static @Nullable Route onAnyRoute(Route route, PositionRange range, boolean fromLast) {
-    Route among = route.hasPicks() ? Walks.whole(route) : route;
+    Route among = Walks.unpicked(route);
     if (among == null || range.low() > 2 || (range.high() > 2 && range.isBounded())) {
       return null;
     }

@@ -73,23 +73,8 @@ final class Predicates {
 
   /** The position of each of a route's targets, from the first or the last. */
   static Function<Boolean, Amounts> place(Route route, boolean reverse) {
-    return fromLast -> {
-      Amounts position = Positions.position(route, fromLast ^ reverse);
-      if (position == null) {
-        throw refusePosition();
-      }
-      return position;
-    };
-  }
-
-  private static Refusal refusePosition() {
-    return Refusal.join(
-        "a position here depends on where the path starts, so it can't be had for all nodes at"
-            + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
-            + " any position. Other steps take [last()] and constants up to "
-            + Positions.MAX_HOPS
-            + ", as in ancestor::a[2] or [position() < 4], and a path in brackets takes the first"
-            + " two and the last two");
+    return fromLast ->
+        Positions.itemsBefore(route, Amounts.ONE, fromLast ^ reverse).plus(Amounts.ONE);
   }
 
   /** The items in a range of positions. */
@@ -100,10 +85,18 @@ final class Predicates {
     return switch (value) {
       case Nodes nodes -> {
         Route route = Positions.select(nodes.route(), range, range.fromEnd() ^ reverse);
-        if (route == null) {
-          throw refusePosition();
+        Nodes kept =
+            route != null
+                ? nodes.along(route)
+                : Leaders.among(
+                    context,
+                    nodes,
+                    List.of(SortKey.DOCUMENT_ORDER),
+                    reverse ? range.mirrored() : range);
+        if (kept == null) {
+          throw Refusal.position();
         }
-        yield nodes.along(route);
+        yield kept;
       }
       case Each(Nodes over, Value body) when Sequences.isAtMostOne(body) || range.high() == 1 -> {
         Nodes giving = over.along(over.route().keep(Sequences.exists(context.enter(over), body)));
@@ -136,8 +129,8 @@ final class Predicates {
       case Members members -> GroupMembers.select(context, members, range);
       case Arranged sorted when sorted.kind() == Arranged.Kind.SORTED ->
           OwnOrder.select(context, sorted, range);
-      case Arranged arranged ->
-          Tables.reverse(select(context, arranged.unordered(true), range.mirrored(), false));
+      case Arranged reversed when reversed.kind() == Arranged.Kind.REVERSED ->
+          Tables.reverse(select(context, reversed.items(), range.mirrored(), false));
       default ->
           Sequences.map(
               context,

@@ -29,6 +29,17 @@ final class Refusal extends RuntimeException {
             + " node, as in ancestor::a[1]/b//c. min, max and exists take any path");
   }
 
+  /** A position would take an automaton past the cap, or depends on the start in any way. */
+  static Refusal position() {
+    return join(
+        "a position here depends on where the path starts, so it can't be had for all nodes at"
+            + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
+            + " any position. Other steps take [last()] and constants up to "
+            + Positions.MAX_HOPS
+            + ", as in ancestor::a[2] or [position() < 4], and a path in brackets takes the first"
+            + " two and the last two");
+  }
+
   static Refusal unsupported(String message) {
     return new Refusal("UNSUPPORTED", message);
   }

@@ -36,6 +36,9 @@ final class Results {
   }
 
   private static List<Field> cells(Flat flat) {
+    if (flat.reference() != null) {
+      return List.of(flat.reference());
+    }
     if (flat.item() instanceof Value.Nodes self && self.attribute() != null) {
       flat.rows().compilation().requireExpandedView();
     }

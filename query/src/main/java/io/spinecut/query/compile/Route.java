@@ -145,7 +145,7 @@ record Route(List<Link> links) {
 
   static boolean isFunctional(Link link) {
     return switch (link) {
-      case Keep _, Pick _, Link.Best _ -> true;
+      case Keep _, Pick _, Link.Best _, Link.Owner _ -> true;
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
       case Link.Walk walk -> walk.single();
@@ -156,6 +156,13 @@ record Route(List<Link> links) {
   /** Whether it only goes to children, so that each target has one start, a fixed way above it. */
   boolean isDownByLevels() {
     return moves().stream().allMatch(link -> link.is(Reach.CHILD));
+  }
+
+  /**
+   * Whether it reads children of one node, as a record's field does, and so is apt to be single.
+   */
+  boolean isField() {
+    return moves().stream().allMatch(link -> isFunctional(link) || link.is(Reach.CHILD));
   }
 
   boolean hasPicks() {
@@ -199,7 +206,7 @@ record Route(List<Link> links) {
                 fork.branches().stream()
                     .map(branch -> branch.labelsFrom(before))
                     .reduce(Labels.NONE, Labels::or);
-            case Move _, Descend _, Link.Walk _, Link.Best _ -> Labels.ROWS;
+            case Move _, Descend _, Link.Walk _, Link.Best _, Link.Owner _ -> Labels.ROWS;
           };
     }
     return labels;
@@ -250,7 +257,7 @@ record Route(List<Link> links) {
   }
 
   /** Gives each target the total over the starts that reach it. It has no picks. */
-  private <T> T spread(Gather<T> gather, T values) {
+  <T> T spread(Gather<T> gather, T values) {
     T spread = values;
     for (Link link : links) {
       spread = spread(link, gather, spread);
@@ -269,6 +276,7 @@ record Route(List<Link> links) {
               .reduce(gather::join)
               .orElseThrow();
       case Link.Walk walk -> gather.carried(walk.reversed(), values);
+      case Link.Owner owner -> gather.carried(owner.rows(), values);
       case Pick _, Link.Best _, Descend _ ->
           throw new IllegalStateException("can't spread over " + link);
     };
@@ -294,6 +302,7 @@ record Route(List<Link> links) {
       case Pick pick -> gather.picked(pick, values);
       case Link.Walk walk -> gather.carried(walk, values);
       case Link.Best best -> gather.carried(best, values);
+      case Link.Owner owner -> gather.carried(owner, values);
       case Descend(Mask barriers, boolean orSelf) ->
           orSelf
               ? gather.join(values, gather.descend(barriers, gather.keep(barriers.not(), values)))

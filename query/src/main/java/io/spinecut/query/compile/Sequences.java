@@ -9,6 +9,7 @@ import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Parted;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
 import io.spinecut.query.kernel.Relation;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What can be done with any sequence: map it, total it, or take its only item. */
 final class Sequences {
@@ -50,15 +53,27 @@ final class Sequences {
         var place = alone ? Predicates.place(nodes.route(), false) : UNKNOWN_PLACE;
         yield new Each(nodes, mapper.map(context.enter(nodes), nodes.each(), place));
       }
-      case Each(Nodes over, Value body) when alone && isAtMostOne(body) -> {
+      case Each(Nodes over, Value body) -> {
         Context rows = context.enter(over);
-        Function<Boolean, Amounts> place =
-            fromLast ->
-                Predicates.place(over.route().keep(exists(rows, body)), false).apply(fromLast);
-        yield new Each(over, mapAt(rows, body, mapper, place));
+        yield new Each(
+            over,
+            mapAfter(
+                rows,
+                body,
+                mapper,
+                alone,
+                fromLast -> Positions.itemsBefore(over.route(), count(rows, body), fromLast)));
       }
-      case Each(Nodes over, Value body) ->
-          new Each(over, map(context.enter(over), body, mapper, false));
+      case Parted parted -> {
+        Context rows = parted.enter(context);
+        yield parted.with(
+            mapAfter(
+                rows,
+                parted.body(),
+                mapper,
+                alone,
+                fromLast -> parted.rows().sumOfOthers(count(rows, parted.body()), fromLast)));
+      }
       case Atom atom -> mapOne(context, atom, atom.present(), mapper, first);
       case Row row -> mapOne(context, row, row.present(), mapper, first);
       case Items items -> mapItems(context, items, mapper, alone);
@@ -67,10 +82,12 @@ final class Sequences {
         yield new Table(
             table.rows(),
             table.order(),
-            alone && isAtMostOne(table.body())
-                ? mapAt(
-                    rows, table.body(), mapper, fromLast -> Tables.place(context, table, fromLast))
-                : map(rows, table.body(), mapper, false));
+            mapAfter(
+                rows,
+                table.body(),
+                mapper,
+                alone && isAtMostOne(table.body()),
+                fromLast -> Tables.place(context, table, fromLast).minus(Amounts.ONE)));
       }
       case Members members ->
           members.with(map(members.enter(context), members.body(), mapper, false));
@@ -81,21 +98,26 @@ final class Sequences {
                 Tables.reverse(mapper.map(inner, item, fromLast -> place.apply(!fromLast)));
         yield reversed.with(map(context, reversed.items(), mirrored, alone));
       }
-      case Arranged arranged ->
-          arranged.with(map(context, arranged.unordered(true), mapper, false));
-      case Words _ -> throw Words.refuse();
+      case Arranged distinct when distinct.kind() == Arranged.Kind.DISTINCT ->
+          map(context, Tables.eachDistinct(context, distinct.items()), mapper, alone);
+      case Arranged sorted -> sorted.with(map(context, sorted.items(), mapper, false));
+      case Words words -> map(context, words.onRows(context), mapper, alone);
     };
   }
 
-  /** Maps at most one item, whose place is that of the row in hand. */
-  private static Value mapAt(
-      Context rows, Value item, Mapper mapper, Function<Boolean, Amounts> place) {
-    return map(
-        rows,
-        item,
-        (inner, one, _) ->
-            mapper.map(inner, one, fromLast -> inner.adopt(place.apply(fromLast), rows)),
-        false);
+  /** Maps a run of a longer sequence, given how many items come before it or after it. */
+  private static Value mapAfter(
+      Context rows, Value run, Mapper mapper, boolean alone, Function<Boolean, Amounts> others) {
+    boolean single = isAtMostOne(run);
+    Mapper shifted =
+        (inner, item, place) ->
+            mapper.map(
+                inner,
+                item,
+                fromLast ->
+                    (single ? Amounts.ONE : place.apply(fromLast))
+                        .plus(inner.adopt(others.apply(fromLast), rows)));
+    return map(rows, run, alone ? shifted : mapper, alone);
   }
 
   private static Value mapOne(
@@ -109,16 +131,15 @@ final class Sequences {
     for (int i = 0; i < items.size(); i++) {
       Items before = new Items(items.subList(0, i), false);
       Items after = new Items(items.subList(i + 1, items.size()), false);
-      Mapper offset =
-          (inner, item, place) ->
-              mapper.map(
-                  inner,
-                  item,
-                  fromLast ->
-                      place
-                          .apply(fromLast)
-                          .plus(inner.adopt(count(context, fromLast ? after : before), context)));
-      results.add(map(context, items.get(i), all.exclusive() ? mapper : offset, alone));
+      results.add(
+          all.exclusive()
+              ? map(context, items.get(i), mapper, alone)
+              : mapAfter(
+                  context,
+                  items.get(i),
+                  mapper,
+                  alone,
+                  fromLast -> count(context, fromLast ? after : before)));
     }
     return new Items(List.copyOf(results), all.exclusive());
   }
@@ -188,14 +209,19 @@ final class Sequences {
               .orElse(gather.nothing());
       case Table(Context rows, _, Value body) ->
           gather.whole(gather.keep(rows.wanted(), total(context.enter(rows), body, gather, share)));
-      case Words _ -> throw Words.refuse();
-      case Arranged arranged -> total(context, arranged.unordered(gather.counts()), gather, share);
+      case Words words -> total(context, words.onRows(context), gather, share);
+      case Parted parted ->
+          parted.total(gather, total(parted.enter(context), parted.body(), gather, share));
+      case Arranged arranged ->
+          total(
+              context,
+              gather.counts() && arranged.kind() == Arranged.Kind.DISTINCT
+                  ? Tables.eachDistinct(context, arranged.items())
+                  : arranged.items(),
+              gather,
+              share);
       case Members members when members.overlapping() && gather.counts() ->
-          throw new Refusal(
-              "AMBIGUOUS_PATH",
-              "two members of a group could share the nodes of this path, and add them twice. If"
-                  + " each member is to count them, bind the value before 'group by', as in"
-                  + " let $n := count($p//a), and take sum($n). min, max and exists take any path");
+          total(context, GroupMembers.withoutOverlap(context, members), gather, share);
       case Members members ->
           gather.keep(
               members.groups(),
@@ -247,6 +273,7 @@ final class Sequences {
       case Nodes _ -> true;
       case Each each -> isNodes(each.body());
       case Table table -> isNodes(table.body());
+      case Parted parted -> isNodes(parted.body());
       case Members members -> isNodes(members.body());
       case Arranged arranged -> isNodes(arranged.items());
       case Items items -> items.items().stream().allMatch(Sequences::isNodes);
@@ -260,6 +287,7 @@ final class Sequences {
       case Atom _, Words _ -> true;
       case Each each -> isAtoms(each.body());
       case Table table -> isAtoms(table.body());
+      case Parted parted -> isAtoms(parted.body());
       case Members members -> isAtoms(members.body());
       case Arranged arranged -> isAtoms(arranged.items());
       case Items items -> items.items().stream().allMatch(Sequences::isAtoms);
@@ -274,6 +302,7 @@ final class Sequences {
       case Words words -> words.source();
       case Each each -> sample(each.body());
       case Table table -> sample(table.body());
+      case Parted parted -> sample(parted.body());
       case Members members -> sample(members.body());
       case Arranged arranged -> sample(arranged.items());
       case Items items ->
@@ -364,8 +393,11 @@ final class Sequences {
       case Table _, Members _ ->
           throw Refusal.unsupported(
               "a group's nodes can be counted, or followed along child and attribute steps");
+      case Parted parted when isNodes(parted) ->
+          throw Refusal.unsupported(
+              "a path can't go on from nodes that words lead to: test the words in a predicate");
       case Atom atom -> throw Refusal.type("expected nodes but found " + atom.type());
-      case Words _ -> throw Refusal.type("expected nodes but found strings");
+      case Words _, Parted _ -> throw Refusal.type("expected nodes but found values");
       case Row _ -> throw Refusal.type("expected nodes but found an array");
     };
   }
@@ -424,7 +456,7 @@ final class Sequences {
       case Items(List<Value> items, boolean exclusive) ->
           (exclusive || items.size() <= 1) && items.stream().allMatch(Sequences::isAtMostOne);
       case Members members -> members.single() && isAtMostOne(members.body());
-      case Table _, Arranged _, Words _ -> false;
+      case Table _, Arranged _, Parted _, Words _ -> false;
     };
   }
 
@@ -440,6 +472,41 @@ final class Sequences {
     Value atoms = atomize(context, value);
     requireAtMostOne(context, atoms);
     return anyOne(context, atoms);
+  }
+
+  /** As {@link #single}, where the item may be of several types: one atom for each. */
+  static List<Atom> singleOfEachType(Context context, Value value) {
+    Value atoms = atomize(context, value);
+    requireAtMostOne(context, atoms);
+    List<Class<?>> types =
+        Stream.<Class<?>>of(Textual.class, Truth.class, Numeric.class)
+            .filter(type -> ofType(atoms, type) != null)
+            .toList();
+    return types.size() < 2
+        ? List.of(anyOne(context, atoms))
+        : types.stream()
+            .map(type -> anyOne(context, Objects.requireNonNull(ofType(atoms, type))))
+            .toList();
+  }
+
+  /** The items that are of a type, or null if none can be. */
+  private static @Nullable Value ofType(Value atoms, Class<?> type) {
+    return switch (atoms) {
+      case Each(Nodes over, Value body) ->
+          ofType(body, type) instanceof Value kept ? new Each(over, kept) : null;
+      case Items(List<Value> items, boolean exclusive) -> {
+        List<Value> kept =
+            items.stream().map(item -> ofType(item, type)).filter(Objects::nonNull).toList();
+        yield kept.isEmpty() ? null : new Items(kept, exclusive);
+      }
+      case Remote remote -> ofType(remote.there(), type) == null ? null : remote;
+      default -> type.isInstance(sample(atoms)) ? atoms : null;
+    };
+  }
+
+  /** Whether it is at most the node of the row in hand. */
+  static boolean isOwnNode(Value value) {
+    return value instanceof Nodes nodes && nodes.route().moves().isEmpty();
   }
 
   /** The item of an atomized sequence, on the rows where it has at most one. */
@@ -465,6 +532,7 @@ final class Sequences {
               .orElse(Atoms.ABSENT);
       case Table(Context rows, _, Value body) ->
           Tables.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
+      case Parted _ -> ItemSets.extreme(context, atoms, false);
       case Arranged arranged -> anyOne(context, arranged.items());
       case Members(Groups groups, Value body, Mask kept, _, _, _, _) ->
           switch (anyOne(context.where(kept).enter(groups.members()), body).here()) {

@@ -9,8 +9,10 @@ import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Parted;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
+import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Listing;
 import io.spinecut.query.operator.Ordering;
 import io.spinecut.query.operator.Rankings;
@@ -19,11 +21,24 @@ import io.spinecut.query.plan.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Document-wide sequences as sinks see them: one item on each of some rows. */
 final class Tables {
-  /** An item on each live row of a context, in the order of the keys and then of the rows. */
-  record Flat(Context rows, List<SortKey> order, Value item) {
+  /**
+   * An item on each live row of a context, in the order of the keys and then of the rows. A node of
+   * another row has a reference to show.
+   */
+  record Flat(Context rows, List<SortKey> order, Value item, @Nullable Field reference) {
+    /** Parts have no place in the document, so their order is always spelled out. */
+    Flat {
+      order = rows.focus().parts() == null ? order : SortKey.then(order, rows.naturalOrder());
+    }
+
+    Flat(Context rows, List<SortKey> order, Value item) {
+      this(rows, order, item, null);
+    }
+
     Output.Part part(List<Field> fields) {
       return new Output.Part(rows.wanted().operator(), fields, Fields.order(rows, order));
     }
@@ -60,7 +75,9 @@ final class Tables {
                   : new SortKey(Atoms.ABSENT, direction.descending(), direction.emptyGreatest()));
         }
       }
-      parts.add(new Flat(flat.rows, keys, flat.item).part(fields.apply(flat)));
+      parts.add(
+          new Output.Part(
+              flat.rows.wanted().operator(), fields.apply(flat), Fields.order(flat.rows, keys)));
     }
     return List.copyOf(parts);
   }
@@ -121,7 +138,8 @@ final class Tables {
       case Items items ->
           items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
       case Arranged arranged -> distinctRows(context, arranged.items());
-      case Words _ -> throw Words.refuse();
+      case Words words -> distinctRows(context, words.onRows(context));
+      case Parted parted -> distinctRows(parted.enter(context), parted.body());
       case Members _ -> throw Refusal.unsupported("aggregate a group's items first");
       case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
     };
@@ -134,9 +152,31 @@ final class Tables {
       return Sequences.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
     }
     Context detached = context.detach();
-    Flat part = only(context, distinctRows(detached, atoms), "distinct-values");
+    List<Flat> parts = distinctRows(detached, atoms);
+    Flat merged =
+        parts.size() > 1
+            ? Lists.ofValues(detached, parts, Sequences.oneType(context, atoms))
+            : null;
+    Flat part = merged != null ? merged : only(context, parts, "distinct-values");
     Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
     return new Table(detached.enter(groups), List.of(), groups.key(0));
+  }
+
+  /** The distinct values of each row's own sequence, on rows of their own. */
+  static Value eachDistinct(Context context, Value atoms) {
+    if (!(atoms instanceof Words
+        || (atoms instanceof Each each && context.focus().leadsBack(each.over().route())))) {
+      throw Refusal.unsupported(
+          "the distinct values of a group, or of a path that several nodes share, can be counted,"
+              + " compared and joined. To go through them, add them to the keys of a 'group by'");
+    }
+    PartRows rows = distinctSets(context, atoms).parts(context);
+    return new Parted(rows, Mask.ALL, rows.value(Sequences.oneType(context, atoms)));
+  }
+
+  private static ItemSets distinctSets(Context context, Value atoms) {
+    return ItemSets.of(context, ItemSets.DISTINCT, atoms)
+        .checked(context, "distinct-values", "go through the nodes and use 'group by'");
   }
 
   /** How many distinct values each row's own sequence has. */
@@ -144,11 +184,7 @@ final class Tables {
     var _ = Sequences.oneType(context, atoms);
     Amounts ofGroups =
         atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
-    return ofGroups != null
-        ? ofGroups
-        : ItemSets.of(context, ItemSets.DISTINCT, atoms)
-            .checked(context, "distinct-values", "go through the nodes and use 'group by'")
-            .size();
+    return ofGroups != null ? ofGroups : distinctSets(context, atoms).size();
   }
 
   /** The least or greatest of some strings or Booleans. */
@@ -161,6 +197,10 @@ final class Tables {
 
   /** The position of each row of a table whose rows give at most one item. */
   static Amounts place(Context context, Table table, boolean fromLast) {
+    if (table.rows().focus().parts() != null) {
+      throw Refusal.unsupported(
+          "this sequence takes only constant positions, such as [position() <= 10]");
+    }
     Context rows = context.detach().enter(table.rows());
     Flat flat =
         new Flat(
@@ -207,14 +247,32 @@ final class Tables {
           "a sorted sequence takes positions up to " + Listing.MAX_ROWS + " from either end");
     }
     Flat flat = onePart(context, table, "a position");
-    List<SortKey> order = range.fromEnd() ? reversed(flat.rows(), flat.order()) : flat.order();
-    Output.Part part = new Flat(flat.rows(), order, flat.item()).part(List.of());
-    Mask upTo = unbounded ? Mask.ALL : Mask.of(Rankings.leading(part, range.high()));
-    Mask before = range.low() == 1 ? Mask.NONE : Mask.of(Rankings.leading(part, range.low() - 1));
-    Context rows = flat.rows().where(upTo.and(before.not()));
+    Context rows =
+        flat.rows()
+            .where(
+                flat.rows().focus().parts() == null
+                    ? inRange(flat, range)
+                    : partsInRange(flat, range));
     if (range.isSingle() && flat.item() instanceof Atom atom) {
       return extreme(rows, atom, true);
     }
     return new Table(rows, flat.order(), flat.item());
+  }
+
+  private static Mask inRange(Flat flat, PositionRange range) {
+    List<SortKey> order = range.fromEnd() ? reversed(flat.rows(), flat.order()) : flat.order();
+    Output.Part part = new Flat(flat.rows(), order, flat.item()).part(List.of());
+    Mask upTo = range.isBounded() ? Mask.of(Rankings.leading(part, range.high())) : Mask.ALL;
+    Mask before = range.low() == 1 ? Mask.NONE : Mask.of(Rankings.leading(part, range.low() - 1));
+    return upTo.and(before.not());
+  }
+
+  /** Parts have no position in the document, and are known again by their keys. */
+  private static Mask partsInRange(Flat flat, PositionRange range) {
+    return Leaders.inRange(
+        flat.rows(),
+        flat.order(),
+        range,
+        own -> new ItemSets(own.union(), Carrying.whole(own.union(), own.cells())));
   }
 }

@@ -51,7 +51,9 @@ final class Terms {
     Context context = site.context();
     Atom atom =
         Atoms.apply(
-            context, Sequences.single(context, cycle.translate(site, expr)), Terms::checked);
+            context,
+            Sequences.single(context, Sequences.convertible(context, cycle.translate(site, expr))),
+            Terms::checked);
     return new Term.Known(((Atom.Numeric) atom.here()).amounts());
   }
 

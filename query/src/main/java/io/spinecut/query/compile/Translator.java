@@ -10,10 +10,17 @@ import io.spinecut.query.syntax.FunctionDeclaration;
 import io.spinecut.query.syntax.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Gives each kind of expression its {@link Value}. */
 final class Translator {
   private static final int MAX_PARTS = 2_000;
+
+  /**
+   * The functions that only ask whether there are nodes, and whether each holds if there are none.
+   */
+  private static final Map<String, Boolean> EMPTINESS =
+      Map.of("exists", false, "boolean", false, "empty", true, "not", true);
 
   private final Program program;
   private final CallGraph calls;
@@ -45,6 +52,7 @@ final class Translator {
           case Value.Each each -> List.of(each.body());
           case Value.Table table -> List.of(table.body());
           case Value.Members members -> List.of(members.body());
+          case Value.Parted parted -> List.of(parted.body());
           case Value.Arranged arranged -> List.of(arranged.items());
           case Atom _, Value.Nodes _, Words _ -> List.of();
         };
@@ -59,7 +67,12 @@ final class Translator {
   Mask test(Context context, Expr expr) {
     return context
         .compilation()
-        .at(expr.position(), () -> Predicates.truth(context, dispatch(context, expr)));
+        .at(
+            expr.position(),
+            () ->
+                new Witnesses(this, context).of(expr) instanceof Mask found
+                    ? found
+                    : Predicates.truth(context, dispatch(context, expr)));
   }
 
   private Value dispatch(Context context, Expr expr) {
@@ -125,7 +138,7 @@ final class Translator {
     return Sequences.nodes(context, translate(context, expr));
   }
 
-  private static Relation relation(Expr.Relation relation) {
+  static Relation relation(Expr.Relation relation) {
     return Relation.valueOf(relation.name());
   }
 
@@ -146,10 +159,14 @@ final class Translator {
   }
 
   private Value quantify(Context context, Expr.Quantified quantified) {
+    Value source = translate(context, quantified.source());
+    if (new Witnesses(this, context).of(quantified, source) instanceof Mask found) {
+      return Truth.of(found);
+    }
     Value witnesses =
         Sequences.bind(
             context,
-            translate(context, quantified.source()),
+            source,
             (inner, item, _) -> {
               Mask holds = test(inner.with(quantified.variable(), item), quantified.condition());
               return Truth.of(Mask.ALL).where(quantified.every() ? holds.not() : holds);
@@ -159,9 +176,17 @@ final class Translator {
   }
 
   private Value call(Context context, Expr.Call call) {
+    if (context.groupOf(call) instanceof Context groups) {
+      return context.adopt(call(groups, call), groups.focus());
+    }
     FunctionDeclaration function =
         program.function(call.name(), call.arguments().size()).orElse(null);
     if (function == null) {
+      if (call.arguments().size() == 1
+          && EMPTINESS.get(call.name()) instanceof Boolean wantsNone
+          && new Witnesses(this, context).of(call.arguments().getFirst()) instanceof Mask found) {
+        return Truth.of(wantsNone ? found.not() : found);
+      }
       Library.Body body = Library.find(program, call.name(), call.arguments().size());
       return body.call(context, translateAll(context, call.arguments()));
     }

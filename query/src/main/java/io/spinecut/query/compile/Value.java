@@ -13,6 +13,7 @@ sealed interface Value
         Value.Table,
         Value.Members,
         Value.Arranged,
+        Value.Parted,
         Words {
 
   /** The same on the rows of the mask, and empty elsewhere. */
@@ -186,6 +187,38 @@ sealed interface Value
     }
   }
 
+  /** For each of some owners, what the body is on the rows of its parts. */
+  record Parted(PartRows rows, Mask owners, Value body) implements Value {
+    Parted with(Value other) {
+      return new Parted(rows, owners, other);
+    }
+
+    /** The context of the parts, given that of their owners. */
+    Context enter(Context context) {
+      return context.where(owners).enter(rows);
+    }
+
+    /** Gives each owner the total of a column on the rows of its parts. */
+    <T> T total(Gather<T> gather, T values) {
+      return gather.keep(owners, gather.carried(rows, values));
+    }
+
+    @Override
+    public Value where(Mask mask) {
+      return new Parted(rows, owners.and(mask), body);
+    }
+
+    @Override
+    public boolean isConstant() {
+      return false;
+    }
+
+    @Override
+    public Value via(Route route) {
+      return new Each(new Nodes(route, null), this);
+    }
+  }
+
   /** A sequence in another order. Only one that is sorted has keys. */
   record Arranged(Value items, Kind kind, List<SortKey> keys) implements Value {
     enum Kind {
@@ -202,20 +235,6 @@ sealed interface Value
 
     Arranged with(Value other) {
       return new Arranged(other, kind, keys);
-    }
-
-    /** The items, for what neither their order nor their number matters to. */
-    Value unordered(boolean counting) {
-      if (counting && kind == Kind.DISTINCT) {
-        throw refuseDistinct();
-      }
-      return items;
-    }
-
-    static Refusal refuseDistinct() {
-      return Refusal.unsupported(
-          "the distinct values of each node or group can be counted, compared and joined. To go"
-              + " through them, add them to the keys of a 'group by'");
     }
 
     @Override

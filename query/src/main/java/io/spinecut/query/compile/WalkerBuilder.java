@@ -55,7 +55,7 @@ final class WalkerBuilder {
   static boolean follows(Link link) {
     return switch (link) {
       case Keep _, Move _, Jump _ -> true;
-      case Descend _, Link.Best _ -> false;
+      case Descend _, Link.Best _, Link.Owner _ -> false;
       case Link.Walk walk -> !(walk.course() instanceof Course.Combined);
       case Fork fork ->
           fork.branches().stream()
@@ -116,7 +116,8 @@ final class WalkerBuilder {
       case Fork fork -> either(fork.branches().stream().map(this::leg).toArray(Leg[]::new));
       case Link.Walk walk -> leg(walk.course());
       case Pick pick -> pick(pick);
-      case Descend _, Link.Best _ -> throw new IllegalStateException("can't follow " + link);
+      case Descend _, Link.Best _, Link.Owner _ ->
+          throw new IllegalStateException("can't follow " + link);
     };
   }
 

@@ -20,9 +20,9 @@ final class Walks {
     return walk == null ? null : route.upTo(start).then(walk);
   }
 
-  /** The route as one walk, or null. */
-  static @Nullable Route whole(Route route) {
-    return of(course(route), route.isFunctional());
+  /** The same route without picks, or null. */
+  static @Nullable Route unpicked(Route route) {
+    return route.hasPicks() ? of(course(route), route.isFunctional()) : route;
   }
 
   /** A set operation of two routes from the same row, or null. */

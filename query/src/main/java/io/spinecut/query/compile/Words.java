@@ -1,11 +1,14 @@
 package io.spinecut.query.compile;
 
 import com.google.re2j.Pattern;
+import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.operator.Datum;
+import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Operator;
@@ -13,12 +16,13 @@ import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * What {@code tokenize} gives: the parts of each row's string. They have no rows of their own, so
- * they can be counted, compared and taken by position, but not visited one by one.
+ * What {@code tokenize} gives: the parts of each row's string. They get no rows just to be counted,
+ * compared or taken by position.
  */
 record Words(Textual source, Regex separator) implements Value {
   private static final Pattern SPACE = Pattern.compile(" ");
@@ -33,10 +37,27 @@ record Words(Textual source, Regex separator) implements Value {
             Textual.of(texts.getFirst()), Regexes.separator(texts.subList(1, texts.size())));
   }
 
-  static Refusal refuse() {
-    return Refusal.unsupported(
-        "the parts that tokenize gives can't be listed or grouped one by one. Count them, compare"
-            + " them, as in tokenize(.) = 'word', or take one, as in tokenize(., '/')[2]");
+  /** The same parts on rows of their own, for what has to go through them. */
+  Value onRows(Context context) {
+    if (!context.isInDocument() && isConstant()) {
+      Nodes root = new Nodes(Route.ROOT, null);
+      return new Each(root, onRows(context.enter(root)));
+    }
+    var text = Atoms.text(source).whole(context);
+    PartRows rows =
+        PartRows.of(
+            context, PartColumns.listOf(name("all"), context.wanted().operator(), text, this::all));
+    return new Parted(rows, Mask.ALL, rows.value(source));
+  }
+
+  private List<Datum> all(Slice text) {
+    List<Datum> all = new ArrayList<>();
+    var _ =
+        findPart(
+            text,
+            new Slice(),
+            (_, part) -> !all.add(new Datum.Plain(Answer.Type.STRING, part.toString())));
+    return all;
   }
 
   @Override
@@ -89,8 +110,7 @@ record Words(Textual source, Regex separator) implements Value {
           .reduce(Mask.NONE, Mask::or);
     }
     if (!Sequences.isAtMostOne(others)) {
-      throw Refusal.unsupported(
-          "the parts that tokenize gives compare with one value or a list: take one with [1]");
+      return Comparisons.general(context, relation, onRows(context), others);
     }
     Atom other = Sequences.anyOne(context, others).here();
     Comparisons.requireSameType(source, other);

@@ -1,24 +1,16 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
-import io.spinecut.tree.Extent;
-import io.spinecut.tree.Tile;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's frame, whose rows are groups or the one row of a constant. */
-final class DriverFrame extends MemoFrame {
+final class DriverFrame extends TilelessFrame {
   private final @Nullable Object[] results;
 
   private DriverFrame(Graph graph, @Nullable Object[] results, int rows) {
-    super(graph, Guesses.none(graph), new Scratch());
+    super(graph, rows);
     this.results = results;
-    reset(rows);
   }
 
   /**
@@ -62,39 +54,5 @@ final class DriverFrame extends MemoFrame {
     }
     int grouping = graph.inputs(id).getFirst();
     return graph.sink(grouping).rowCount(result(grouping));
-  }
-
-  @Override
-  public long[] real() {
-    return scratch().all();
-  }
-
-  @Override
-  public Tile tile() {
-    throw noTile();
-  }
-
-  @Override
-  public Shape shape() {
-    throw noTile();
-  }
-
-  @Override
-  public Extent extent() {
-    throw noTile();
-  }
-
-  @Override
-  public Origin origin() {
-    throw noTile();
-  }
-
-  @Override
-  public <S> Boundary<S> boundary(Homomorphism<S, ?> homomorphism) {
-    throw noTile();
-  }
-
-  private static IllegalStateException noTile() {
-    return new IllegalStateException("an operator on the document's rows was used outside a sink");
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
@@ -104,7 +105,12 @@ final class Graph {
 
   /** Whether workers collect this sink, and not the driver. */
   boolean isDocumentSink(int id) {
-    return isSink(id) && operators.get(id).scope() == Operator.Scope.DOCUMENT;
+    return isSink(id) && operators.get(id).scope().isSpread();
+  }
+
+  /** Adds what a worker's frame has for a sink. */
+  Object collect(int id, Object partial, Frame frame) {
+    return sink(id).collect(partial, frame.rowsOf(sink(id)));
   }
 
   /** The engine only hands summaries and results back to the operator that made them. */

@@ -160,7 +160,7 @@ final class Guesses {
         } else if (at < scans.length) {
           outcomes[world][at][part] = graph.scan(id).summarize(frame);
         } else {
-          outcomes[world][at][part] = graph.sink(id).collect(graph.sink(id).start(), frame);
+          outcomes[world][at][part] = graph.collect(id, graph.sink(id).start(), frame);
         }
       }
     }

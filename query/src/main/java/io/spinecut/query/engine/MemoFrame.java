@@ -4,6 +4,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Parts;
 import io.spinecut.tree.Bits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,19 @@ abstract class MemoFrame implements Frame {
       columns[slot] = column;
     }
     return (C) column;
+  }
+
+  final <C> void remember(Operator<C> operator, C column) {
+    columns[slot(graph.id(operator))] = column;
+  }
+
+  @Override
+  public final Frame rowsOf(Operator<?> operator) {
+    return operator.scope() == Operator.Scope.PARTS ? partsOf(Parts.under(operator)) : this;
+  }
+
+  private <V> Frame partsOf(Parts<V> parts) {
+    return new PartFrame(graph, parts, get(parts));
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class Plan {
   private void listPage(List<Output.Part> run, boolean alone) {
     Output.Part part = run.getFirst();
     long end = page.offset() + Math.min(page.limit(), Long.MAX_VALUE - page.offset());
-    if (part.rows().scope() != Operator.Scope.DOCUMENT) {
+    if (!part.rows().scope().isSpread()) {
       list(run, Math.clamp(end, 0, Integer.MAX_VALUE));
     } else if (alone && part.order().isEmpty()) {
       Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);

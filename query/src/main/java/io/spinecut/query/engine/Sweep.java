@@ -123,7 +123,7 @@ public final class Sweep {
           summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
         }
         for (int at = 0; at < partials.length; at++) {
-          partials[at] = graph.sink(pass.collected()[at]).collect(partials[at], frame);
+          partials[at] = graph.collect(pass.collected()[at], partials[at], frame);
         }
         guesses.add(frame, outcomes, part);
       });

@@ -1,6 +1,8 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.Answer;
 import io.spinecut.query.Answer.Type;
+import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.plan.Field;
@@ -85,6 +87,13 @@ final class FieldReader {
       case Field.BooleanCase it -> {
         long[] mask = frame.among(rows, it.column());
         yield row -> new Datum.Plain(Type.BOOLEAN, Boolean.toString(Bits.get(mask, row)));
+      }
+      case Field.ReferenceCase it -> {
+        Cells<Answer.Node> nodes = frame.get(it.column());
+        yield row ->
+            nodes.get(row) instanceof Answer.Node node
+                ? new Datum.Reference(node)
+                : Datum.Plain.EMPTY;
       }
       case Field.NodeCase it -> new NodeReader(frame, frame.get(it.column()))::read;
     };

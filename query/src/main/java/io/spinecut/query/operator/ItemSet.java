@@ -168,6 +168,29 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
         });
   }
 
+  /** The rows whose one item is the first of those in their set that start with the same values. */
+  public static Operator<long[]> comesFirst(
+      Operator<Cells<ItemSet>> own, Operator<Cells<ItemSet>> sets, int values) {
+    return new Filter(
+        "comes first",
+        List.of(values),
+        List.of(own, sets),
+        (frame, rows) ->
+            frame
+                .scratch()
+                .retain(
+                    rows,
+                    row ->
+                        frame.get(own).get(row) instanceof ItemSet one
+                            && frame.get(sets).get(row) instanceof ItemSet set
+                            && set.startsRun(one.items.first(), values)));
+  }
+
+  private boolean startsRun(List<Datum> item, int values) {
+    List<Datum> before = items.lower(item);
+    return before == null || !before.subList(0, values).equals(item.subList(0, values));
+  }
+
   private boolean meets(ItemSet other) {
     return items.size() > other.items.size()
         ? other.meets(this)

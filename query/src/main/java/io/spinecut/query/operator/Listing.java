@@ -132,7 +132,7 @@ public final class Listing extends Sink<Shortlist> {
   @Override
   public Shortlist start() {
     return new Shortlist(
-        this::compare, keep, scope() == Scope.DOCUMENT ? MAX_CHARACTERS : GroupTable.MAX_KEY_BYTES);
+        this::compare, keep, scope().isSpread() ? MAX_CHARACTERS : GroupTable.MAX_KEY_BYTES);
   }
 
   private int compare(Entry left, Entry right) {

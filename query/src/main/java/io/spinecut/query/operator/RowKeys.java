@@ -73,7 +73,8 @@ final class RowKeys implements GroupTable.KeyReader {
         fill(holds, () -> numbering.ofBoolean(true), ids);
         fill(scratch.andNot(chosen, holds), () -> numbering.ofBoolean(false), ids);
       }
-      case Field.NodeCase _ -> throw new IllegalArgumentException("a node is not a key");
+      case Field.NodeCase _, Field.ReferenceCase _ ->
+          throw new IllegalArgumentException("a node is not a key");
     }
   }
 

@@ -1,5 +1,7 @@
 package io.spinecut.query.plan;
 
+import io.spinecut.query.Answer;
+import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import java.util.ArrayList;
@@ -35,6 +37,10 @@ public record Field(List<Case> cases) {
     public static final int TEXT_CODE_POINTS = 200;
     public static final int TEXT_BYTES = 4 * TEXT_CODE_POINTS;
   }
+
+  /** A reference that has been carried from another row. */
+  public record ReferenceCase(Operator<long[]> when, Operator<Cells<Answer.Node>> column)
+      implements Case {}
 
   public static Field of(Case... cases) {
     return new Field(List.of(cases));

@@ -6,9 +6,9 @@ import io.spinecut.tree.Extent;
 import io.spinecut.tree.Tile;
 
 /**
- * The rows in hand: a tile on a worker, or in the driver the groups or the single row of the final
- * expression. Only operators of the document's scope may ask for the tile, shape, origin or a
- * boundary.
+ * The rows in hand: a tile or its rows' parts on a worker, or in the driver the groups or the
+ * single row of the final expression. Only operators of the document's scope may ask for the tile,
+ * shape, origin or a boundary.
  */
 public interface Frame {
   Scratch scratch();
@@ -28,6 +28,9 @@ public interface Frame {
     retain(mask, kept);
     return kept;
   }
+
+  /** The frame of an operator's rows: this one, unless they are the {@link Parts} of its rows. */
+  Frame rowsOf(Operator<?> operator);
 
   /** Every row but the hole. */
   long[] real();

@@ -15,7 +15,14 @@ public abstract class Operator<C> {
     /** The rows of the document. */
     DOCUMENT,
     /** The groups that a sink has collected, one row each. */
-    GROUPS
+    GROUPS,
+    /** The {@link Parts} of the document's rows. */
+    PARTS;
+
+    /** Whether the workers have the rows. */
+    public boolean isSpread() {
+      return this == DOCUMENT || this == PARTS;
+    }
   }
 
   private final String name;

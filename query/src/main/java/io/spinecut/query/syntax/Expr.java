@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * An expression, with abbreviations spelled out: {@code a//b} is {@code
  * a/descendant-or-self::node()/b}, {@code ..} is {@code parent::node()}, and {@code ||}, {@code =>}
- * and {@code cast as} are calls. The parser bounds its depth, so code may recurse on it.
+ * and {@code cast as} are calls, and {@code sort} is a FLWOR expression. The parser bounds its
+ * depth, so code may recurse on it.
  */
 public sealed interface Expr {
   /** The index of the character in the query's text at which an error's caret points. */

@@ -3,6 +3,7 @@ package io.spinecut.query.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Walks over expressions. */
 public final class Exprs {
@@ -37,6 +38,44 @@ public final class Exprs {
   /** Whether the expression, or any inside it, passes the test. */
   public static boolean contains(Expr expr, Predicate<Expr> test) {
     return test.test(expr) || operands(expr).stream().anyMatch(inner -> contains(inner, test));
+  }
+
+  /** The names of all the variables that the expression mentions. */
+  public static List<String> variables(Expr expr) {
+    return expr instanceof Expr.Variable variable
+        ? List.of(variable.name())
+        : operands(expr).stream().flatMap(inner -> variables(inner).stream()).toList();
+  }
+
+  /** Whether the value may depend on the context item or its position. */
+  public static boolean usesContextItem(Expr expr) {
+    return switch (expr) {
+      case Expr.Step _, Expr.ContextItem _ -> true;
+      case Expr.Call call when call.arguments().isEmpty() -> true;
+      case Expr.Path path -> usesContextItem(path.left());
+      case Expr.SimpleMap map -> usesContextItem(map.left());
+      case Expr.Filter filter -> usesContextItem(filter.base());
+      default -> operands(expr).stream().anyMatch(Exprs::usesContextItem);
+    };
+  }
+
+  /** Some items and a predicate that they have to pass. */
+  public record Filtered(Expr base, Expr predicate) {}
+
+  /**
+   * Null unless the expression ends in a predicate. Its positions may count otherwise when apart.
+   */
+  public static @Nullable Filtered withoutLastPredicate(Expr expr) {
+    return switch (expr) {
+      case Expr.Filter filter -> new Filtered(filter.base(), filter.predicate());
+      case Expr.Step(int position, Axis axis, NodeTest test, List<Expr> all) when !all.isEmpty() ->
+          new Filtered(
+              new Expr.Step(position, axis, test, all.subList(0, all.size() - 1)), all.getLast());
+      case Expr.Path(int position, Expr left, Expr.Step step)
+          when withoutLastPredicate(step) instanceof Filtered last ->
+          new Filtered(new Expr.Path(position, left, last.base()), last.predicate());
+      default -> null;
+    };
   }
 
   private static List<Expr> operandsOf(Expr.Flwor flwor) {

@@ -67,6 +67,10 @@ public final class Parser {
   }
 
   private Program program() {
+    if (tokens.accept("xquery", "version")) {
+      tokens.take();
+      tokens.expect(";");
+    }
     List<FunctionDeclaration> functions = new ArrayList<>();
     while (tokens.at("declare") && tokens.peek(1).kind() == Token.Kind.NAME) {
       FunctionDeclaration function = declaration();
@@ -353,7 +357,7 @@ public final class Parser {
       String name = functionName();
       List<Expr> arguments = new ArrayList<>(List.of(expr));
       arguments.addAll(listUntil(")", this::single));
-      expr = new Expr.Call(position, name, List.copyOf(arguments));
+      expr = call(position, name, List.copyOf(arguments));
     }
     if (tokens.accept("cast", "as")) {
       expr = new Expr.Call(tokens.position(), tokens.name("a type"), List.of(expr));
@@ -476,7 +480,7 @@ public final class Parser {
     return switch (tokens.peek().kind()) {
       case NUMBER -> new Expr.NumberLiteral(position, number());
       case STRING -> new Expr.StringLiteral(position, tokens.take().text());
-      case NAME -> new Expr.Call(position, functionName(), listUntil(")", this::single));
+      case NAME -> call(position, functionName(), listUntil(")", this::single));
       case SYMBOL, END -> symbolic(position);
     };
   }
@@ -497,6 +501,19 @@ public final class Parser {
     Expr inner = tokens.at(")") ? new Expr.Sequence(position, List.of()) : expression();
     tokens.expect(")");
     return inner;
+  }
+
+  private static Expr call(int position, String name, List<Expr> arguments) {
+    if (!name.equals("sort") || arguments.size() != 1) {
+      return new Expr.Call(position, name, arguments);
+    }
+    Expr item = new Expr.Variable(position, "item");
+    return new Expr.Flwor(
+        position,
+        List.of(
+            new Clause.For(position, "item", null, arguments.getFirst()),
+            new Clause.OrderBy(position, List.of(new Clause.OrderKey(item, false, false)))),
+        item);
   }
 
   private String functionName() {

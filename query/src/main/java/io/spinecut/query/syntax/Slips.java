@@ -32,6 +32,9 @@ final class Slips {
           "asc", "write 'ascending'",
           "limit", "give the option --limit, or write (for ... return ...)[position() <= 10]",
           "having", "write 'where' after 'group by'",
+          "count",
+              "number a sorted sequence with for $x at $rank in (for ... order by ... return ...)",
+          "case", "write if (...) then ... else if (...) then ... else ...",
           "like", "write contains(a, 'text') or matches(a, 'pattern')");
   private static final Map<String, String> PAIRS =
       Map.of("==", "write '='", "<>", "write '!='", "!==", "write '!='");
@@ -52,6 +55,10 @@ final class Slips {
     }
     if (at >= 4 && tokens.get(at - 4).is("group") && tokens.get(at - 2).is("$") && found.is("/")) {
       return Optional.of("name the key, as in group by $key := $p/year");
+    }
+    if (found.is("<") && (at == 0 || before.is("return"))) {
+      return Optional.of(
+          "an answer is a table, so for an element write a row, as in [$p/title, $p/year]");
     }
     if (found.kind() == Token.Kind.SYMBOL) {
       return Optional.ofNullable(PAIRS.get(before.text() + found.text()));

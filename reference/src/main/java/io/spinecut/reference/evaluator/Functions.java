@@ -39,6 +39,7 @@ final class Functions {
       case "sum", "avg", "min", "max" -> aggregate(name);
       case "data" -> Values.atomize(first());
       case "distinct-values" -> distinct();
+      case "tokenize" -> tokenize();
       case "head" -> first().stream().limit(1).toList();
       case "tail" -> first().stream().skip(1).toList();
       case "reverse" -> first().reversed();
@@ -243,6 +244,13 @@ final class Functions {
         .toList();
   }
 
+  private List<Object> tokenize() {
+    boolean bySpaces = arguments.size() == 1;
+    String text = bySpaces ? Values.trim(text(0)) : text(0);
+    Pattern separator = bySpaces ? Pattern.compile("[ \t\r\n]+") : pattern();
+    return text.isEmpty() ? List.of() : List.of((Object[]) separator.split(text, -1));
+  }
+
   private String translate() {
     List<String> from = characters(1);
     List<String> to = characters(2);
@@ -254,7 +262,10 @@ final class Functions {
     return result.toString();
   }
 
-  /** Java's {@code $} also matches before a final line break, where XPath's doesn't. */
+  /**
+   * Java's {@code $} also matches before a final line break, where XPath's doesn't, and its words
+   * differ.
+   */
   private Pattern pattern() {
     String flags = arguments.size() > 2 ? text(2) : "";
     if (flags.contains("q")) {
@@ -262,6 +273,7 @@ final class Functions {
           Pattern.quote(text(1)), flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
     }
     String regex = flags.contains("m") ? text(1) : text(1).replaceAll("(?<!\\\\)\\$", "\\\\z");
-    return Pattern.compile("(?du" + flags + ")" + regex);
+    String classes = regex.replace("\\w", "[^\\pP\\pZ\\pC]").replace("\\W", "[\\pP\\pZ\\pC]");
+    return Pattern.compile("(?du" + flags + ")" + classes);
   }
 }

@@ -39,7 +39,7 @@ final class Tuples {
             case Clause.Where where ->
                 tuples.stream().filter(tuple -> evaluator.test(where.condition(), tuple)).toList();
             case Clause.GroupBy group -> group(group.variables());
-            case Clause.OrderBy order -> sorted(tuples, order.keys());
+            case Clause.OrderBy order -> sorted(tuples, order.keys(), Values::order);
           };
     }
     return tuples.stream()
@@ -63,7 +63,7 @@ final class Tuples {
     return tuple.with(name, value);
   }
 
-  /** Groups come in the order of their keys. */
+  /** Groups come in the order of their keys: numbers, then Booleans, then strings. */
   private List<Scope> group(List<String> keyNames) {
     Map<List<Optional<Object>>, List<Scope>> groups = new LinkedHashMap<>();
     for (Scope tuple : tuples) {
@@ -87,14 +87,18 @@ final class Tuples {
         merged,
         keyNames.stream()
             .map(name -> new Clause.OrderKey(new Expr.Variable(0, name), false, false))
-            .toList());
+            .toList(),
+        Comparator.comparing(Values::isText)
+            .thenComparing(Boolean.class::isInstance)
+            .thenComparing(Values::order));
   }
 
-  private List<Scope> sorted(List<Scope> unsorted, List<Clause.OrderKey> keys) {
+  private List<Scope> sorted(
+      List<Scope> unsorted, List<Clause.OrderKey> keys, Comparator<Object> atoms) {
     Comparator<Keyed> order = (_, _) -> 0;
     for (int i = 0; i < keys.size(); i++) {
       int index = i;
-      order = order.thenComparing(keyed -> keyed.keys.get(index), comparator(keys.get(i)));
+      order = order.thenComparing(keyed -> keyed.keys.get(index), comparator(keys.get(i), atoms));
     }
     return unsorted.stream()
         .map(tuple ->
@@ -106,11 +110,12 @@ final class Tuples {
         .toList();
   }
 
-  private static Comparator<Optional<Object>> comparator(Clause.OrderKey key) {
+  private static Comparator<Optional<Object>> comparator(
+      Clause.OrderKey key, Comparator<Object> atoms) {
     int direction = key.emptyGreatest() ? 1 : -1;
     Comparator<Optional<Object>> ascending =
         Comparator.<Optional<Object>>comparingInt(atom -> direction * remoteness(atom))
-            .thenComparing((a, b) -> remoteness(a) > 0 ? 0 : Values.order(a.get(), b.get()));
+            .thenComparing((a, b) -> remoteness(a) > 0 ? 0 : atoms.compare(a.get(), b.get()));
     return key.descending() ? ascending.reversed() : ascending;
   }
 

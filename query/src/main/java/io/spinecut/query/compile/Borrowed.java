@@ -1,0 +1,77 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.Answer;
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Parted;
+import io.spinecut.query.operator.Datum;
+import io.spinecut.query.operator.ItemSet;
+import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.operator.PartColumns;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import java.util.List;
+
+/**
+ * Lists, on the row in hand, nodes that other rows may lead to as well, such as its parent or the
+ * parent's children. Their references or values are carried to each row that lists them.
+ */
+final class Borrowed {
+  private Borrowed() {}
+
+  /** The reference to at most one node. */
+  static Field node(Context context, Nodes node) {
+    ItemSets sets = references(context, node, ItemSets.ONE);
+    return reference(node.route().exists(), sets.firstValues());
+  }
+
+  /** Whether the rows in hand can list these items: a field's nodes, or a value of each. */
+  static boolean canList(Context context, Each each) {
+    return context.isInDocument()
+        && each.over().route().isField()
+        && (Sequences.isOwnNode(each.body())
+            || (Sequences.isAtoms(each.body()) && Sequences.isAtMostOne(each.body())));
+  }
+
+  /** The nodes of a field, on rows of their own. */
+  static PartRows nodes(Context context, Nodes nodes) {
+    return parts(context, references(context, nodes, ItemSets.DISTINCT));
+  }
+
+  /** A value of each node of a field, on rows of their own. */
+  static Parted values(Context context, Each each) {
+    Context inner = context.enter(each.over());
+    Atom value = Sequences.anyOne(inner, each.body()).here();
+    ItemSets sets =
+        ItemSets.singletons(
+            inner.where(value.present()),
+            new ItemSet.Union(Ordering.ASCENDING, 2, 0),
+            List.of(SortKey.DOCUMENT_ORDER.value(), value));
+    PartRows rows = parts(context, sets.along(each.over().route()));
+    return new Parted(rows, Mask.ALL, rows.value(value));
+  }
+
+  private static PartRows parts(Context context, ItemSets sets) {
+    return sets.checked(
+            context, "a list of nodes that rows share", "take fewer, with [position() <= 10]")
+        .parts(context);
+  }
+
+  private static ItemSets references(Context context, Nodes nodes, ItemSet.Union union) {
+    if (nodes.attribute() != null) {
+      context.compilation().requireExpandedView();
+    }
+    Context inner = context.enter(nodes);
+    var own =
+        union.singletons(inner.wanted().operator(), List.of(Fields.shown(inner, nodes.each())));
+    return new ItemSets(union, own).along(nodes.route());
+  }
+
+  static Field reference(Mask present, Operator<Cells<Datum>> nodes) {
+    return Field.of(
+        new Field.ReferenceCase(
+            present.operator(),
+            PartColumns.map("reference", nodes, it -> (Answer.Node) it.cell())));
+  }
+}

@@ -1,0 +1,21 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Parts;
+import io.spinecut.query.plan.Sink;
+
+/** A worker's frame for the {@link Parts} of one tile's rows. */
+final class PartFrame extends TilelessFrame {
+  private final Frame owners;
+
+  <V> PartFrame(Graph graph, Parts<V> parts, Parts.Split<V> split) {
+    super(graph, split.size());
+    this.owners = split.owners();
+    remember(parts, split);
+  }
+
+  @Override
+  public <R> R result(Sink<R> sink) {
+    return owners.result(sink);
+  }
+}

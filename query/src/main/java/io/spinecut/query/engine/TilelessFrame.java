@@ -1,0 +1,51 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Origin;
+import io.spinecut.tree.Extent;
+import io.spinecut.tree.Tile;
+
+/** A frame whose rows aren't nodes, so that only operators that work row by row can use it. */
+abstract class TilelessFrame extends MemoFrame {
+  TilelessFrame(Graph graph, int rows) {
+    super(graph, Guesses.none(graph), new Scratch());
+    reset(rows);
+  }
+
+  @Override
+  public final long[] real() {
+    return scratch().all();
+  }
+
+  @Override
+  public final Tile tile() {
+    throw noTile();
+  }
+
+  @Override
+  public final Shape shape() {
+    throw noTile();
+  }
+
+  @Override
+  public final Extent extent() {
+    throw noTile();
+  }
+
+  @Override
+  public final Origin origin() {
+    throw noTile();
+  }
+
+  @Override
+  public final <S> Boundary<S> boundary(Homomorphism<S, ?> homomorphism) {
+    throw noTile();
+  }
+
+  private static IllegalStateException noTile() {
+    return new IllegalStateException("an operator on the document's rows was used outside a sink");
+  }
+}
