@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls are served in the order of their queries' starts. Every worker sees the same order, so
  * equal queries finish one after another instead of all late. There are three exceptions. A new
  * call runs one task at once, to learn what its tasks cost. A call with next to nothing left goes
- * first. And a call with much work left counts as having started later, in proportion, so that
- * short queries overtake it and yet its turn always comes.
+ * first. And a call that has had much time and needs much more counts as having started later, in
+ * proportion, so that short queries overtake it and yet its turn always comes. An estimate alone
+ * never sets a call back: one task that met a pause would, and nothing would then correct it.
  *
  * <p>A task can't be preempted. So while every thread is held by a long task, one more may run the
  * tasks of calls that aren't known to be long.
@@ -22,6 +23,7 @@ final class TaskQueue<C> {
   static final long LONG_TASK_NANOS = 20_000_000;
   private static final long LITTLE_WORK_NANOS = 5_000_000;
   private static final long MUCH_WORK_NANOS = 1_000_000_000;
+  private static final long MUCH_SPENT_NANOS = 500_000_000;
   private static final int WEIGHT_OF_WORK = 10;
 
   /** One call's tasks, which start in order, the deferred ones last. */
@@ -168,9 +170,12 @@ final class TaskQueue<C> {
 
   private double rank(Entry<C> entry, long now) {
     double work = (double) entry.taskNanos(now) * (entry.tasks - entry.started) / threads;
-    return work <= LITTLE_WORK_NANOS
-        ? Double.NEGATIVE_INFINITY
-        : (entry.sinceNanos - now) + WEIGHT_OF_WORK * Math.max(0, work - MUCH_WORK_NANOS);
+    if (work <= LITTLE_WORK_NANOS) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    double excess =
+        Math.min(work - MUCH_WORK_NANOS, (double) entry.spentNanos / threads - MUCH_SPENT_NANOS);
+    return (entry.sinceNanos - now) + WEIGHT_OF_WORK * Math.max(0, excess);
   }
 
   private boolean isHeldByLongTasks(long now) {

@@ -195,6 +195,27 @@ class SchedulerTest {
   }
 
   @Test
+  void aQueryWhoseFirstTasksWereSlowKeepsItsPlaceInLine() {
+    cluster.workers.values().forEach(worker -> worker.slowness = 5);
+    cluster.at(2 * MILLIS, () -> cluster.workers.values().forEach(worker -> worker.slowness = 1));
+    SimulatedQuery first = cluster.submit(0, cluster.document(1_600, 3 * MILLIS), 1);
+    for (int i = 0; i < 100; i++) {
+      cluster.submit((1 + i * 40L) * MILLIS, document, 1);
+    }
+    cluster.runToEnd();
+    assertThat(first.waitMillis()).isLessThan(1_000);
+  }
+
+  @Test
+  void aHeavyQueryOfShortTasksYieldsOnceItHasHadItsTurn() {
+    SimulatedQuery heavy = cluster.submit(0, cluster.document(16_000, 3 * MILLIS), 1);
+    SimulatedQuery quick = cluster.submit(100 * MILLIS, document, 1);
+    cluster.runToEnd();
+    assertThat(quick.waitMillis()).isLessThan(600);
+    assertThat(heavy.waitMillis()).isGreaterThan(5_000);
+  }
+
+  @Test
   void equalQueriesFinishInOrderRatherThanAllLate() {
     for (int i = 0; i < 5; i++) {
       cluster.submit(i * 5L * MILLIS, document, 1);
