@@ -43,7 +43,7 @@ row() {
   local title=$1 rounds=$2
   shift 2
   printf '%-30s' "$title"
-  for ((; rounds > 0; rounds--)); do
+  for (( ; rounds > 0; rounds--)); do
     rate upload "$@"
     "$spinecut" rm trial --dir "$dir" >/dev/null
   done

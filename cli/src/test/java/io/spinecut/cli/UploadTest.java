@@ -198,6 +198,10 @@ final class UploadTest {
     assertThat(shell.output("export", "d", "--version", "2").strip()).endsWith("Zoë</r>");
     assertThat(shell.error(1, "ingest", "d", packed.toString(), "--if-version", "1"))
         .contains("latest version");
+    assertThat(
+            shell.output(
+                "ingest", "d", packed.toString(), "--dtd", dtd.toString(), "--connections", "3"))
+        .startsWith("d version 3:");
   }
 
   @Test

@@ -52,11 +52,12 @@ final class Uploader {
     this.transport = transport;
     this.patience = patience;
     this.upload = upload;
-    this.parts = upload.parts();
     this.sentBytes = sentBytes;
-    this.sentByConnection = new long[parts.connections()];
     Source given = upload.source();
-    if (!parts.equals(Parts.WHOLE) && (!given.repeatable() || given.size().isEmpty())) {
+    boolean hasRanges = given.repeatable() && given.size().isPresent();
+    this.parts = hasRanges ? upload.parts() : Parts.WHOLE;
+    this.sentByConnection = new long[parts.connections()];
+    if (!hasRanges && upload.parts().uploaders() > 1) {
       throw new ApiException(
           0, "NOT_SPLITTABLE", "only an uncompressed file has parts", false, null);
     }

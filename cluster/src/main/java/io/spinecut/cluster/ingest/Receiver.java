@@ -106,16 +106,13 @@ final class Receiver {
       jobs.add(new Job(pending, input.check()));
       inFlight.add(pending);
       collect(MAX_WAITING, checkpointer);
-      awaitRoom();
+      services.peers().concurrency().pollUntil(this::hasRoom);
     }
   }
 
-  private void awaitRoom() {
+  private boolean hasRoom() {
     inFlight.removeIf(Pending::isDone);
-    while (inFlight.size() >= maxInFlight) {
-      services.peers().concurrency().sleep(SliceMemory.POLL);
-      inFlight.removeIf(Pending::isDone);
-    }
+    return inFlight.size() < maxInFlight;
   }
 
   private Pending<SavedSlice> start(SourceSlice slice, ByteString prolog, int turn) {

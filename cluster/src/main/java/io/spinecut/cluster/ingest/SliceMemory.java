@@ -4,7 +4,6 @@ import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.SpinecutException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,8 +15,6 @@ import java.util.List;
 final class SliceMemory {
   /** A page is one message to a worker: small enough to stay in a core's cache on its way. */
   private static final int PAGE_BYTES = 256 << 10;
-
-  static final Duration POLL = Duration.ofMillis(1);
 
   private final Concurrency concurrency;
   private final long sliceBudget;
@@ -55,9 +52,7 @@ final class SliceMemory {
   /** Waits until there is room. */
   Payload copy(ByteBuffer source) {
     long bytes = source.remaining();
-    while (!tryReserve(bytes)) {
-      concurrency.sleep(POLL);
-    }
+    concurrency.pollUntil(() -> tryReserve(bytes));
     List<ByteBuffer> copy = new ArrayList<>();
     while (source.hasRemaining()) {
       int length = Math.min(PAGE_BYTES, source.remaining());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,13 @@ public interface Concurrency {
       ordered.add(results.get(i));
     }
     return ordered;
+  }
+
+  /** Waits until the condition holds. The longer that takes, the less often it looks. */
+  default void pollUntil(BooleanSupplier condition) {
+    for (long millis = 1; !condition.getAsBoolean(); millis = Math.min(2 * millis, 16)) {
+      sleep(Duration.ofMillis(millis));
+    }
   }
 
   /** Waits for all of them, then throws the first failure if there was one. */
