@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
+import io.spinecut.tree.TileLimits;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -104,6 +105,49 @@ class DifferentialTest {
     }
     ends.forEach(text::append);
     return text.append(xml ? "</r>" : "}").toString();
+  }
+
+  /** A name's first use takes the slow way and later ones the quick, at each place in a vector. */
+  @ParameterizedTest
+  @CsvSource({"XML, 4", "XML, 262144", "JSON, 4", "JSON, 262144"})
+  void escapesAndWideCharactersAreCopiedAsThePeerReadsThem(Format format, int fragmentBytes) {
+    boolean xml = format == Format.XML;
+    String[] parts =
+        (xml
+                ? "&lt;|&amp;|&quot;|&#65;|&#x1D11E;|&#13;|\r|\r\n|\n|\t|]|]]x|'|é|€|𝄞|\ufffd|\uffbe|7"
+                : "\\n|\\\\|\\\"|\\/|\\u0041|\\u20ac|\\ud834\\udd1e|\\u0000|é|€|𝄞|\uffff|\ufffe|7")
+            .split("\\|");
+    Random random = new Random(1);
+    var text = new StringBuilder(xml ? "<r>" : "[0");
+    for (int item = 0; item < 3_000; item++) {
+      var value = new StringBuilder();
+      for (int left = item % 500 == 499 ? 400 + item / 2 : random.nextInt(5); left > 0; left--) {
+        value.append("x".repeat(random.nextInt(2) * random.nextInt(140)));
+        value.append(parts[random.nextInt(parts.length)]);
+      }
+      text.append((xml ? "<e a=\"%1$s\">%1$s</e>" : ",{\"a\":\"%1$s\"},\"%1$s\"").formatted(value));
+    }
+    byte[] source = text.append(xml ? "</r>" : "]").toString().getBytes(UTF_8);
+    IngestOptions options = Outcome.whole(format).withTiles(new TileLimits(999, fragmentBytes));
+    Cuts.assertSame(Cuts.at(source, options, 50_000), Peers.read(source, format), "peer");
+  }
+
+  /** The quick way must leave each fault to the slow one, which a cut before it takes at once. */
+  @Test
+  void aFaultAfterKnownNamesIsRefusedAsAnywhere() {
+    for (String fault : List.of("&#0;", "&#x;", "&x;", "& ", "\u0001", "\ufffe", "\uffff", "<")) {
+      for (String node : List.of("<e>long enough %s</e>", "<e a='long enough %s'/>")) {
+        String source = "<r><e a=''/>" + node.formatted(fault) + "</r>";
+        assertThat(Cuts.everywhere(source, Format.XML)).as(source).startsWith("!");
+      }
+    }
+    for (String node : List.of("<e>]]></e>", "<e>]]]></e>", "<e></ee>", "<e a='1' a='1'/>")) {
+      assertThat(Cuts.everywhere("<r><e a=''/>" + node + "</r>", Format.XML)).startsWith("!");
+    }
+    for (String fault : List.of("\\x", "\\u12", "\\ud834\\u", "\n", "\":\"")) {
+      String source = "[\"\",\"long enough " + fault + "\"]";
+      assertThat(Cuts.everywhere(source, Format.JSON)).as(source).startsWith("!");
+    }
   }
 
   /** Found by fuzzing. */

@@ -94,8 +94,9 @@ record BlobFile(MemorySegment bytes, StoredFormat format) {
     byte[] message = new byte[(int) (end - start)];
     copy(start, message, message.length);
     ByteReader index = format.read(message);
-    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0)))
-        != format.outwardly().header()) {
+    long header =
+        format == StoredFormat.DRAFT ? format.outwardly().header() : Bytes.getLong(message, 4);
+    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0))) != header) {
       throw format.corrupt("its header is wrong");
     }
     return index;

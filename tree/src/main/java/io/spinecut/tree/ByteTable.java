@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public class ByteTable {
   private static final long SEED = ThreadLocalRandom.current().nextLong() | 1;
+  private static final long SECOND_SEED = ThreadLocalRandom.current().nextLong();
   static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TAG_SHIFT = 57;
   private static final int FIRST_SLOTS = 512;
@@ -61,6 +62,20 @@ public class ByteTable {
         : tag(id) == tag && sameBytes(id, bytes, start, end);
   }
 
+  /** The length of a string if some bytes start with it, and otherwise -1. */
+  final int lengthIfAt(int id, byte[] bytes, int start) {
+    long key = keys[id];
+    if (key >= 0) {
+      long string = key & (1L << TAG_SHIFT) - 1;
+      int length = Bytes.keyLength(string);
+      return Bytes.key(bytes, start, length) == string ? length : -1;
+    }
+    int length = length(id);
+    return length <= bytes.length - start && sameBytes(id, bytes, start, start + length)
+        ? length
+        : -1;
+  }
+
   public final int size() {
     return size;
   }
@@ -94,8 +109,9 @@ public class ByteTable {
     return end(id) - start(id);
   }
 
-  final void clear() {
-    makeSlots(slotCount > 16 * size + FIRST_SLOTS ? FIRST_SLOTS : slotCount);
+  /** Empties the table, with room for about so many strings. */
+  final void clear(int strings) {
+    makeSlots(Math.max(FIRST_SLOTS, Integer.highestOneBit(4 * strings)));
     size = 0;
     content.clear();
   }
@@ -106,20 +122,20 @@ public class ByteTable {
 
   /** The key of eight bytes or more. */
   private static long longKey(int tag, byte[] bytes, int start, int end) {
-    long hash = mix(SEED + (end - start) ^ Bytes.getLong(bytes, start));
+    long hash = SECOND_SEED + (end - start);
     for (int at = start + 8; at < end - 8; at += 8) {
-      hash = mix(hash ^ Bytes.getLong(bytes, at));
+      hash = mix(hash ^ Bytes.getLong(bytes, at), MULTIPLIER);
     }
-    hash = mix(hash ^ Bytes.getLong(bytes, end - 8));
+    hash = mix(SEED ^ Bytes.getLong(bytes, start), hash ^ Bytes.getLong(bytes, end - 8));
     return Long.MIN_VALUE | (long) tag << TAG_SHIFT | hash >>> (Long.SIZE - TAG_SHIFT);
   }
 
-  private static long mix(long value) {
-    return Math.multiplyHigh(value, MULTIPLIER) ^ (value * MULTIPLIER);
+  private static long mix(long first, long second) {
+    return Math.multiplyHigh(first, second) ^ (first * second);
   }
 
   private int firstSlot(long key) {
-    return (int) (mix(key ^ SEED) >>> slotShift);
+    return (int) ((key < 0 ? key * MULTIPLIER : mix(key ^ SEED, MULTIPLIER)) >>> slotShift);
   }
 
   private int internLong(int tag, byte[] bytes, int start, int end) {

@@ -42,8 +42,12 @@ final class Bytes {
   /** Up to seven bytes as one word, with a 1 above them that gives their length. */
   static long key(byte[] bytes, int start, int length) {
     long stop = 1L << (8 * length);
-    return stop
-        | (start + 8 <= bytes.length ? getLong(bytes, start) : tail(bytes, start)) & (stop - 1);
+    return stop | word(bytes, start) & (stop - 1);
+  }
+
+  /** As {@link #getLong}, with zeros past the end of the array. */
+  static long word(byte[] bytes, int start) {
+    return start + 8 <= bytes.length ? getLong(bytes, start) : tail(bytes, start);
   }
 
   static int keyLength(long key) {

@@ -17,7 +17,7 @@ final class Closes {
   int[] lines = new int[starts.length];
   long firstOffset;
   long firstLine;
-  private int weight;
+  int weight;
 
   static int weightOf(int nameBytes) {
     return CLOSE_WEIGHT + Rows.nameWeight(nameBytes);
@@ -40,22 +40,47 @@ final class Closes {
 
   /** Ends a level whose forest ends at a row. */
   void add(int endRow, int label, int nameBytes, long offset, long line) {
-    int level = count;
-    if (level == 0) {
+    if (count == 0) {
       firstOffset = offset;
       firstLine = line;
     }
-    reserve(level + 1);
+    reserve(count + 1);
+    addAtPlace(endRow, label, nameBytes, 0);
+    set(count - 1, offset, line);
+  }
+
+  /**
+   * Adds a level that isn't the first, within the {@link #room}, and leaves it to {@link #locate}.
+   */
+  void addAtPlace(int endRow, int label, int nameBytes, int place) {
+    int level = count;
     starts[level + 1] = endRow;
     labels[level] = label;
-    offsets[level] = (int) (offset - firstOffset);
-    lines[level] = (int) (line - firstLine);
+    offsets[level] = place;
     weight += weightOf(nameBytes);
     count = level + 1;
   }
 
+  /** Turns the places of the levels from one on into offsets and lines. */
+  void locate(int first, RowCursor.Places places) {
+    for (int level = first; level < count; level++) {
+      places.moveTo(offsets[level]);
+      set(level, places.offset(), places.line());
+    }
+  }
+
+  private void set(int level, long offset, long line) {
+    offsets[level] = (int) (offset - firstOffset);
+    lines[level] = (int) (line - firstLine);
+  }
+
+  /** How many levels fit without a call to {@link #reserve}. */
+  int room() {
+    return starts.length - PlaneWriter.SPARE - 1;
+  }
+
   void reserve(int levels) {
-    if (levels + PlaneWriter.SPARE >= starts.length) {
+    if (levels > room()) {
       int capacity = 2 * levels + PlaneWriter.SPARE;
       starts = Arrays.copyOf(starts, capacity);
       labels = Arrays.copyOf(labels, capacity);

@@ -10,6 +10,11 @@ final class ColumnEncoder {
   private static final int MAX_DICTIONARY_STRING_BYTES = 256;
   private static final int DICTIONARY_SAMPLE = 1024;
 
+  /** So many values without a repeat, which have this many bytes, are taken for prose. */
+  private static final int PROSE_SAMPLE = 128;
+
+  private static final int PROSE_SAMPLE_BYTES = 32 * PROSE_SAMPLE;
+
   /** With fewer rows than this to a value, the mask of the rows is built from {@link Marks}. */
   private static final int SPARSE = 16;
 
@@ -334,7 +339,7 @@ final class ColumnEncoder {
 
   /** Codes the values if they are short and, on average, each occurs at least twice. */
   private boolean buildDictionary() {
-    dictionary.clear();
+    dictionary.clear(Math.min(4 * count, DICTIONARY_SAMPLE));
     int most = Math.max(1, count / 2);
     for (int slot = 0; slot < count; slot++) {
       long value = cells.values[first + slot];
@@ -347,12 +352,17 @@ final class ColumnEncoder {
           length == 0
               ? dictionary.internShort(0, Cells.key(value))
               : dictionary.intern(0, cells.text, start, start + length);
-      if (dictionary.size() > most
-          || (slot == DICTIONARY_SAMPLE && dictionary.size() > slot - slot / 16)) {
+      if (dictionary.size() > most || isHopeless(slot)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean isHopeless(int slot) {
+    return slot == PROSE_SAMPLE
+        ? dictionary.size() > slot && dictionary.totalBytes() > PROSE_SAMPLE_BYTES
+        : slot == DICTIONARY_SAMPLE && dictionary.size() > slot - slot / 16;
   }
 
   private void markRows(int firstRow, int rowCount) {

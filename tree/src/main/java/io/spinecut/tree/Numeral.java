@@ -109,14 +109,17 @@ public final class Numeral {
     int first = start + sign;
     int point = end;
     long digits = 0;
-    for (int i = first; i < end; i++) {
-      int digit = bytes[i] - '0';
-      if (digit >= 0 && digit <= 9) {
-        digits = digits * 10 + digit;
-      } else if (bytes[i] == '.' && point == end) {
-        point = i;
-      } else {
+    for (int at = first; at < end; ) {
+      long values = Bytes.word(bytes, at) ^ 0x3030303030303030L;
+      long others = ((values + 0x7676767676767676L) | values) & 0x8080808080808080L;
+      int run = Math.min(Long.numberOfTrailingZeros(others) >>> 3, end - at);
+      if (run == 0) {
         return scanAnyForm(bytes, start, end);
+      }
+      digits = digits * POWERS_OF_TEN[run] + eightDigits(values << (-8 * run));
+      at += run;
+      if (at < end && point == end && bytes[at] == '.') {
+        point = at++;
       }
     }
     if (point == first || point == end - 1) {

@@ -8,11 +8,13 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * Stores bytes as their 32-bit length, the stored length, and a compressor's output if that is
- * shorter. The stored length has its top bit set for LZ4, and not for zstd.
+ * shorter. The stored length has its top bit set for LZ4, the next for an {@link Alphabet}, and
+ * neither for zstd.
  */
 final class Packing {
   private static final int ZSTD_LEVEL = 1;
   private static final int LZ4_FLAG = Integer.MIN_VALUE;
+  private static final int ALPHABET_FLAG = 1 << 30;
   private static final int HEADER_BYTES = 8;
 
   /** Fewer bytes don't repay a native call on every read. */
@@ -20,6 +22,17 @@ final class Packing {
 
   /** LZ4 is quicker to search, but looks back only 64 KiB: too little for revisions of a page. */
   private static final int LONG_VALUE_BYTES = 8 << 10;
+
+  /**
+   * LZ4 is tried on a sample: this share of a text, or more if that has too few bytes or values.
+   */
+  private static final int SAMPLE_SHARE = 64;
+
+  private static final int SAMPLE_BYTES = 4 << 10;
+  private static final int SAMPLE_VALUES = 8;
+
+  /** LZ4 repays its time if it brings the sample down to this share of an alphabet's size. */
+  private static final double WORTHWHILE = 0.8;
 
   private Packing() {}
 
@@ -39,7 +52,35 @@ final class Packing {
 
   /** Appends bytes that hold so many values, for reading often. */
   static void pack(ByteWriter raw, int values, ByteWriter out) {
-    compress(raw, raw.size() < (long) LONG_VALUE_BYTES * values, out);
+    boolean isShort = raw.size() < (long) LONG_VALUE_BYTES * values;
+    if (!isShort || !packAsProse(raw, values, out)) {
+      compress(raw, /* lz4= */ isShort, out);
+    }
+  }
+
+  /** Uses an alphabet, unless the text repeats itself enough for LZ4. */
+  private static boolean packAsProse(ByteWriter raw, int values, ByteWriter out) {
+    int length = raw.size();
+    int sample =
+        Math.max(Math.max(length / SAMPLE_SHARE, SAMPLE_BYTES), length / values * SAMPLE_VALUES);
+    if (length < 4 * sample) {
+      return false;
+    }
+    Alphabet alphabet = new Alphabet(raw.array(), length);
+    if (alphabet.share() >= 1
+        || lz4(raw, (length - sample) / 2, sample, out) < WORTHWHILE * alphabet.share() * sample) {
+      return false;
+    }
+    int start = out.size();
+    out.writeInt(length);
+    out.writeInt(0);
+    alphabet.write(raw, out);
+    int stored = out.size() - start - HEADER_BYTES;
+    Bytes.setInt(out.array(), start + 4, stored | ALPHABET_FLAG);
+    if (stored >= length) {
+      out.resize(start);
+    }
+    return stored < length;
   }
 
   static void packQuickly(ByteWriter raw, ByteWriter out) {
@@ -48,7 +89,7 @@ final class Packing {
 
   /** The offset after what was packed here. */
   static int end(byte[] bytes, int offset) {
-    return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + 4) & ~LZ4_FLAG);
+    return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + 4) & (ALPHABET_FLAG - 1));
   }
 
   /** Appends bytes that queries seldom read. */
@@ -64,7 +105,13 @@ final class Packing {
     if (stored == length) {
       return new ByteReader(bytes, start);
     }
-    byte[] raw = room.apply(length);
+    byte[] raw = room.apply(length + Alphabet.SLACK);
+    if (stored >>> 30 == 1) {
+      if (!Alphabet.read(bytes, start, end(bytes, offset), raw, length)) {
+        throw StoredFormat.CHUNK.corrupt("its text doesn't decode");
+      }
+      return new ByteReader(raw, 0);
+    }
     try {
       long found =
           stored < 0
@@ -84,19 +131,8 @@ final class Packing {
   private static void compress(ByteWriter raw, boolean lz4, ByteWriter out) {
     int length = raw.size();
     if (length >= MIN_COMPRESSED_BYTES) {
-      int bound =
-          lz4
-              ? Lz4.FACTORY.fastCompressor().maxCompressedLength(length)
-              : (int) Zstd.compressBound(length);
-      out.reserve(HEADER_BYTES + bound);
       int start = out.size() + HEADER_BYTES;
-      long stored =
-          lz4
-              ? Lz4.FACTORY
-                  .fastCompressor()
-                  .compress(raw.array(), 0, length, out.array(), start, bound)
-              : Zstd.compressByteArray(
-                  out.array(), start, bound, raw.array(), 0, length, ZSTD_LEVEL);
+      long stored = lz4 ? lz4(raw, 0, length, out) : zstd(raw, out);
       if (stored > 0 && stored < length) {
         out.writeInt(length);
         out.writeInt((int) stored | (lz4 ? LZ4_FLAG : 0));
@@ -105,5 +141,21 @@ final class Packing {
       }
     }
     store(raw, out);
+  }
+
+  /** Compresses to where the next header will end, and returns the size. So does {@link #zstd}. */
+  private static int lz4(ByteWriter raw, int from, int length, ByteWriter out) {
+    int bound = Lz4.FACTORY.fastCompressor().maxCompressedLength(length);
+    out.reserve(HEADER_BYTES + bound);
+    return Lz4.FACTORY
+        .fastCompressor()
+        .compress(raw.array(), from, length, out.array(), out.size() + HEADER_BYTES, bound);
+  }
+
+  private static long zstd(ByteWriter raw, ByteWriter out) {
+    int bound = (int) Zstd.compressBound(raw.size());
+    out.reserve(HEADER_BYTES + bound);
+    return Zstd.compressByteArray(
+        out.array(), out.size() + HEADER_BYTES, bound, raw.array(), 0, raw.size(), ZSTD_LEVEL);
   }
 }

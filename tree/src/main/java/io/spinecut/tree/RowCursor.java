@@ -3,44 +3,62 @@ package io.spinecut.tree;
 import java.util.Arrays;
 
 /**
- * A quick way into a {@link TokenSink} for ordinary tokens: those with a name that the sink has
- * seen, which make it cut, spill or reload nothing. A tokenizer asks before each token, and gives
- * any other to the sink, after {@link #finish}.
+ * The {@link Tiler}'s buffer with its open nodes, and a quick way into it for ordinary tokens:
+ * those with a name that the sink has seen, which make it cut, spill or reload nothing. A tokenizer
+ * asks before each token, and gives any other to the sink, after {@link TokenSink#resume}. All that
+ * a token touches is a field of this one object, so the loop needs one register for it.
  *
  * <p>Arrays that are passed in must go on for eight bytes past any name or value.
  */
-public final class RowCursor {
+public final class RowCursor extends Rows {
   /** What a search for an unknown name returns. */
   public static final int UNKNOWN = -1;
 
   public static final int ATTRIBUTE = Tags.ATTRIBUTE;
 
-  private static final int RECENT_BITS = 10;
+  /** The most bytes, junk included, that may be written into the {@link #room} for one value. */
+  public static final int ROOM_BYTES = 33 << 10;
 
-  private final Tiler tiler;
-  private final Rows rows;
-  private final int longestValue;
+  private static final int RECENT_BITS = 11;
 
-  /** Keys of short names, each in the one place that its hash allows, and their labels. */
-  private final long[] recentKeys = new long[1 << RECENT_BITS];
+  /** Turns a place in a slice into an offset and a line of the source. */
+  public interface Places {
+    void moveTo(int place);
 
-  private final int[] recentLabels = new int[1 << RECENT_BITS];
-  private LabelTable table;
-  private int firstWeight;
+    long offset();
 
-  RowCursor(Tiler tiler, int longestValue) {
-    this.tiler = tiler;
-    this.longestValue = longestValue;
-    rows = tiler.rows;
-    table = tiler.labels();
+    long line();
   }
+
+  /** Slot 0 is the last row of the close run, or -1. The rest are the open nodes in the buffer. */
+  int[] openRows = new int[PlaneWriter.SPARE];
+
+  int top;
+
+  /** The depth of the next row, which the close run takes below 0. */
+  int depth;
+
+  final Closes closes = new Closes();
+
+  // The bounds that the tiler sets: on opens, on closes, and on the close run's levels and weight.
+  int mostWeight;
+  int lowestLevel;
+  int mostCloses;
+  int mostRunWeight;
+
+  /** Keys of short names, each in the one place that its hash allows and followed by its label. */
+  private final long[] recent = new long[2 << RECENT_BITS];
+
+  private LabelTable table = new LabelTable();
+
+  RowCursor() {}
 
   /** The tag of elements of a type. */
   public static int tag(JsonType type) {
     return Tags.of(NodeKind.ELEMENT, type);
   }
 
-  /** The name that fills the first bytes of a word, up to seven. */
+  /** The name or value that fills the first bytes of a word, up to seven. */
   public static long shortName(long word, int length) {
     long stop = 1L << (8 * length);
     return stop | (word & (stop - 1));
@@ -51,30 +69,16 @@ public final class RowCursor {
     return Cells.integerLength(word);
   }
 
-  RowCursor begin() {
-    if (!table.equals(tiler.labels())) {
-      table = tiler.labels();
-      Arrays.fill(recentKeys, 0);
-    }
-    firstWeight = rows.weight;
-    return this;
-  }
-
-  /** Hands back to the sink. */
-  public void finish() {
-    if (rows.weight != firstWeight) {
-      tiler.catchUp();
+  void use(LabelTable labelTable) {
+    if (!table.equals(labelTable)) {
+      table = labelTable;
+      Arrays.fill(recent, 0);
     }
   }
 
   /** Whether one more row or attribute, or one more of each, can be added, or one node closed. */
   public boolean hasRoom() {
-    return rows.weight <= tiler.safeOpenWeight;
-  }
-
-  /** Whether a value of this length can be added. */
-  public boolean takes(int length) {
-    return length <= longestValue;
+    return weight <= mostWeight;
   }
 
   /**
@@ -83,8 +87,8 @@ public final class RowCursor {
    */
   public int label(int tag, long shortName) {
     long key = ByteTable.shortKey(tag, shortName);
-    int slot = (int) (key * ByteTable.MULTIPLIER >>> -RECENT_BITS);
-    return recentKeys[slot] == key ? recentLabels[slot] : remember(slot, key);
+    int slot = 2 * (int) (key * ByteTable.MULTIPLIER >>> -RECENT_BITS);
+    return recent[slot] == key ? (int) recent[slot + 1] : remember(slot, key);
   }
 
   public int label(int tag, byte[] name, int start, int end) {
@@ -93,70 +97,109 @@ public final class RowCursor {
 
   /** Adds a row without children, to which attributes or an own value may be added. */
   public void row(int label, int nameBytes) {
-    rows.add(label, tiler.depth, nameBytes);
+    add(label, depth, nameBytes);
   }
 
   /** Makes the last row the innermost open node. */
   public void open() {
-    tiler.enter(rows.count - 1);
-  }
-
-  /** Adds a text node, which isn't empty. */
-  public void text(byte[] bytes, int start, int end) {
-    row(LabelTable.TEXT, 0);
-    cell(LabelTable.TEXT, 0, bytes, start, end);
+    openRows[++top] = count - 1;
+    depth++;
   }
 
   /** Adds an attribute to the last row or, with that row's label and no name, its own value. */
   public void cell(int label, int nameBytes, byte[] value, int start, int end) {
-    rows.addCell(label, nameBytes, rows.value(value, start, end));
+    addCell(label, nameBytes, value(value, start, end));
+  }
+
+  /** As {@link #cell}, for the first bytes of a word, up to seven. */
+  public void shortCell(int label, int nameBytes, long word, int length) {
+    addCell(label, nameBytes, Cells.inline(shortName(word, length), length));
   }
 
   /** As {@link #cell}, for a word that has this {@link #integerLength}. */
   public void integer(int label, int nameBytes, long word, int length) {
-    rows.addCell(label, nameBytes, Cells.ofInteger(word, length));
+    addCell(label, nameBytes, Cells.ofInteger(word, length));
+  }
+
+  /** Where a value may be written from {@link #roomStart} on, to save copying it again. */
+  public byte[] room() {
+    return text.array();
+  }
+
+  public int roomStart() {
+    return text.size();
+  }
+
+  /** As {@link #cell}, for a value that has been written into the room. */
+  public void written(int label, int nameBytes, int length) {
+    addCell(label, nameBytes, valueInPlace(length));
+  }
+
+  /** Adds a text node, which isn't empty and has been written into the room. */
+  public void writtenText(int length) {
+    row(LabelTable.TEXT, 0);
+    written(LabelTable.TEXT, 0, length);
   }
 
   /** Whether the last row has a cell with this label. */
   public boolean hasCell(int label) {
-    for (int cell = rows.firstCell(rows.count - 1); cell < rows.cellCount; cell++) {
-      if (rows.cellLabels[cell] == label) {
+    for (int cell = cellCount - 1; cell >= 0 && cellRows[cell] == count - 1; cell--) {
+      if (cellLabels[cell] == label) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether the innermost node, which this slice must have opened, can be closed here. */
+  /** Whether the innermost node is one that this slice opened, and can be closed here. */
   public boolean canClose() {
-    return tiler.top > tiler.safeLevel;
+    return top > lowestLevel;
   }
 
-  public int innermost() {
-    return tiler.innermost();
+  /** How many of the open nodes are in the buffer. It is 0 only if this slice has none open. */
+  public int level() {
+    return top;
+  }
+
+  int innermost() {
+    return labels[openRows[top]];
   }
 
   public int innermostTag() {
     return table.tag(innermost());
   }
 
+  /** The length of the innermost node's name if some bytes start with that, and otherwise -1. */
+  public int matchInnermost(byte[] bytes, int start) {
+    return table.lengthIfAt(innermost(), bytes, start);
+  }
+
   /** Closes an element that has no text child. */
   public void close() {
-    tiler.leave();
+    top--;
+    depth--;
   }
 
   /** Closes any element. */
   public void closeMixed() {
-    int row = tiler.openRows[tiler.top];
-    if (rows.labels[rows.count - 1] == LabelTable.TEXT && rows.count - row == 2) {
-      rows.foldLastRow();
+    if (labels[count - 1] == LabelTable.TEXT && count - openRows[top] == 2) {
+      foldLastRow();
     }
-    tiler.leave();
+    close();
   }
 
   /** As {@link TokenSink#closeOuter}; false, doing nothing, if that has to do it. */
-  public boolean closeOuter(int label, int nameBytes, long offset, long line) {
-    return label != UNKNOWN && tiler.closeOuterQuietly(label, nameBytes, offset, line);
+  public boolean closeOuter(int label, int nameBytes, int place) {
+    Closes run = closes;
+    if (top > 0
+        || label == UNKNOWN
+        || run.count >= mostCloses
+        || weight + run.weight + Closes.weightOf(nameBytes) >= mostRunWeight) {
+      return false;
+    }
+    run.addAtPlace(count, label, nameBytes, place);
+    depth--;
+    return true;
   }
 
   private int remember(int slot, long key) {
@@ -169,8 +212,8 @@ public final class RowCursor {
         return UNKNOWN;
       }
     }
-    recentKeys[slot] = key;
-    recentLabels[slot] = label;
+    recent[slot] = key;
+    recent[slot + 1] = label;
     return label;
   }
 }

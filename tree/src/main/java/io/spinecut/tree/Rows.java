@@ -12,10 +12,10 @@ import java.util.List;
  * bounds them all. Adding a row or a cell takes room that the caller has {@linkplain #reserve
  * reserved}.
  */
-final class Rows {
+sealed class Rows permits RowCursor {
   static final int ROW_WEIGHT = 64;
   static final int CELL_WEIGHT = 16;
-  private static final int TEXT_BYTE_WEIGHT = 2;
+  static final int TEXT_BYTE_WEIGHT = 2;
 
   int count;
   int weight;
@@ -77,6 +77,16 @@ final class Rows {
       return Cells.inline(Bytes.key(bytes, start, length), length);
     }
     text.write(bytes, start, end);
+    weight += TEXT_BYTE_WEIGHT * length;
+    return Cells.ofLength(length);
+  }
+
+  /** As {@link #value}, for bytes that already follow the text. */
+  long valueInPlace(int length) {
+    if (length <= Cells.LONGEST_INLINE) {
+      return Cells.inline(Bytes.key(text.array(), text.size(), length), length);
+    }
+    text.resize(text.size() + length);
     weight += TEXT_BYTE_WEIGHT * length;
     return Cells.ofLength(length);
   }

@@ -18,27 +18,30 @@ final class SortedCells {
   /**
    * Takes over some cells.
    *
-   * @param slots the place of each of them here, or nothing if they stay in order
+   * @param codes each one's label, whose column {@code columnOf} gives
+   * @param starts where each column starts here, and where the last ends
    */
-  void fill(Rows source, int firstCell, int count, int[] slots) {
+  void fill(Rows source, int firstCell, int count, int[] codes, int[] columnOf, int[] starts) {
     if (values.length < count) {
       values = new long[count + count / 4];
       rows = new int[values.length];
       textStarts = new int[values.length];
     }
-    long[] sourceValues = source.cellValues;
-    boolean inOrder = slots.length == 0;
-    if (inOrder) {
-      System.arraycopy(sourceValues, firstCell, values, 0, count);
-      System.arraycopy(source.cellRows, firstCell, rows, 0, count);
-    } else {
-      scatter(sourceValues, source.cellRows, firstCell, count, slots);
-    }
     text = source.text.array();
-    int end = source.textBefore(firstCell + count);
-    for (int i = count - 1; i >= 0 && end > 0; i--) {
-      end -= Cells.textBytes(sourceValues[firstCell + i]);
-      textStarts[inOrder ? i : slots[i]] = end;
+    int textStart = source.textBefore(firstCell);
+    if (starts.length == 2 && textStart == source.textBefore(firstCell + count)) {
+      System.arraycopy(source.cellValues, firstCell, values, 0, count);
+      System.arraycopy(source.cellRows, firstCell, rows, 0, count);
+      return;
+    }
+    int[] next = starts.clone();
+    for (int i = 0; i < count; i++) {
+      int slot = next[columnOf[codes[i]]]++;
+      long value = source.cellValues[firstCell + i];
+      values[slot] = value;
+      rows[slot] = source.cellRows[firstCell + i];
+      textStarts[slot] = textStart;
+      textStart += Cells.textBytes(value);
     }
   }
 
@@ -75,12 +78,5 @@ final class SortedCells {
     long key = Cells.key(values[cell]);
     Bytes.setLong(inline, 0, key);
     return Bytes.keyLength(key);
-  }
-
-  private void scatter(long[] sourceValues, int[] owners, int firstCell, int count, int[] slots) {
-    for (int i = 0; i < count; i++) {
-      values[slots[i]] = sourceValues[firstCell + i];
-      rows[slots[i]] = owners[firstCell + i];
-    }
   }
 }

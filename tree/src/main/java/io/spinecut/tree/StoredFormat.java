@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 enum StoredFormat {
   DRAFT("SPdr", 3),
   RUN("SPru", 2),
-  CHUNK("SPch"),
+  CHUNK("SPch", 2),
   DRAFT_REPORT("SPdp"),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp"),
@@ -50,7 +50,7 @@ enum StoredFormat {
     return out.toArray();
   }
 
-  /** Checks a message, and returns a reader of its body. */
+  /** Checks a message, and returns a reader of its body. Chunks of version 1 only lack a codec. */
   ByteReader read(byte[] message) {
     if (message.length < BODY
         || Bytes.getInt(message, 0) != Bytes.checksum(message, 4, message.length)) {
@@ -60,7 +60,7 @@ enum StoredFormat {
       throw corrupt("it is something else");
     }
     int found = Bytes.getInt(message, 8);
-    if (found != version) {
+    if (found != version && !(this == CHUNK && found == 1)) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL,
           "UNSUPPORTED_FORMAT_VERSION",

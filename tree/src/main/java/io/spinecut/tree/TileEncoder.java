@@ -15,8 +15,6 @@ final class TileEncoder {
   private static final int CELL_IS_NODE = 2;
   private static final int IS_ELEMENT = 4;
 
-  private static final int[] IN_ORDER = {};
-
   private final ByteWriter out = new ByteWriter();
   private final ByteWriter order = new ByteWriter();
   private final ByteWriter namespaces = new ByteWriter();
@@ -41,7 +39,6 @@ final class TileEncoder {
   private long[] parentheses = {};
   private int[] elementsAtDepth = {};
   private int[] cellCodes = {};
-  private int[] slots = {};
   private int depths;
 
   // By code.
@@ -136,7 +133,6 @@ final class TileEncoder {
     }
     if (cellCodes.length < cellCount) {
       cellCodes = new int[cellCount + cellCount / 4];
-      slots = new int[cellCodes.length];
     }
   }
 
@@ -241,11 +237,7 @@ final class TileEncoder {
     for (int column = 0; column < columns; column++) {
       starts[column + 1] += starts[column];
     }
-    int[] next = starts.clone();
-    for (int i = 0; i < cells && columns > 1; i++) {
-      slots[i] = next[columnOf[cellCodes[i]]]++;
-    }
-    sorted.fill(rows, firstCell, cells, columns > 1 ? slots : IN_ORDER);
+    sorted.fill(rows, firstCell, cells, cellCodes, columnOf, starts);
     return starts;
   }
 

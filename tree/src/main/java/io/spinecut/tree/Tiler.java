@@ -43,7 +43,7 @@ final class Tiler {
   private final Closes closes;
   private final List<Block> closeRun = new ArrayList<>();
   private final List<Block> spilled = new ArrayList<>();
-  final Rows rows;
+  final RowCursor rows;
   private final Rows spare;
   private LabelTable labels = new LabelTable();
   private int labelLimit = LABELS_BEFORE_PRUNING;
@@ -52,23 +52,19 @@ final class Tiler {
   /** The tiles that come before the first spilled open. */
   private TileForest beforeSpilled = new TileForest();
 
-  /** Slot 0 is the last row of the close run, or -1. The rest are the open nodes in the buffer. */
-  int[] openRows;
-
-  int top;
-
-  /** The depth of the next row, which the close run takes below 0. */
-  int depth;
-
   private int closedOuter;
 
   /** Up to this weight, and in the forests from this level on, no token needs a review. */
   private int safeWeight;
 
-  int safeLevel;
+  private int safeLevel;
 
   /** The same for an open, which may also have to spill. */
-  int safeOpenWeight;
+  private int safeOpenWeight;
+
+  // The buffer's weight and closes when it was last lent.
+  private int lentWeight;
+  private int lentCloses;
 
   Tiler(TileLimits limits, Workspace workspace, BlobWriter out, Census census, Arena arena) {
     this.limit = limits.rows() * Rows.ROW_WEIGHT;
@@ -76,27 +72,21 @@ final class Tiler {
     this.out = out;
     this.arena = arena;
     workspace.encoder.begin(out, census);
-    closes = workspace.closes;
     rows = workspace.rows;
+    closes = rows.closes;
     spare = workspace.spare;
-    openRows = workspace.openRows;
-    openRows[0] = -1;
+    rows.openRows[0] = -1;
     review();
   }
 
   /** How many nodes are open. */
   int depth() {
-    return depth + closedOuter;
+    return rows.depth + closedOuter;
   }
 
   /** Any token but an attribute may replace the table, and with it the ids. */
   LabelTable labels() {
     return labels;
-  }
-
-  /** The label of the innermost open node. */
-  int innermost() {
-    return rows.labels[openRows[top]];
   }
 
   void open(int label, int nameBytes) {
@@ -118,7 +108,7 @@ final class Tiler {
   /** A childless row and its own value. */
   void leaf(int label, int nameBytes, byte[] value, int start, int end) {
     Rows buffer = rows;
-    buffer.add(label, depth, nameBytes);
+    buffer.add(label, rows.depth, nameBytes);
     if (start < end) {
       buffer.addCell(label, 0, buffer.value(value, start, end));
     }
@@ -129,7 +119,7 @@ final class Tiler {
 
   /** A row that stands for finished tiles. */
   void hole(TileForest tiles) {
-    rows.addHole(depth, tiles);
+    rows.addHole(rows.depth, tiles);
     settle(rows.count - 1);
   }
 
@@ -147,49 +137,54 @@ final class Tiler {
     if (!closes.reaches(offset, line) && closes.count > 0) {
       writeCloses();
     }
-    addClose(label, nameBytes, offset, line);
+    closes.add(rows.count, label, nameBytes, offset, line);
+    rows.openRows[0] = rows.count - 1;
+    closedOuter++;
+    rows.depth--;
     if (rows.weight + closes.weight(closes.count) >= limit || closes.count == MOST_CLOSES) {
       writeCloses();
       review();
     }
   }
 
-  /** As {@link #closeOuter}, unless that would write anything. */
-  boolean closeOuterQuietly(int label, int nameBytes, long offset, long line) {
-    boolean quiet =
-        closes.reaches(offset, line)
-            && closes.count + 1 < MOST_CLOSES
-            && rows.weight + closes.weight(closes.count) + Closes.weightOf(nameBytes) < limit;
-    if (quiet) {
-      addClose(label, nameBytes, offset, line);
-    }
-    return quiet;
+  /** Sets the bounds within which a tokenizer fills the buffer. See {@link TokenSink#cursor}. */
+  RowCursor lend(int closable, long closableOuter, long lastOffset, long lastLine) {
+    rows.use(labels);
+    rows.mostWeight = safeOpenWeight;
+    rows.lowestLevel = Math.max(safeLevel, rows.top - closable);
+    rows.mostRunWeight = limit;
+    rows.mostCloses =
+        closes.count > 0 && closes.reaches(lastOffset, lastLine)
+            ? (int) Math.min(closes.count + closableOuter, Math.min(closes.room(), MOST_CLOSES - 1))
+            : 0;
+    rows.text.reserve(
+        Math.max(0, safeOpenWeight - rows.weight) / Rows.TEXT_BYTE_WEIGHT + RowCursor.ROOM_BYTES);
+    lentWeight = rows.weight;
+    lentCloses = closes.count;
+    return rows;
   }
 
-  /** Takes over from a {@link RowCursor}, whose last token may have passed the safe weight. */
-  void catchUp() {
-    if (rows.weight > safeWeight && rows.depths[rows.count - 1] == depth) {
+  /** Takes the buffer back, and returns how many closes have joined the close run. */
+  int takeBack(RowCursor.Places places) {
+    int closed = closes.count - lentCloses;
+    if (closed > 0) {
+      closes.locate(lentCloses, places);
+      rows.openRows[0] = closes.starts[closes.count] - 1;
+      closedOuter += closed;
+    }
+    // The last token may have passed the safe weight.
+    if (rows.weight > Math.max(safeWeight, lentWeight)
+        && rows.depths[rows.count - 1] == rows.depth) {
       settle(rows.count - 1);
     }
-  }
-
-  /** Opens a row, with no review. */
-  void enter(int row) {
-    openRows[++top] = row;
-    depth++;
-  }
-
-  /** Closes the innermost node, with no review. */
-  void leave() {
-    top--;
-    depth--;
+    return closed;
   }
 
   /** Starts inside a run of opens, whose tiles are already in the output. */
   void resume(List<Block> opens) {
     spilled.addAll(opens);
     for (Block block : opens) {
-      depth += block.levels();
+      rows.depth += block.levels();
     }
     reload();
     review();
@@ -204,9 +199,9 @@ final class Tiler {
       int count = block.tiles().isEmpty() ? levelsWithoutCut(reader, level, end - level) : 0;
       int joined = rows.count;
       check(reader, level, Math.max(1, count), mismatches);
-      reader.appendLevels(level, Math.max(1, count), rows, depth);
-      top -= count;
-      depth -= count;
+      reader.appendLevels(level, Math.max(1, count), rows, rows.depth);
+      rows.top -= count;
+      rows.depth -= count;
       level += Math.max(1, count);
       if (count > 0) {
         review();
@@ -224,27 +219,20 @@ final class Tiler {
     closeRun.clear();
     openBlocks.addAll(spilled);
     spilled.clear();
-    depth = 0;
+    rows.depth = 0;
     closedOuter = 0;
     TileForest tiles = beforeSpilled;
     beforeSpilled = new TileForest();
     return tiles;
   }
 
-  private void addClose(int label, int nameBytes, long offset, long line) {
-    closes.add(rows.count, label, nameBytes, offset, line);
-    openRows[0] = rows.count - 1;
-    closedOuter++;
-    depth--;
-  }
-
   private void push(int label, int nameBytes) {
-    rows.add(label, depth, nameBytes);
-    enter(rows.count - 1);
+    rows.add(label, rows.depth, nameBytes);
+    rows.open();
   }
 
   private void openAndReview(int label, int nameBytes) {
-    if (rows.weight > SPILL_TILES * limit && top > 0) {
+    if (rows.weight > SPILL_TILES * limit && rows.top > 0) {
       spill();
     }
     push(label, nameBytes);
@@ -252,16 +240,16 @@ final class Tiler {
   }
 
   private void pop() {
-    int row = openRows[top];
-    leave();
-    if (top < safeLevel || rows.weight > safeWeight) {
-      settle(top == 0 ? row + reload() : row);
+    int row = rows.openRows[rows.top];
+    rows.close();
+    if (rows.top < safeLevel || rows.weight > safeWeight) {
+      settle(rows.top == 0 ? row + reload() : row);
     }
   }
 
   /** An only text becomes its parent's own value, and a long text without content is no node. */
   private void closeAfterText() {
-    int row = openRows[top];
+    int row = rows.openRows[rows.top];
     int size = rows.count - row;
     if (size == 2 && rows.labels[row] != LabelTable.DOCUMENT) {
       rows.foldLastRow();
@@ -276,11 +264,11 @@ final class Tiler {
   private int levelsWithoutCut(BlockReader reader, int first, int most) {
     int[] starts = reader.levels.starts;
     int low = 0;
-    int high = rows.count - openRows[top] > 2 ? Math.min(most, top - 1) : 0;
+    int high = rows.count - rows.openRows[rows.top] > 2 ? Math.min(most, rows.top - 1) : 0;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       int added = reader.rows.weight(starts[first], starts[first + middle]);
-      if (fits(top - middle, limit - added)) {
+      if (fits(rows.top - middle, limit - added)) {
         low = middle;
       } else {
         high = middle - 1;
@@ -292,7 +280,7 @@ final class Tiler {
   private void check(BlockReader reader, int first, int count, Mismatches mismatches) {
     int[] expected = reader.levels.labels;
     for (int i = 0; i < count; i++) {
-      int open = rows.labels[openRows[top - i]];
+      int open = rows.labels[rows.openRows[rows.top - i]];
       int level = first + i;
       if (!labels.fits(open, expected[level])) {
         mismatches.report(
@@ -306,14 +294,14 @@ final class Tiler {
 
   /** Whether the forest at a level has at most this weight and one hole. */
   private boolean fits(int level, int weight) {
-    int forest = openRows[level] + 1;
+    int forest = rows.openRows[level] + 1;
     return rows.weight(forest, rows.count) <= weight && rows.secondLastHole < forest;
   }
 
   /** Restores the invariant after rows from the given one on have joined the innermost forest. */
   private void settle(int joined) {
-    if (joined < rows.count && !fits(top, limit)) {
-      cut(openRows[top] + 1, joined);
+    if (joined < rows.count && !fits(rows.top, limit)) {
+      cut(rows.openRows[rows.top] + 1, joined);
     }
     review();
   }
@@ -323,8 +311,8 @@ final class Tiler {
       prune();
     }
     // Closing down to level 0 has to bring back what was spilled.
-    int low = Math.min(top, spilled.isEmpty() && beforeSpilled.isEmpty() ? 0 : 1);
-    int high = top;
+    int low = Math.min(rows.top, spilled.isEmpty() && beforeSpilled.isEmpty() ? 0 : 1);
+    int high = rows.top;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (fits(middle, limit / 2)) {
@@ -334,18 +322,17 @@ final class Tiler {
       }
     }
     safeLevel = low;
-    safeWeight = Math.min(rows.weight + STRIDE, rows.weightBefore(openRows[low] + 1) + limit);
+    safeWeight = Math.min(rows.weight + STRIDE, rows.weightBefore(rows.openRows[low] + 1) + limit);
     safeOpenWeight = Math.min(safeWeight, SPILL_TILES * limit);
     int mostRows = Math.min(STRIDE, limit) / Rows.ROW_WEIGHT + 2;
     rows.reserve(
         rows.count + mostRows, rows.cellCount + mostRows * (Rows.ROW_WEIGHT / Rows.CELL_WEIGHT));
-    reserveLevels(top + mostRows);
+    reserveLevels(rows.top + mostRows);
   }
 
   private void reserveLevels(int levels) {
-    if (openRows.length < levels + 2 * PlaneWriter.SPARE) {
-      openRows = Arrays.copyOf(openRows, 2 * (levels + PlaneWriter.SPARE));
-      workspace.openRows = openRows;
+    if (rows.openRows.length < levels + 2 * PlaneWriter.SPARE) {
+      rows.openRows = Arrays.copyOf(rows.openRows, 2 * (levels + PlaneWriter.SPARE));
     }
   }
 
@@ -360,7 +347,7 @@ final class Tiler {
     // Tiles that follow a hole among their siblings join it. Enclosing it instead would turn a
     // long list of records into a chain of tiles.
     if (earlierHole >= 0
-        && rows.depths[earlierHole] == depth
+        && rows.depths[earlierHole] == rows.depth
         && (laterHole || earlierHole == forest || rows.weight(earlierHole, end) > limit / 2)) {
       tiles = rows.tilesAt(earlierHole);
       kept = earlierHole;
@@ -373,7 +360,7 @@ final class Tiler {
     }
     tiles.append(encode(from, end));
     rows.truncate(kept);
-    rows.addHole(depth, tiles);
+    rows.addHole(rows.depth, tiles);
   }
 
   private TileForest encode(int from, int to) {
@@ -390,7 +377,7 @@ final class Tiler {
 
   /** Moves the levels of the close run from the buffer to the output. No node may be open. */
   private void writeCloses() {
-    int after = openRows[0] + 1;
+    int after = rows.openRows[0] + 1;
     packCloses();
     spare.append(rows, after, rows.count, 0);
     rows.replaceWith(spare);
@@ -406,21 +393,21 @@ final class Tiler {
         .from(rows, labels, closes.starts, closes)
         .write(0, closes.count, 2 * limit, store, closeRun);
     closes.clear();
-    openRows[0] = -1;
+    rows.openRows[0] = -1;
   }
 
   /** Empties the buffer. */
   private void spill() {
-    int middle = openRows[0] + 1;
+    int middle = rows.openRows[0] + 1;
     packCloses();
-    openRows[top + 1] = rows.count;
-    beforeSpilled.append(encode(middle, openRows[1]));
+    rows.openRows[rows.top + 1] = rows.count;
+    beforeSpilled.append(encode(middle, rows.openRows[1]));
     workspace
         .blockWriter
-        .from(rows, labels, openRows, null)
-        .write(1, top + 1, limit, this::holdOutsideHeap, spilled);
+        .from(rows, labels, rows.openRows, null)
+        .write(1, rows.top + 1, limit, this::holdOutsideHeap, spilled);
     rows.truncate(0);
-    top = 0;
+    rows.top = 0;
   }
 
   private BlockWriter.Place holdOutsideHeap(ByteWriter bytes) {
@@ -439,13 +426,13 @@ final class Tiler {
       Block block = spilled.removeLast();
       BlockReader reader = workspace.openReader;
       reader.open(block, labels);
-      top = block.levels();
-      reserveLevels(top);
+      rows.top = block.levels();
+      reserveLevels(rows.top);
       int[] starts = reader.levels.starts;
-      Rows.shift(starts, block.skipped(), openRows, 1, top, -starts[block.skipped()]);
-      reader.appendLevels(block.skipped(), top, spare, depth - top);
+      Rows.shift(starts, block.skipped(), rows.openRows, 1, rows.top, -starts[block.skipped()]);
+      reader.appendLevels(block.skipped(), rows.top, spare, rows.depth - rows.top);
     } else if (!beforeSpilled.isEmpty()) {
-      spare.addHole(depth, beforeSpilled);
+      spare.addHole(rows.depth, beforeSpilled);
       beforeSpilled = new TileForest();
     } else {
       return 0;

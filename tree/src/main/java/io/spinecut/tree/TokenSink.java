@@ -33,7 +33,6 @@ public final class TokenSink implements AutoCloseable {
   private final TileLimits limits;
   private final BlobWriter out;
   private final Tiler tiler;
-  private final RowCursor cursor;
   private @Nullable Requirement requirement;
 
   /** For each attribute label, the serial number of the last element that had it. */
@@ -47,7 +46,6 @@ public final class TokenSink implements AutoCloseable {
     this.limits = limits;
     out = new BlobWriter(draft, StoredFormat.DRAFT);
     tiler = new Tiler(limits, workspace, out, census, arena);
-    cursor = new RowCursor(tiler, limits.fragmentBytes());
   }
 
   public void openDocument() {
@@ -59,9 +57,25 @@ public final class TokenSink implements AutoCloseable {
     beginAttributes();
   }
 
-  /** The cursor, at the end of what has been given, where no long node may be open. */
-  public RowCursor cursor() {
-    return cursor.begin();
+  /**
+   * The cursor, at the end of what has been given, where no long node may be open.
+   *
+   * @param closable how many of this slice's open nodes it may close
+   * @param closableOuter the same for the nodes of earlier slices
+   * @param lastOffset no close lies after this offset, or after the last line
+   */
+  public RowCursor cursor(int closable, long closableOuter, long lastOffset, long lastLine) {
+    return tiler.lend(closable, closableOuter, lastOffset, lastLine);
+  }
+
+  /** Takes over from the cursor, and returns how many nodes of earlier slices that has closed. */
+  public int resume(RowCursor.Places places) {
+    return tiler.takeBack(places);
+  }
+
+  /** The longest value that may be given to the cursor. */
+  public int longestValue() {
+    return limits.fragmentBytes();
   }
 
   /** Goes on with an element that a cursor opened, and returns how many attributes it has. */
@@ -170,17 +184,17 @@ public final class TokenSink implements AutoCloseable {
 
   /** Whether the innermost open node, which this slice opened, is an XML element of this name. */
   public boolean innermostIsNamed(byte[] name, int start, int end) {
-    return tiler.labels().matches(tiler.innermost(), Tags.XML_ELEMENT, name, start, end);
+    return tiler.labels().matches(tiler.rows.innermost(), Tags.XML_ELEMENT, name, start, end);
   }
 
   /** The type of the innermost open node, which this slice opened. */
   public JsonType innermostType() {
-    return Tags.type(tiler.labels().tag(tiler.innermost()));
+    return Tags.type(tiler.labels().tag(tiler.rows.innermost()));
   }
 
   /** The label of the innermost open node, which this slice opened. It allocates. */
   public Label innermost() {
-    return tiler.labels().label(tiler.innermost());
+    return tiler.labels().label(tiler.rows.innermost());
   }
 
   /** Closes the innermost node, which this slice opened. */

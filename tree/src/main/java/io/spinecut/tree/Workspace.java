@@ -15,14 +15,12 @@ final class Workspace {
 
   private static final Deque<WeakReference<Workspace>> FREE = new ConcurrentLinkedDeque<>();
 
-  final Rows rows = new Rows();
+  final RowCursor rows = new RowCursor();
   final Rows spare = new Rows();
-  final Closes closes = new Closes();
   final BlockWriter blockWriter = new BlockWriter();
   final BlockReader openReader = new BlockReader();
   final BlockReader closeReader = new BlockReader();
   final TileEncoder encoder = new TileEncoder();
-  int[] openRows = new int[PlaneWriter.SPARE];
 
   private Workspace() {}
 

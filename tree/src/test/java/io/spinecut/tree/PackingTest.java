@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,15 +40,69 @@ class PackingTest {
     assertThat(packed.size()).isLessThan(2 * length);
   }
 
+  /** The lengths end in every stripe, and the three widths of code all meet exceptions. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 999})
-  void whatEitherCodecRefusesIsCorrupt(int values) {
+  @CsvSource({"15, 4", "31, 5", "63, 6"})
+  void proseTakesAFewBitsAByte(int common, int bits) {
+    for (int length = 16_384; length < 50_000; length += 331) {
+      ByteWriter raw = prose(length, common);
+      ByteWriter packed = new ByteWriter();
+      Packing.pack(raw, 999, packed);
+      assertThat(Packing.end(packed.array(), 0)).isEqualTo(packed.size());
+      assertThat(packed.array()[packed.size() - 1]).isEqualTo((byte) bits);
+      assertThat(packed.size()).isLessThan(length * bits / 8 + length / 20 + 500);
+      ByteReader in = Packing.unpack(packed.toArray(), 0, byte[]::new);
+      assertThat(Arrays.copyOf(in.array(), length)).isEqualTo(raw.toArray());
+    }
+  }
+
+  @Test
+  void whatBuffersHeldBeforeIsNotStored() {
+    ByteWriter clean = new ByteWriter();
+    Packing.pack(prose(20_001, 31), 999, clean);
+    ByteWriter raw = prose(30_000, 31);
+    raw.resize(20_001);
+    ByteWriter dirty = randomBytes(99_999, 256, 1);
+    dirty.clear();
+    Packing.pack(raw, 999, dirty);
+    assertThat(dirty.toArray()).isEqualTo(clean.toArray());
+  }
+
+  @Test
+  void proseWithOtherExceptionsThanItsCodesAskForIsCorrupt() {
+    for (int code : new int[] {0, -1}) {
+      ByteWriter packed = new ByteWriter();
+      Packing.pack(prose(99_999, 31), 999, packed);
+      Arrays.fill(packed.array(), 8, 9_999, (byte) code);
+      assertCorrupt(packed);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "999, 2", "999, 30"})
+  void whatAnyCodecRefusesIsCorrupt(int values, int alphabet) {
     ByteWriter packed = new ByteWriter();
-    Packing.pack(randomBytes(99_999, 2, 1), values, packed);
+    Packing.pack(randomBytes(99_999, alphabet, 1), values, packed);
     Arrays.fill(packed.array(), 8, packed.size(), (byte) -1);
+    assertCorrupt(packed);
+  }
+
+  private static void assertCorrupt(ByteWriter packed) {
     assertThatThrownBy(() -> Packing.unpack(packed.array(), 0, byte[]::new))
         .isInstanceOfSatisfying(
             SpinecutException.class, error -> assertThat(error.code()).isEqualTo("CORRUPT_CHUNK"));
+  }
+
+  /** One byte in thirty is any byte at all. The others are spread over all 256 too. */
+  private static ByteWriter prose(int length, int common) {
+    Random random = new Random(1);
+    byte[] bytes = new byte[length];
+    for (int at = 0; at < length; at++) {
+      bytes[at] = (byte) (37 * random.nextInt(random.nextInt(30) == 0 ? 256 : common));
+    }
+    ByteWriter out = new ByteWriter();
+    out.write(bytes, 0, length);
+    return out;
   }
 
   private static ByteWriter randomBytes(int length, int alphabet, int copies) {

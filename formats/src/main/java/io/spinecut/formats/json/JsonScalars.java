@@ -17,6 +17,16 @@ final class JsonScalars {
   private static final int NULL = 'n' | 'u' << 8 | 'l' << 16 | 'l' << 24;
   private static final long FALSE = 'f' | 'a' << 8 | 'l' << 16 | 's' << 24 | (long) 'e' << 32;
 
+  /** By the byte after the backslash. */
+  private static final byte[] SIMPLE_ESCAPES = new byte[256];
+
+  static {
+    String letters = "\"\\/bfnrt";
+    for (int i = 0; i < letters.length(); i++) {
+      SIMPLE_ESCAPES[letters.charAt(i)] = (byte) "\"\\/\b\f\n\r\t".charAt(i);
+    }
+  }
+
   private JsonScalars() {}
 
   /** The first quote, backslash, control character or byte outside ASCII. */
@@ -55,7 +65,8 @@ final class JsonScalars {
     return plain ? at : from;
   }
 
-  private static long flagSpecial(long word) {
+  /** Flags the first quote, backslash, control character or byte outside ASCII. */
+  static long flagSpecial(long word) {
     return Bytes.equalTo(word, '"') | Bytes.equalTo(word, '\\') | Bytes.unprintable(word);
   }
 
@@ -70,7 +81,9 @@ final class JsonScalars {
       byte next = in[at];
       if (next == '\\') {
         into.add(in, added, at);
-        at = escape(in, at, into);
+        int codePoint = escaped(in, at);
+        into.addCodePoint(codePoint);
+        at = escapeEnd(in, at, codePoint);
         added = at;
       } else if (next >= ' ') {
         at = Math.min(plainEnd(in, at), limit);
@@ -88,35 +101,29 @@ final class JsonScalars {
     return at;
   }
 
-  private static int escape(byte[] in, int backslash, PendingValue into) {
-    if (in[backslash + 1] == 'u') {
-      return unicodeEscape(in, backslash, into);
-    }
-    into.addCodePoint(
-        switch (in[backslash + 1]) {
-          case '"', '\\', '/' -> in[backslash + 1];
-          case 'b' -> '\b';
-          case 'f' -> '\f';
-          case 'n' -> '\n';
-          case 'r' -> '\r';
-          case 't' -> '\t';
-          default -> throw expected(in, backslash + 1, "one of \" \\ / b f n r t u after '\\'");
-        });
-    return backslash + 2;
+  /** The character that an escape stands for. */
+  static int escaped(byte[] in, int backslash) {
+    int simple = SIMPLE_ESCAPES[in[backslash + 1] & 0xff];
+    return simple != 0 ? simple : unicodeEscape(in, backslash);
   }
 
-  private static int unicodeEscape(byte[] in, int backslash, PendingValue into) {
+  static int escapeEnd(byte[] in, int backslash, int codePoint) {
+    return backslash + (in[backslash + 1] != 'u' ? 2 : 6 * Character.charCount(codePoint));
+  }
+
+  private static int unicodeEscape(byte[] in, int backslash) {
+    if (in[backslash + 1] != 'u') {
+      throw expected(in, backslash + 1, "one of \" \\ / b f n r t u after '\\'");
+    }
     char unit = codeUnit(in, backslash + 2);
     int next = backslash + 6;
     if (Character.isHighSurrogate(unit) && in[next] == '\\' && in[next + 1] == 'u') {
       char low = codeUnit(in, next + 2);
       if (Character.isLowSurrogate(low)) {
-        into.addCodePoint(Character.toCodePoint(unit, low));
-        return next + 6;
+        return Character.toCodePoint(unit, low);
       }
     }
-    into.addCodePoint(Character.isSurrogate(unit) ? REPLACEMENT_CHARACTER : unit);
-    return next;
+    return Character.isSurrogate(unit) ? REPLACEMENT_CHARACTER : unit;
   }
 
   private static char codeUnit(byte[] in, int from) {

@@ -69,15 +69,17 @@ public final class JsonTokenizer extends Tokenizer {
   private final byte[] in;
   private final int end;
   private final boolean lines;
+  private final StringCopier strings;
   private int state;
 
   private int container = UNKNOWN;
   private int assumed = UNKNOWN;
-  private int assumedAt;
+  private int assumedAt = -1;
 
   public JsonTokenizer(SourceSlice slice, Charset charset, boolean lines, TokenSink sink) {
     super(slice, charset, sink);
     this.lines = lines;
+    strings = new StringCopier(slice, sink.longestValue());
     in = slice.bytes();
     end = slice.end();
     state = slice.from().state();
@@ -185,40 +187,45 @@ public final class JsonTokenizer extends Tokenizer {
 
   /**
    * Reads on for as long as tokens are well-formed and of the commonest forms, and returns where
-   * the first other one starts. It is one loop so that its cursor stays in registers.
+   * the first other one starts.
    */
   private int ordinaryTokens(int from) {
-    RowCursor rows = sink.cursor();
-    int kept = depth() > opened ? 0 : 1;
-    int closer = container;
+    RowCursor rows = borrowCursor();
+    int at = ordinaryTokens(in, from, fetch(from), rows);
+    returnCursor(rows);
+    if (assumedAt >= at) {
+      assumed = UNKNOWN;
+    }
+    container = innermostContainer();
+    return at;
+  }
+
+  private int ordinaryTokens(byte[] in, int from, int limit, RowCursor rows) {
+    // Two bits for each of the innermost containers, as far as they are known.
+    long kinds = 0;
     boolean afterValue = state == AFTER_VALUE;
     int at = from;
-    while (at < end && rows.hasRoom()) {
+    while (at < limit && rows.hasRoom()) {
       int token = at;
       int next = in[token];
       if (next <= ' ') {
-        token = skipIndent(at);
+        token = Bytes.skipIndent(in, token, /* lineFeeds= */ !lines);
         next = in[token];
         if (token >= end) {
           break;
         }
       }
       if ((next | 0x20) == '}') {
-        if (opened > kept && next == closer && rows.canClose()) {
-          rows.close();
-          closer = --opened == 0 ? assumed : rows.innermostTag() == OBJECT_TAG ? OBJECT : ARRAY;
-        } else if (opened == 0 && (next == closer || closer == UNKNOWN) && depth() > 1) {
-          locator.moveTo(closer == UNKNOWN ? token : assumedAt);
-          int label = rows.label(TAGS[next - 2], NO_NAME);
-          if (!rows.closeOuter(label, 0, locator.offset(), locator.line())) {
+        if (rows.canClose()) {
+          kinds = kinds == 0 ? innermostKind(rows) : kinds;
+          if ((kinds & 3) != kindOf(next)) {
             break;
           }
-          closedOuter++;
-          closer = UNKNOWN;
-          assumed = UNKNOWN;
-        } else {
+          rows.close();
+        } else if (!closeOuter(next, token, rows)) {
           break;
         }
+        kinds >>>= 2;
         afterValue = true;
         at = token + 1;
         continue;
@@ -227,17 +234,15 @@ public final class JsonTokenizer extends Tokenizer {
         if (next != ',') {
           break;
         }
-        token = skipIndent(token + 1);
-        next = in[token];
+        token = skipIndent(in, token + 1);
       }
-      boolean isMember = closer == OBJECT || (closer == UNKNOWN && next == '"');
+      if (kinds == 0) {
+        kinds = rows.level() > 0 ? innermostKind(rows) : outerKind(token);
+      }
       int start = token;
       int nameBytes = 1;
       long name = ITEM_NAME;
-      if (isMember) {
-        if (next != '"') {
-          break;
-        }
+      if ((kinds & 3) == kindOf(OBJECT)) {
         long letters = Bytes.word(in, token + 1);
         nameBytes = Bytes.firstFlagged(Bytes.equalTo(letters, '"'));
         name = RowCursor.shortName(letters, nameBytes);
@@ -247,14 +252,13 @@ public final class JsonTokenizer extends Tokenizer {
             break;
           }
         }
-        int quote = token + 1 + nameBytes;
-        if (in[quote + 1] != ':') {
+        start += nameBytes + 3;
+        if (in[token] != '"' || in[start - 1] != ':') {
           break;
         }
-        start = skipIndent(quote + 2);
+        start = skipIndent(in, start);
       }
-      long word = Bytes.word(in, start);
-      int first = (int) word & 0xff;
+      int first = in[start] & 0xff;
       int label =
           nameBytes < 8
               ? rows.label(TAGS[first], name)
@@ -262,65 +266,110 @@ public final class JsonTokenizer extends Tokenizer {
       if (label == RowCursor.UNKNOWN) {
         break;
       }
-      int outer = closer;
-      int length = first > '9' || first == '"' ? 0 : RowCursor.integerLength(word);
       if ((first | 0x20) == '{') {
         rows.row(label, nameBytes);
         rows.open();
-        opened++;
-        closer = first + 2;
+        kinds = kinds << 2 | kindOf(first);
+        afterValue = false;
         at = start + 1;
-      } else if (length > 0 && endsInteger((int) (word >>> (8 * length)) & 0xff)) {
-        rows.row(label, nameBytes);
-        rows.integer(label, 0, word, length);
-        at = start + length;
-      } else {
-        int quotes = first == '"' ? 1 : 0;
-        int stop = quotes > 0 ? stringEnd(start, isMember) : otherScalarEnd(start, word);
-        if (stop == start || !rows.takes(stop - start)) {
-          break;
-        }
-        rows.row(label, nameBytes);
-        if (start + quotes < stop && first != 'n') {
-          rows.cell(label, 0, in, start + quotes, stop);
-        }
-        at = stop + quotes;
+        continue;
       }
-      afterValue = (first | 0x20) != '{';
-      if (outer == UNKNOWN) {
-        assumed = isMember ? OBJECT : ARRAY;
-        assumedAt = token;
-        closer = afterValue ? assumed : closer;
+      int stop =
+          first == '"'
+              ? string(in, start, start > token, label, nameBytes, rows)
+              : otherScalar(in, start, label, nameBytes, rows);
+      if (stop < 0) {
+        break;
       }
+      afterValue = true;
+      at = stop;
     }
-    rows.finish();
-    container = closer;
     state = afterValue ? AFTER_VALUE : AFTER_OPEN;
     return at;
+  }
+
+  /** Two bits, never 0, that tell square brackets from curly ones. */
+  private static int kindOf(int bracket) {
+    return bracket >>> 5;
+  }
+
+  private static int innermostKind(RowCursor rows) {
+    return kindOf(rows.innermostTag() == OBJECT_TAG ? OBJECT : ARRAY);
+  }
+
+  /** The first entry of an outer container is taken for what it looks like, until it is read. */
+  private int outerKind(int entry) {
+    if (assumed == UNKNOWN) {
+      assumed = in[entry] == '"' ? OBJECT : ARRAY;
+      assumedAt = entry;
+    }
+    return kindOf(assumed);
+  }
+
+  private boolean closeOuter(int closer, int at, RowCursor rows) {
+    boolean closed =
+        (assumed == UNKNOWN || assumed == closer)
+            && rows.closeOuter(
+                rows.label(TAGS[closer - 2], NO_NAME), 0, assumed == UNKNOWN ? at : assumedAt);
+    if (closed) {
+      assumed = UNKNOWN;
+    }
+    return closed;
+  }
+
+  /** Adds a string that is surely a value, and returns where it ends; otherwise -1. */
+  private int string(
+      byte[] in, int quote, boolean isMember, int label, int nameBytes, RowCursor rows) {
+    long word = Bytes.word(in, quote + 1);
+    int length = Bytes.firstFlagged(JsonScalars.flagSpecial(word));
+    boolean isShort = length < 8 && in[quote + 1 + length] == '"';
+    int close = isShort ? quote + 1 + length : strings.copy(in, quote + 1, '"', rows);
+    if (close < 0 || !(isMember || in[close + 1] == ',' || in[skipIndent(in, close + 1)] == ']')) {
+      return -1;
+    }
+    rows.row(label, nameBytes);
+    if (!isShort) {
+      rows.written(label, 0, strings.length());
+    } else if (length > 0) {
+      rows.shortCell(label, 0, word, length);
+    }
+    return close + 1;
+  }
+
+  /** Adds a literal or a number without an exponent, and returns where it ends; otherwise -1. */
+  private int otherScalar(byte[] in, int start, int label, int nameBytes, RowCursor rows) {
+    long word = Bytes.word(in, start);
+    int length = RowCursor.integerLength(word);
+    if (length > 0 && endsInteger((int) (word >>> (8 * length)) & 0xff)) {
+      rows.row(label, nameBytes);
+      rows.integer(label, 0, word, length);
+      return start + length;
+    }
+    int stop =
+        (byte) word > '9'
+            ? start + JsonScalars.literalLength(word)
+            : JsonScalars.decimalEnd(in, start);
+    if (stop == start || stop - start > sink.longestValue()) {
+      return -1;
+    }
+    rows.row(label, nameBytes);
+    if ((byte) word != 'n') {
+      rows.cell(label, 0, in, start, stop);
+    }
+    return stop;
   }
 
   private static boolean endsInteger(int next) {
     return next != '.' && (next | 0x20) != 'e';
   }
 
-  /** The closing quote of a string without escapes that is surely a value; else the opening one. */
-  private int stringEnd(int quote, boolean isMember) {
-    int stop = JsonScalars.unescapedEnd(in, quote + 1);
-    if (in[stop] != '"' || stop >= end) {
-      return quote;
-    }
-    return isMember || in[stop + 1] == ',' || in[skipIndent(stop + 1)] == ']' ? stop : quote;
-  }
-
-  private int otherScalarEnd(int start, long word) {
-    return (byte) word > '9'
-        ? start + JsonScalars.literalLength(word)
-        : JsonScalars.decimalEnd(in, start);
-  }
-
   /** Passes over some white space: none that {@link #skipSpace} would refuse, and maybe not all. */
-  private int skipIndent(int from) {
+  private int skipIndent(byte[] in, int from) {
     return in[from] > ' ' ? from : Bytes.skipIndent(in, from, /* lineFeeds= */ !lines);
+  }
+
+  private int innermostContainer() {
+    return opened == 0 ? assumed : sink.innermostType() == JsonType.OBJECT ? OBJECT : ARRAY;
   }
 
   private int item(int at) {
@@ -453,8 +502,8 @@ public final class JsonTokenizer extends Tokenizer {
     require(closer, at);
     if (opened > 0) {
       sink.closeNode();
-      container =
-          --opened == 0 ? assumed : sink.innermostType() == JsonType.OBJECT ? OBJECT : ARRAY;
+      opened--;
+      container = innermostContainer();
     } else {
       locator.moveTo(assumedAt);
       sink.closeOuter(

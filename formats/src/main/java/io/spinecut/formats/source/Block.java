@@ -29,16 +29,50 @@ public final class Block {
    */
   public static int nextSpecial(byte[] bytes, int from, char first, char second, char third) {
     for (int at = from; ; at += LANES) {
-      ByteVector next = ByteVector.fromArray(SPECIES, bytes, at);
-      long found =
-          next.lt((byte) ' ')
-              .or(next.eq((byte) first))
-              .or(next.eq((byte) second).or(next.eq((byte) third)))
-              .toLong();
+      long found = special(ByteVector.fromArray(SPECIES, bytes, at), first, second, third);
       if (found != 0) {
         return at + Long.numberOfTrailingZeros(found);
       }
     }
+  }
+
+  /**
+   * Copies bytes up to the first that {@link #nextSpecial} would find, or up to a place at or past
+   * the limit, and returns that place. It may write a block more.
+   *
+   * @param lines whether tabs and line feeds are ordinary
+   */
+  public static int copyPlain(
+      byte[] bytes,
+      int from,
+      int limit,
+      byte[] into,
+      int shift,
+      char first,
+      char second,
+      char third,
+      boolean lines) {
+    int at = from;
+    for (; at < limit; at += LANES) {
+      ByteVector next = ByteVector.fromArray(SPECIES, bytes, at);
+      next.intoArray(into, at + shift);
+      long found = special(next, first, second, third);
+      if (lines) {
+        found &= ~next.eq((byte) '\n').or(next.eq((byte) '\t')).toLong();
+      }
+      if (found != 0) {
+        return at + Long.numberOfTrailingZeros(found);
+      }
+    }
+    return at;
+  }
+
+  private static long special(ByteVector bytes, char first, char second, char third) {
+    return bytes
+        .lt((byte) ' ')
+        .or(bytes.eq((byte) first))
+        .or(bytes.eq((byte) second).or(bytes.eq((byte) third)))
+        .toLong();
   }
 
   /** The mask of a block's bytes that lie before {@code to}. */

@@ -26,6 +26,10 @@ public final class Bytes {
     return (long) WORDS.get(bytes, at);
   }
 
+  public static void setWord(byte[] bytes, int at, long word) {
+    WORDS.set(bytes, at, word);
+  }
+
   /** The mask of a word's first 0 to 7 bytes. */
   public static long firstBytes(int count) {
     return (1L << (count << 3)) - 1;

@@ -2,12 +2,13 @@ package io.spinecut.formats.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.tree.RowCursor;
 import java.nio.charset.Charset;
 
 /**
  * Turns places in a slice into source offsets and lines. Moving forward costs only the distance.
  */
-public final class Locator {
+public final class Locator implements RowCursor.Places {
   private static final int LOOK_BYTES = 4 << 10;
 
   private final byte[] bytes;
@@ -34,6 +35,7 @@ public final class Locator {
     at = Integer.MAX_VALUE;
   }
 
+  @Override
   public void moveTo(int place) {
     if (place < at) {
       at = start;
@@ -49,10 +51,12 @@ public final class Locator {
     at = place;
   }
 
+  @Override
   public long offset() {
     return offset;
   }
 
+  @Override
   public long line() {
     return line;
   }

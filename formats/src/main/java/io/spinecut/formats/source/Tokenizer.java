@@ -2,6 +2,7 @@ package io.spinecut.formats.source;
 
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.RowCursor;
 import io.spinecut.tree.TokenSink;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * input is followed by zeros, which no format allows.
  */
 public abstract class Tokenizer {
+  private static final int FETCH_BYTES = 16 << 10;
+
   protected final SourceSlice slice;
   protected final TokenSink sink;
   protected final Locator locator;
@@ -24,6 +27,12 @@ public abstract class Tokenizer {
 
   /** Elements or brackets of earlier slices that this slice has closed. */
   protected int closedOuter;
+
+  private int lentLevel;
+  private int fetchedUntil;
+
+  /** The sum of what was fetched, so that the compiler keeps the loads. */
+  protected int fetched;
 
   protected Tokenizer(SourceSlice slice, Charset charset, TokenSink sink) {
     this.slice = slice;
@@ -61,6 +70,39 @@ public abstract class Tokenizer {
   /** How many elements or brackets are open in the whole document. */
   protected final long depth() {
     return slice.from().depth() - closedOuter + opened;
+  }
+
+  /** The sink's cursor, which never closes the outermost element or bracket. */
+  protected final RowCursor borrowCursor() {
+    long outer = depth() - opened;
+    long lastLine = slice.from().line() + slice.end() - slice.start();
+    RowCursor rows =
+        sink.cursor(outer > 0 ? opened : opened - 1, outer - 1, slice.to().offset(), lastLine);
+    lentLevel = rows.level();
+    return rows;
+  }
+
+  protected final void returnCursor(RowCursor rows) {
+    opened += rows.level() - lentLevel;
+    closedOuter += sink.resume(locator);
+  }
+
+  /**
+   * Brings the next stretch of the slice into the cache, and returns where it ends. These loads
+   * wait for memory together, where a tokenizer's would wait one after another.
+   */
+  protected final int fetch(int from) {
+    if (from + Block.BYTES >= fetchedUntil) {
+      byte[] bytes = slice.bytes();
+      int until = Math.min(from + FETCH_BYTES, slice.end());
+      int sum = 0;
+      for (int at = from; at < until; at += Block.BYTES) {
+        sum += bytes[at];
+      }
+      fetched = sum;
+      fetchedUntil = until;
+    }
+    return fetchedUntil;
   }
 
   /** Closes a node whose end the source doesn't spell out, whichever slice opened it. */

@@ -44,6 +44,21 @@ public final class Utf8 {
     return codePoint;
   }
 
+  /** Writes a character, and returns where it ends. */
+  public static int write(int codePoint, byte[] bytes, int from) {
+    if (codePoint < 0x80) {
+      bytes[from] = (byte) codePoint;
+      return from + 1;
+    }
+    int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    int at = from;
+    bytes[at++] = (byte) (0xff80 >> following | codePoint >> 6 * following);
+    while (following-- > 0) {
+      bytes[at++] = (byte) (0x80 | codePoint >> 6 * following & 0x3f);
+    }
+    return at;
+  }
+
   public static boolean isContinuation(byte value) {
     return value < (byte) 0xc0;
   }

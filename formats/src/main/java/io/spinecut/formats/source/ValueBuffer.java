@@ -28,15 +28,7 @@ public final class ValueBuffer {
 
   public void appendCodePoint(int codePoint) {
     reserve(4);
-    if (codePoint < 0x80) {
-      bytes[length++] = (byte) codePoint;
-      return;
-    }
-    int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
-    bytes[length++] = (byte) (0xff80 >> following | codePoint >> 6 * following);
-    while (following-- > 0) {
-      bytes[length++] = (byte) (0x80 | codePoint >> 6 * following & 0x3f);
-    }
+    length = Utf8.write(codePoint, bytes, length);
   }
 
   private void reserve(int more) {

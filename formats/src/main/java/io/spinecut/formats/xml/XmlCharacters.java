@@ -84,15 +84,6 @@ final class XmlCharacters {
         : Block.nextSpecial(bytes, from + 8, '<', '&', (char) quote);
   }
 
-  /** As {@link #plainValueEnd}, but passing over legal characters outside ASCII. */
-  static int unescapedValueEnd(byte[] bytes, int from, int quote) {
-    int at = plainValueEnd(bytes, from, quote);
-    for (int next; bytes[at] < 0 && (next = Utf8.skipSequences(bytes, at, MAYBE_ILLEGAL)) > at; ) {
-      at = plainValueEnd(bytes, next, quote);
-    }
-    return at;
-  }
-
   /** Where the name here ends if it is one. It is only quick, and checks nothing. */
   static int likelyNameEnd(byte[] bytes, int from) {
     int at = from;

@@ -32,6 +32,7 @@ public final class XmlTokenizer extends Tokenizer {
   private final XmlHeader header;
   private final References references;
   private final AttributeReader attributes;
+  private final TextCopier texts;
   private final References.Expansion expansion = this::entityContent;
   private final boolean hasDeclarations;
   private boolean rootSeen;
@@ -52,6 +53,7 @@ public final class XmlTokenizer extends Tokenizer {
     hasDeclarations = header.dtd().hasAttributes();
     references = new References(header.dtd(), slice);
     attributes = new AttributeReader(sink, header.dtd(), references);
+    texts = new TextCopier(slice, sink.longestValue(), references);
     rootSeen = slice.from().state() >= ROOT_SEEN;
   }
 
@@ -97,7 +99,9 @@ public final class XmlTokenizer extends Tokenizer {
     int at = from;
     while (at < end) {
       if (!pending.isStarted() && depth() > 0 && !references.inEntity()) {
-        at = ordinaryNodes(in, at, end);
+        RowCursor rows = borrowCursor();
+        at = ordinaryNodes(in, at, fetch(at), rows);
+        returnCursor(rows);
       }
       if (unfinishedTag >= 0) {
         at = tag(in, unfinishedTag, at);
@@ -116,85 +120,35 @@ public final class XmlTokenizer extends Tokenizer {
 
   /**
    * Reads on for as long as tokens are well-formed and of the commonest forms, and returns where it
-   * stopped. A name that the sink knows has been checked before. This is one loop so that its
-   * cursor stays in registers.
+   * stopped. A name that the sink knows has been checked before.
    */
-  private int ordinaryNodes(byte[] in, int from, int end) {
-    RowCursor rows = sink.cursor();
-    int kept = depth() > opened ? 0 : 1;
+  private int ordinaryNodes(byte[] in, int from, int limit, RowCursor rows) {
     int at = from;
-    while (at < end && rows.hasRoom()) {
+    while (at < limit && rows.hasRoom()) {
       if (in[at] != '<') {
-        int stop = XmlCharacters.plainTextEnd(in, at);
-        if (stop >= end || in[stop] != '<' || in[stop + 1] == '!' || !rows.takes(stop - at)) {
+        int stop = texts.copy(in, at, '<', rows);
+        if (stop < 0 || in[stop + 1] == '!') {
           break;
         }
-        rows.text(in, at, stop);
+        rows.writtenText(texts.length());
         at = stop;
         continue;
       }
-      boolean closes = in[at + 1] == '/';
-      int name = at + (closes ? 2 : 1);
-      int stop = XmlCharacters.likelyNameEnd(in, name);
-      int label =
-          stop - name < 8
-              ? rows.label(ELEMENT, RowCursor.shortName(Bytes.word(in, name), stop - name))
-              : rows.label(ELEMENT, in, name, stop);
-      if (closes) {
-        if (in[stop] != '>') {
-          break;
-        } else if (opened > kept && rows.canClose() && label == rows.innermost()) {
-          rows.closeMixed();
-          opened--;
-        } else if (opened == 0 && depth() > 1) {
-          locator.moveTo(at);
-          if (!rows.closeOuter(label, stop - name, locator.offset(), locator.line())) {
-            break;
-          }
-          closedOuter++;
-        } else {
+      if (in[at + 1] == '/') {
+        int stop = ordinaryEndTag(in, at, rows);
+        if (stop < 0) {
           break;
         }
-        at = stop + 1;
+        at = stop;
         continue;
       }
+      int stop = XmlCharacters.likelyNameEnd(in, at + 1);
+      int label = label(ELEMENT, in, at + 1, stop, rows);
       if (label == RowCursor.UNKNOWN || hasDeclarations) {
         break;
       }
-      rows.row(label, stop - name);
-      long seen = 0;
-      int bytes = 0;
-      while (Bytes.isSpace(in[stop]) && rows.hasRoom()) {
-        name = in[stop + 1] > ' ' ? stop + 1 : Bytes.skipIndent(in, stop, /* lineFeeds= */ true);
-        int equals = XmlCharacters.likelyNameEnd(in, name);
-        int quote = in[equals + 1];
-        label =
-            equals - name < 8
-                ? rows.label(
-                    RowCursor.ATTRIBUTE, RowCursor.shortName(Bytes.word(in, name), equals - name))
-                : rows.label(RowCursor.ATTRIBUTE, in, name, equals);
-        if (label == RowCursor.UNKNOWN
-            || in[equals] != '='
-            || (quote != '"' && quote != '\'')
-            || ((seen >>> label & 1) != 0 && rows.hasCell(label))) {
-          stop = in[name] == '/' ? name : stop;
-          break;
-        }
-        long word = Bytes.word(in, equals + 2);
-        int length = (byte) word > '9' ? 0 : RowCursor.integerLength(word);
-        if (length > 0 && (byte) (word >>> (8 * length)) == quote) {
-          rows.integer(label, equals - name, word, length);
-        } else {
-          length = XmlCharacters.unescapedValueEnd(in, equals + 2, quote) - (equals + 2);
-          if (in[equals + 2 + length] != quote || !rows.takes(length)) {
-            break;
-          }
-          rows.cell(label, equals - name, in, equals + 2, equals + 2 + length);
-        }
-        seen |= 1L << label;
-        stop = equals + length + 3;
-        bytes += stop - name - 3;
-      }
+      rows.row(label, stop - (at + 1));
+      stop = in[stop] == '>' ? stop : ordinaryAttributes(in, stop, limit, rows);
       if (in[stop] == '/' && in[stop + 1] == '>') {
         at = stop + 2;
         continue;
@@ -202,14 +156,71 @@ public final class XmlTokenizer extends Tokenizer {
       rows.open();
       if (in[stop] != '>') {
         unfinishedTag = at;
-        unfinishedBytes = bytes;
-        at = stop;
-        break;
+        return stop;
       }
-      opened++;
       at = stop + 1;
     }
-    rows.finish();
+    return at;
+  }
+
+  private static int label(int tag, byte[] in, int name, int nameEnd, RowCursor rows) {
+    return nameEnd - name < 8
+        ? rows.label(tag, RowCursor.shortName(Bytes.word(in, name), nameEnd - name))
+        : rows.label(tag, in, name, nameEnd);
+  }
+
+  /** Returns where the tag ends, or -1 if it isn't ordinary. */
+  private static int ordinaryEndTag(byte[] in, int open, RowCursor rows) {
+    int name = open + 2;
+    if (rows.canClose()) {
+      int length = rows.matchInnermost(in, name);
+      if (length < 0 || in[name + length] != '>') {
+        return -1;
+      }
+      rows.closeMixed();
+      return name + length + 1;
+    }
+    int stop = XmlCharacters.likelyNameEnd(in, name);
+    return in[stop] == '>'
+            && rows.closeOuter(label(ELEMENT, in, name, stop, rows), stop - name, open)
+        ? stop + 1
+        : -1;
+  }
+
+  /** Returns where the ordinary ones end. */
+  private int ordinaryAttributes(byte[] in, int from, int limit, RowCursor rows) {
+    long seen = 0;
+    int bytes = 0;
+    int at = from;
+    while (Bytes.isSpace(in[at]) && at < limit && rows.hasRoom()) {
+      int name = in[at + 1] > ' ' ? at + 1 : Bytes.skipIndent(in, at, /* lineFeeds= */ true);
+      int equals = XmlCharacters.likelyNameEnd(in, name);
+      int quote = in[equals + 1];
+      int label = label(RowCursor.ATTRIBUTE, in, name, equals, rows);
+      if (label == RowCursor.UNKNOWN
+          || in[equals] != '='
+          || (quote != '"' && quote != '\'')
+          || ((seen >>> label & 1) != 0 && rows.hasCell(label))) {
+        at = in[name] == '/' ? name : at;
+        break;
+      }
+      int value = equals + 2;
+      long word = Bytes.word(in, value);
+      int length = (byte) word > '9' ? 0 : RowCursor.integerLength(word);
+      int close = value + length;
+      if (length > 0 && in[close] == quote) {
+        rows.integer(label, equals - name, word, length);
+      } else if ((close = texts.copy(in, value, quote, rows)) >= 0) {
+        length = texts.length();
+        rows.written(label, equals - name, length);
+      } else {
+        break;
+      }
+      seen |= 1L << label;
+      bytes += equals - name + length;
+      at = close + 1;
+    }
+    unfinishedBytes = bytes;
     return at;
   }
 
@@ -258,6 +269,7 @@ public final class XmlTokenizer extends Tokenizer {
 
   private int restOfTag(byte[] in, int from) {
     unfinishedTag = -1;
+    opened--;
     return endOfStartTag(in, attributes.resume(in, from, unfinishedBytes));
   }
 

@@ -1,4 +1,4 @@
-package io.spinecut.query.kernel;
+package io.spinecut.tree;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,9 +9,12 @@ import jdk.incubator.vector.ShortVector;
 /**
  * What the processor has that the Vector API would otherwise emulate, a hundred times more slowly.
  */
-final class Processor {
-  /** Compressing 32 shorts takes AVX-512 VBMI2, which the first AVX-512 processors lack. */
-  static final boolean COMPRESSES_SHORTS =
+public final class Processor {
+  /**
+   * Compressing or expanding 32 shorts, or 64 bytes, takes AVX-512 VBMI2, which the first AVX-512
+   * processors lack.
+   */
+  public static final boolean COMPRESSES_SHORTS =
       ShortVector.SPECIES_PREFERRED.length() == 32 && hasFlag("avx512_vbmi2");
 
   private Processor() {}
