@@ -90,7 +90,7 @@ record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal lite
     var result =
         RowFunctions.number(
             name,
-            (isConstant() ? Mask.ALL : context.candidates()).operator(),
+            context.candidates(isConstant()).operator(),
             List.of(operator),
             row -> row.number(0) instanceof BigDecimal value ? body.apply(value) : null);
     return new Amounts(result, valid, null);
@@ -117,6 +117,14 @@ record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal lite
       return Mask.of(relation.holds(literal.compareTo(other.literal))).and(valid).and(other.valid);
     }
     return Mask.of(Arithmetic.compare(operator, relation, other.operator));
+  }
+
+  Mask atLeast(int least) {
+    return compare(Relation.GREATER_OR_EQUAL, of(least));
+  }
+
+  Mask atMost(int most) {
+    return compare(Relation.LESS_OR_EQUAL, of(most));
   }
 
   Mask equalTo(Amounts other) {

@@ -30,8 +30,8 @@ final class Borrowed {
   static boolean canList(Context context, Each each) {
     return context.isInDocument()
         && each.over().route().isField()
-        && (Sequences.isOwnNode(each.body())
-            || (Sequences.isAtoms(each.body()) && Sequences.isAtMostOne(each.body())));
+        && (Singles.isOwnNode(each.body())
+            || (ItemTypes.isAtoms(each.body()) && Singles.isAtMostOne(each.body())));
   }
 
   /** The nodes of a field, on rows of their own. */
@@ -42,7 +42,7 @@ final class Borrowed {
   /** A value of each node of a field, on rows of their own. */
   static Parted values(Context context, Each each) {
     Context inner = context.enter(each.over());
-    Atom value = Sequences.anyOne(inner, each.body()).here();
+    Atom value = Singles.anyOne(inner, each.body()).here();
     ItemSets sets =
         ItemSets.singletons(
             inner.where(value.present()),

@@ -28,7 +28,7 @@ final class Comparisons {
   static Atom value(Context context, Relation relation, Value left, Value right) {
     return Atoms.apply(
         context,
-        Sequences.operands(context, left, right),
+        Singles.operands(context, left, right),
         (there, both) ->
             new Truth(
                 atomsHere(there, relation, both.getFirst(), both.getLast()),
@@ -41,11 +41,11 @@ final class Comparisons {
   }
 
   private static Value ranks(Context context, Value value) {
-    return Sequences.map(
+    return Mapping.map(
         context,
         value,
         (inner, item, _) -> {
-          if (Sequences.nodes(inner, item).attribute() != null) {
+          if (NodeSets.nodes(inner, item).attribute() != null) {
             context.compilation().requireExpandedView();
           }
           return Numeric.of(Amounts.RANK);
@@ -106,7 +106,7 @@ final class Comparisons {
           .map(item -> sequences(context, relation, left, item))
           .reduce(Mask.NONE, Mask::or);
     }
-    if (right.isConstant() && !Sequences.isAtMostOne(right) && !left.isConstant()) {
+    if (right.isConstant() && !Singles.isAtMostOne(right) && !left.isConstant()) {
       return againstSet(context, relation, (Atom) left, right);
     }
     if (left.isConstant() || left instanceof Items) {
@@ -116,11 +116,11 @@ final class Comparisons {
   }
 
   static boolean isNumeric(Value left, Value right) {
-    return Sequences.sample(left) instanceof Numeric || Sequences.sample(right) instanceof Numeric;
+    return ItemTypes.sample(left) instanceof Numeric || ItemTypes.sample(right) instanceof Numeric;
   }
 
   private static Numeric asNumeric(Context context, Atom atom, Value left, Value right) {
-    Atom model = Sequences.sample(Sequences.sample(left) instanceof Numeric ? left : right);
+    Atom model = ItemTypes.sample(ItemTypes.sample(left) instanceof Numeric ? left : right);
     Atom typed = typedLike(context, atom.here(), model);
     requireSameType(typed, model);
     return (Numeric) typed;
@@ -160,7 +160,7 @@ final class Comparisons {
     Atom here = one.here();
     Context detached = context.detach();
     Mask holds = Mask.NONE;
-    for (Tables.Flat part : Tables.distinctRows(detached, set)) {
+    for (Tables.Flat part : DistinctValues.distinctRows(detached, set)) {
       Atom item = typedLike(part.rows(), ((Atom) part.item()).here(), here);
       Atom value = typedLike(context, here, item);
       requireSameType(value, item);
@@ -171,7 +171,8 @@ final class Comparisons {
       } else {
         for (boolean greatest : List.of(false, true)) {
           if (relation.holds(greatest ? -1 : 1)) {
-            holds = holds.or(atoms(context, relation, value, Tables.extreme(rows, item, greatest)));
+            holds =
+                holds.or(atoms(context, relation, value, Extremes.extreme(rows, item, greatest)));
           }
         }
       }

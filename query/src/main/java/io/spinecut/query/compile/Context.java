@@ -202,8 +202,8 @@ record Context(
   }
 
   /** The rows on which a value is worth computing: more than the live ones, but free to find. */
-  Mask candidates() {
-    return Mask.of(wanted.labels());
+  Mask candidates(boolean constant) {
+    return constant ? Mask.ALL : Mask.of(wanted.labels());
   }
 
   /** Makes the query fail if any live row is in the mask. */

@@ -49,6 +49,7 @@ final class Cycle {
   private final List<FunctionDeclaration> functions;
   private final Map<String, Value> constants;
   private Mask entered = Mask.NONE;
+  private boolean forNoNode;
 
   /** The constants are the arguments after the first, which every call must pass on unchanged. */
   Cycle(Translator translator, List<FunctionDeclaration> functions, Map<String, Value> constants) {
@@ -70,8 +71,27 @@ final class Cycle {
     return entered;
   }
 
+  /** What a reader makes of a function's body, on the row's own node. */
+  <T> T body(Context rows, int function, BiFunction<Site, Expr, T> reader) {
+    return reader.apply(
+        start(rows, function, new Nodes(Route.SELF, null)), functions.get(function).body());
+  }
+
+  /** What a function gives for the empty sequence. A call within it would never return. */
+  <T> T ofNoNode(Context rows, int function, BiFunction<Site, Expr, T> reader, T nothing) {
+    if (forNoNode || rows.live().isNone()) {
+      return nothing;
+    }
+    forNoNode = true;
+    T result =
+        reader.apply(
+            start(rows, function, new Nodes(Route.NOWHERE, null)), functions.get(function).body());
+    forNoNode = false;
+    return result;
+  }
+
   /** The start of a function's body, for a node or the empty sequence. */
-  Site start(Context rows, int function, Value node) {
+  private Site start(Context rows, int function, Value node) {
     Context context = rows.forFunction();
     List<String> parameters = functions.get(function).parameters();
     for (String name : parameters.subList(1, parameters.size())) {
@@ -159,7 +179,7 @@ final class Cycle {
   }
 
   Nodes nodes(Site site, Expr expr) {
-    return Sequences.nodes(site.context, translate(site, expr));
+    return NodeSets.nodes(site.context, translate(site, expr));
   }
 
   /** Gathers a value of each of some nodes, which lie a fixed number of levels below the row. */

@@ -56,7 +56,7 @@ final class Dates {
 
   private static Amounts read(Context context, Textual text, Set<Unit> units, String form) {
     Context present = context.where(text.present());
-    Mask rows = text.isConstant() ? Mask.ALL : context.candidates();
+    Mask rows = context.candidates(text.isConstant());
     Amounts seconds =
         Amounts.of(
             Strings.parse(

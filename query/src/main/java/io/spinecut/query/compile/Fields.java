@@ -42,11 +42,7 @@ final class Fields {
       }
       case Textual text ->
           new Textual(
-              new Text.Column(
-                  Carrying.texts("result", values, Datum::text),
-                  Mask.NONE,
-                  text.text().column().growth(),
-                  null),
+              text.text().derived(Carrying.texts("result", values, Datum::text)),
               present,
               text.untyped());
       default ->
@@ -79,7 +75,7 @@ final class Fields {
       return new Field(List.copyOf(cases));
     }
     return new Field(
-        Sequences.singleOfEachType(context, value).stream()
+        Singles.singleOfEachType(context, value).stream()
             .flatMap(atom -> shown(context, atom).cases().stream())
             .toList());
   }

@@ -24,7 +24,11 @@ final class Flattening {
   private Flattening() {}
 
   /** The parts of a sequence in a context of one row: runs that follow one another. */
-  static List<List<Flat>> runs(Context context, Value value, boolean backward) {
+  static List<List<Flat>> runs(Context context, Value value) {
+    return runs(context, value, false);
+  }
+
+  private static List<List<Flat>> runs(Context context, Value value, boolean backward) {
     if (value instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
       return runs(context, items, !backward);
@@ -91,7 +95,7 @@ final class Flattening {
             backward);
       }
       case Arranged(Value atoms, Arranged.Kind kind, _) when kind == Arranged.Kind.DISTINCT ->
-          add(context, order, Tables.eachDistinct(context, atoms), backward);
+          add(context, order, DistinctValues.eachDistinct(context, atoms), backward);
       case Words words -> add(context, order, words.onRows(context), backward);
       case Parted parted -> {
         Context inner = parted.enter(context);
@@ -104,7 +108,7 @@ final class Flattening {
       case Items(List<Value> items, _)
           when items.stream().filter(item -> !isEmpty(item)).count() <= 1 ->
           items.forEach(item -> add(context, order, item, backward));
-      case Value one when Sequences.isAtMostOne(one) && Sequences.isAtoms(one) ->
+      case Value one when Singles.isAtMostOne(one) && ItemTypes.isAtoms(one) ->
           parts.add(new Flat(context.where(Sequences.exists(context, one)), order, one));
       case Items(List<Value> items, _) -> {
         List<SortKey> byRow = SortKey.then(order, context.naturalOrder());

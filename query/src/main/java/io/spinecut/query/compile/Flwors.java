@@ -140,7 +140,7 @@ final class Flwors {
         : new Value.Table(context, order, rest);
   }
 
-  private Value nest(Context context, List<Clause> clauses, Function<Context, Value> result) {
+  Value nest(Context context, List<Clause> clauses, Function<Context, Value> result) {
     if (clauses.isEmpty()) {
       return result.apply(context);
     }
@@ -153,7 +153,7 @@ final class Flwors {
             () ->
                 switch (clause) {
                   case Clause.For each ->
-                      Sequences.bind(
+                      Mapping.bind(
                           context,
                           source(context, each),
                           (inner, item, place) ->
@@ -221,7 +221,7 @@ final class Flwors {
   private List<SortKey> keys(Context tuples, Clause.OrderBy clause) {
     List<SortKey> keys = new ArrayList<>();
     for (Clause.OrderKey key : clause.keys()) {
-      Atom value = Sequences.single(tuples, translator.translate(tuples, key.value()));
+      Atom value = Singles.single(tuples, translator.translate(tuples, key.value()));
       keys.add(new SortKey(value, key.descending(), key.emptyGreatest()));
     }
     return keys;
@@ -230,8 +230,7 @@ final class Flwors {
   private Context group(Context tuples, List<String> names) {
     // A key that may be of several types is one key for each.
     Map<String, List<Atom>> typed = new LinkedHashMap<>();
-    names.forEach(
-        name -> typed.put(name, Sequences.singleOfEachType(tuples, tuples.variable(name))));
+    names.forEach(name -> typed.put(name, Singles.singleOfEachType(tuples, tuples.variable(name))));
     List<Atom> keys = typed.values().stream().flatMap(List::stream).toList();
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");

@@ -39,11 +39,11 @@ final class Folds {
           "a recursive function's first argument has to be a node, and any others the same for the"
               + " whole query. For a value that is handed down, use an aggregate over ancestors");
     }
-    Nodes node = Sequences.nodes(context, arguments.getFirst());
+    Nodes node = NodeSets.nodes(context, arguments.getFirst());
     if (node.attribute() != null) {
       context.compilation().requireExpandedView();
     }
-    Sequences.requireAtMostOne(context, node);
+    Singles.requireAtMostOne(context, node);
     Folds folds = new Folds(new Cycle(translator, functions, constants), context.compilation());
     return folds.call(context, functions.indexOf(function), node);
   }

@@ -27,9 +27,6 @@ final class Formulas {
 
   private final Cycle cycle;
 
-  /** While a body is read for the empty sequence, a call within it would never return. */
-  private boolean forNoNode;
-
   Formulas(Cycle cycle) {
     this.cycle = cycle;
   }
@@ -46,23 +43,11 @@ final class Formulas {
   }
 
   Formula body(Context rows, int function) {
-    return result(cycle.start(rows, function, new Nodes(Route.SELF, null)), bodyOf(function));
+    return cycle.body(rows, function, this::result);
   }
 
-  /** What a function gives for the empty sequence. */
   Formula ofNoNode(Context rows, int function) {
-    if (forNoNode || rows.live().isNone()) {
-      return FALSE;
-    }
-    forNoNode = true;
-    Formula formula =
-        result(cycle.start(rows, function, new Nodes(Route.NOWHERE, null)), bodyOf(function));
-    forNoNode = false;
-    return formula;
-  }
-
-  private Expr bodyOf(int function) {
-    return cycle.functions().get(function).body();
+    return cycle.ofNoNode(rows, function, this::result, FALSE);
   }
 
   /** An expression that has to be exactly one Boolean. */
@@ -178,7 +163,7 @@ final class Formulas {
   }
 
   private Formula only(Site site, Nodes node, Function<Site, Formula> body) {
-    Sequences.requireAtMostOne(site.context(), node);
+    Singles.requireAtMostOne(site.context(), node);
     return cycle.over(site, node, ANY, body);
   }
 }

@@ -40,12 +40,12 @@ final class GroupMembers {
 
   /** A value of each group, on the rows of its members. */
   static Value send(Context context, Groups groups, Value value) {
-    if (!Sequences.isAtMostOne(value) || !Sequences.isAtoms(value)) {
+    if (!Singles.isAtMostOne(value) || !ItemTypes.isAtoms(value)) {
       throw Refusal.unsupported(
           "a group's members can use its keys and single values, but not all of its items. Name the"
               + " aggregate first, as in let $top := max($p/@w) return $p[@w = $top]");
     }
-    Atom atom = Sequences.anyOne(context, value).here();
+    Atom atom = Singles.anyOne(context, value).here();
     ItemSet.Union one = ItemSets.ONE;
     ItemSets own = ItemSets.singletons(context.where(atom.present()), one, List.of(atom));
     Context members = groups.members();
@@ -66,7 +66,7 @@ final class GroupMembers {
         members.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : members.body();
     Value kept;
     if (body instanceof Each(Nodes over, Value item)
-        && Sequences.isAtMostOne(item)
+        && Singles.isAtMostOne(item)
         && all.focus().leadsBack(over.route())) {
       Context rows = all.enter(over);
       List<SortKey> first = members.inDocumentOrder() ? List.of() : members.order();
@@ -78,13 +78,13 @@ final class GroupMembers {
               range);
       Nodes nodes = over.along(over.route().keep(inRange));
       kept = members.body() instanceof Nodes ? nodes : new Each(nodes, item);
-    } else if (Sequences.isAtMostOne(body) && (members.single() || !members.inDocumentOrder())) {
+    } else if (Singles.isAtMostOne(body) && (members.single() || !members.inDocumentOrder())) {
       Mask inRange = inRange(all.where(Sequences.exists(all, body)), keys, members.order(), range);
       kept = members.body().where(inRange);
     } else {
       throw refusePosition();
     }
-    if (range.isSingle() && !Sequences.isAtMostOne(kept)) {
+    if (range.isSingle() && !Singles.isAtMostOne(kept)) {
       // Only one item of the group is left, so each member's first is all that it has.
       kept = Predicates.select(all, kept, new PositionRange(false, 1, 1), false);
     }
@@ -172,12 +172,12 @@ final class GroupMembers {
       rows = rows.enter(over);
       body = inner;
     }
-    if (!Sequences.isAtMostOne(body)) {
+    if (!Singles.isAtMostOne(body)) {
       return null;
     }
     Groups groups = members.grouping();
     List<Atom> keys = new ArrayList<>(adopted(rows, groups.memberKeys(), outer));
-    keys.add(Sequences.anyOne(rows, body).here());
+    keys.add(Singles.anyOne(rows, body).here());
     Groups pairs = new Groups(rows.where(keys.getLast().present()), keys);
     Lookup<BigDecimal> counts =
         new Lookup<>(

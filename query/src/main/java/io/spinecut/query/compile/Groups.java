@@ -62,7 +62,7 @@ final class Groups {
       }
       case Textual text ->
           new Textual(
-              new Text.Column(sink.keyText(index), Mask.NONE, text.text().column().growth(), null),
+              text.text().derived(sink.keyText(index)),
               has(index, Answer.Type.STRING),
               text.untyped());
       default -> {

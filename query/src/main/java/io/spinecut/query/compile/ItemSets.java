@@ -41,7 +41,7 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   private static Operator<Cells<ItemSet>> singleton(
       Context context, ItemSet.Union union, Atom atom) {
     // Unlike the wanted rows, those with the right labels take no pass to find.
-    Mask rows = (atom.isConstant() ? Mask.ALL : context.candidates()).and(atom.present());
+    Mask rows = context.candidates(atom.isConstant()).and(atom.present());
     return union.singletons(rows.operator(), List.of(Fields.key(context, atom)));
   }
 
@@ -49,7 +49,7 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   static Atom extreme(Context context, Value atoms, boolean greatest) {
     Ordering order = new Ordering(List.of(new Ordering.Direction(greatest, false)));
     return of(context, new ItemSet.Union(order, 1, 1), atoms)
-        .first(Sequences.oneType(context, atoms));
+        .first(ItemTypes.oneType(context, atoms));
   }
 
   /** Each start's union of the sets on its targets. */

@@ -29,15 +29,15 @@ final class Joins {
     Text separator =
         arguments.size() == 1
             ? Text.of("")
-            : Atoms.text(Sequences.single(context, arguments.getLast()));
+            : Atoms.text(Singles.single(context, arguments.getLast()));
     Value atoms = Sequences.atomize(context, arguments.getFirst());
     return Textual.of(Atoms.text(new Joins(separator).join(context, atoms, false)));
   }
 
   /** Absent where the sequence is empty. */
   private Atom join(Context context, Value atoms, boolean backward) {
-    if (Sequences.isAtMostOne(atoms)) {
-      return Atoms.string(Sequences.anyOne(context, atoms).here());
+    if (Singles.isAtMostOne(atoms)) {
+      return Atoms.string(Singles.anyOne(context, atoms).here());
     }
     if (atoms instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
@@ -62,7 +62,7 @@ final class Joins {
   }
 
   private Atom listed(Context context, Value atoms) {
-    List<List<Flat>> runs = Tables.flatten(context.detach(), atoms);
+    List<List<Flat>> runs = Flattening.runs(context.detach(), atoms);
     if (runs.isEmpty()) {
       return Atoms.ABSENT;
     }
@@ -70,7 +70,7 @@ final class Joins {
         Tables.parts(
             runs.getFirst(),
             flat -> {
-              Atom item = Atoms.string(Sequences.anyOne(flat.rows(), flat.item()).here());
+              Atom item = Atoms.string(Singles.anyOne(flat.rows(), flat.item()).here());
               return List.of(Fields.key(flat.rows(), item));
             });
     return new Textual(
@@ -140,7 +140,7 @@ final class Joins {
   }
 
   private ItemSets distinct(Context context, Value atoms, boolean backward) {
-    var _ = Sequences.oneType(context, atoms);
+    var _ = ItemTypes.oneType(context, atoms);
     ItemSet.Union union = union(List.of(SortKey.DOCUMENT_ORDER), backward);
     return new ItemSets(
         union,

@@ -90,7 +90,7 @@ final class Library {
           return Atoms.apply(
               context,
               given.stream()
-                  .map(value -> Sequences.single(context, Sequences.convertible(context, value)))
+                  .map(value -> Singles.single(context, ItemTypes.convertible(context, value)))
                   .toList(),
               body);
         });

@@ -27,7 +27,7 @@ final class Lists {
         || paths.isEmpty()) {
       return value;
     }
-    Nodes all = Sequences.nodes(context, value);
+    Nodes all = NodeSets.nodes(context, value);
     Context rows = context.enter(all);
     List<Atom> indexes = new ArrayList<>();
     Labels seen = Labels.NONE;

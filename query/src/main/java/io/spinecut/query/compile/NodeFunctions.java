@@ -32,12 +32,12 @@ final class NodeFunctions {
 
   private static Atom ofNode(
       Context context, Value value, BiFunction<Context, Nodes, Atom> function) {
-    return Sequences.single(
+    return Singles.single(
         context,
-        Sequences.map(
+        Mapping.map(
             context,
             value,
-            (inner, item, _) -> function.apply(inner, Sequences.nodes(inner, item))));
+            (inner, item, _) -> function.apply(inner, NodeSets.nodes(inner, item))));
   }
 
   /** A string of at most one node, which is "" if there is none. */
@@ -68,14 +68,14 @@ final class NodeFunctions {
   }
 
   private static Value root(Context context, Value value) {
-    Nodes nodes = Sequences.nodes(context, value);
-    Sequences.requireAtMostOne(context, value);
+    Nodes nodes = NodeSets.nodes(context, value);
+    Singles.requireAtMostOne(context, value);
     return new Nodes(nodes.route().then(Route.ROOT), null);
   }
 
   /** The nodes that see no other of them within reach. */
   private static Value without(Context context, Value value, Reach reach) {
-    Nodes nodes = Sequences.nodes(context, value);
+    Nodes nodes = NodeSets.nodes(context, value);
     if (nodes.attribute() != null
         || nodes.route().isDownByLevels()
         || nodes.route().isFunctional()) {
@@ -84,7 +84,7 @@ final class NodeFunctions {
     Link.Jump jump = nodes.route().absolute();
     if (jump == null) {
       Nodes seeing = nodes.along(nodes.route().then(Route.move(reach.inverse())));
-      return Sequences.combine(context, SetOperator.EXCEPT, nodes, seeing);
+      return NodeSets.combine(context, SetOperator.EXCEPT, nodes, seeing);
     }
     Mask rows = jump.rows().and(reach.gather(Gathers.ANY, jump.rows()).not());
     return nodes.along(Route.SELF.then(new Link.Jump(rows, false, true)));

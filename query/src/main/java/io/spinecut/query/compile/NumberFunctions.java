@@ -60,8 +60,8 @@ final class NumberFunctions {
   static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {
     return Atoms.apply(
         context,
-        Sequences.operands(
-            context, Sequences.convertible(context, left), Sequences.convertible(context, right)),
+        Singles.operands(
+            context, ItemTypes.convertible(context, left), ItemTypes.convertible(context, right)),
         (there, both) ->
             arithmetic(
                 there,

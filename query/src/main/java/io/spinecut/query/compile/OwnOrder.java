@@ -28,7 +28,7 @@ final class OwnOrder {
         && isOnItsRow(members.body())) {
       Context inner = members.enter(context);
       Mask present = Sequences.exists(inner, members.body());
-      Value body = rest.at(inner.where(present), members.body(), Sequences.UNKNOWN_PLACE, keys);
+      Value body = rest.at(inner.where(present), members.body(), Mapping.UNKNOWN_PLACE, keys);
       return members.with(body.where(present)).sorted(SortKey.then(keys, members.order()));
     }
     if (!(source instanceof Nodes nodes)) {
@@ -42,14 +42,14 @@ final class OwnOrder {
   }
 
   private static boolean isOnItsRow(Value item) {
-    return item instanceof Atom || Sequences.isOwnNode(item);
+    return item instanceof Atom || Singles.isOwnNode(item);
   }
 
   /** The items of a node's sorted sequence in a range of positions. */
   static Value select(Context context, Arranged sorted, PositionRange range) {
     Each each = (Each) sorted.items();
     Context all = context.enter(each.over());
-    if (!Sequences.isAtMostOne(each.body())) {
+    if (!Singles.isAtMostOne(each.body())) {
       return select(context, onChildren(all, sorted), range);
     }
     Mask giving = Sequences.exists(all, each.body());

@@ -19,7 +19,7 @@ final class PathComparisons {
   /** A side, and whether it is known that no cheaper form of it is left to try. */
   private record Side(Value atoms, boolean crowded) {
     boolean isSingle() {
-      return Sequences.isAtMostOne(atoms);
+      return Singles.isAtMostOne(atoms);
     }
   }
 
@@ -94,14 +94,14 @@ final class PathComparisons {
   }
 
   private Atom only(Side side) {
-    return Sequences.anyOne(context, side.atoms);
+    return Singles.anyOne(context, side.atoms);
   }
 
   /** The items as they are for a comparison with the others. */
   private Value typed(Value atoms, Value others) {
-    Atom model = Sequences.sample(others);
-    Atom other = Comparisons.typedLike(context.where(Mask.NONE), model, Sequences.sample(atoms));
-    return Sequences.map(
+    Atom model = ItemTypes.sample(others);
+    Atom other = Comparisons.typedLike(context.where(Mask.NONE), model, ItemTypes.sample(atoms));
+    return Mapping.map(
         context.where(Sequences.exists(context, others)),
         atoms,
         (inner, item, _) -> {
@@ -125,8 +125,8 @@ final class PathComparisons {
   }
 
   private Atom extreme(Value atoms, boolean greatest) {
-    return Sequences.isAtMostOne(atoms)
-        ? Sequences.anyOne(context, atoms)
+    return Singles.isAtMostOne(atoms)
+        ? Singles.anyOne(context, atoms)
         : ItemSets.extreme(context, atoms, greatest);
   }
 
@@ -149,7 +149,7 @@ final class PathComparisons {
   /** NaN equals nothing, and so is left out. */
   private ItemSets values(Value atoms) {
     Value comparable =
-        Sequences.map(
+        Mapping.map(
             context,
             atoms,
             (_, item, _) ->
@@ -164,7 +164,7 @@ final class PathComparisons {
   }
 
   private static boolean isField(Value atoms) {
-    return Sequences.isAtMostOne(atoms)
+    return Singles.isAtMostOne(atoms)
         || atoms instanceof Members
         || (atoms instanceof Each(Nodes over, Atom _) && over.route().isField());
   }

@@ -15,7 +15,7 @@ final class Paths {
 
   /** A step from the context item. */
   Value step(Context context, Expr.Step step) {
-    return step(context, Sequences.nodes(context, context.contextItem()), step);
+    return step(context, NodeSets.nodes(context, context.contextItem()), step);
   }
 
   private Nodes step(Context context, Nodes from, Expr.Step step) {
@@ -33,7 +33,10 @@ final class Paths {
             && from.route().isFunctional()
             && step.axis() != Axis.CHILD
             && step.axis() != Axis.ATTRIBUTE;
-    return fixed
+    // From any one node the predicates can still see the row in hand.
+    boolean seesStart =
+        from.route().isFunctional() && step.predicates().stream().anyMatch(context::isUsedBy);
+    return fixed || seesStart
         ? filter(context, nodes.via(from.route()), step)
         : filter(each, nodes, step).via(from.route());
   }
@@ -76,18 +79,18 @@ final class Paths {
 
   private Value slash(Context context, Value left, Expr right) {
     if (left instanceof Nodes one
-        && Sequences.staysInPlace(one)
+        && Mapping.isOutOfReach(one)
         && !(right instanceof Expr.Step)
         && context.isUsedBy(right)) {
       Value each =
-          Sequences.bind(
+          Mapping.inPlace(
               context,
               one,
               (inner, item, place) -> translator.translate(inner.withItem(item, place), right));
-      return Sequences.isNodes(each) ? Sequences.nodes(context, each) : each;
+      return result(context, each);
     }
     if (right instanceof Expr.Step step && !(left instanceof Members)) {
-      Nodes from = Sequences.nodes(context, left);
+      Nodes from = NodeSets.nodes(context, left);
       return context.compilation().at(step.position(), () -> step(context, from, step));
     }
     return slash(context, left, (inner, _) -> translator.translate(inner, right));
@@ -106,8 +109,8 @@ final class Paths {
           slash(
               rows,
               body,
-              (inner, self) -> right.at(inner.withItem(self, Sequences.UNKNOWN_PLACE), self));
-      if (!Sequences.isNodes(each)) {
+              (inner, self) -> right.at(inner.withItem(self, Mapping.UNKNOWN_PLACE), self));
+      if (!ItemTypes.isNodes(each)) {
         return members.with(each);
       }
       boolean overlapping =
@@ -121,16 +124,20 @@ final class Paths {
           true,
           members.single());
     }
-    // Values come in the order of the left side, with its duplicates. Nodes come as a set.
     Value each =
-        Sequences.map(
+        Mapping.map(
             context,
             left,
             (inner, item, place) -> {
-              Nodes self = Sequences.nodes(inner, item);
+              Nodes self = NodeSets.nodes(inner, item);
               return right.at(inner.withItem(self, place), self);
             });
-    return Sequences.isNodes(each) ? Sequences.nodes(context, each) : each;
+    return result(context, each);
+  }
+
+  /** Values come in the order of the left side, with its duplicates. Nodes come as a set. */
+  private static Value result(Context context, Value each) {
+    return ItemTypes.isNodes(each) ? NodeSets.nodes(context, each) : each;
   }
 
   /** A path drops duplicates, which a group's sum can do only if no two members share a node. */

@@ -32,12 +32,7 @@ record PositionRange(boolean fromEnd, int low, int high) {
 
   /** The rows whose position, counted from this range's end, is in it. */
   Mask holds(Amounts position) {
-    Mask from =
-        position.compare(io.spinecut.query.kernel.Relation.GREATER_OR_EQUAL, Amounts.of(low));
-    return high == UNBOUNDED
-        ? from
-        : from.and(
-            position.compare(io.spinecut.query.kernel.Relation.LESS_OR_EQUAL, Amounts.of(high)));
+    return isBounded() ? position.atLeast(low).and(position.atMost(high)) : position.atLeast(low);
   }
 
   /** Null if the predicate has any other form. */

@@ -3,7 +3,6 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Link.Jump;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
-import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.syntax.Expr.SetOperator;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,7 +142,7 @@ final class Positions {
     } else {
       kept = range.low() == 2 ? passed : atLeast(position, range.low());
       if (range.isBounded()) {
-        kept = kept.and(position.compare(Relation.LESS_OR_EQUAL, Amounts.of(range.high())));
+        kept = kept.and(position.atMost(range.high()));
       }
     }
     Route narrowed = route.keep(kept.at(new Mask.Place(position.operator(), range)));
@@ -158,7 +157,7 @@ final class Positions {
   }
 
   private static Mask atLeast(Amounts amounts, int least) {
-    return least <= 1 ? Mask.ALL : amounts.compare(Relation.GREATER_OR_EQUAL, Amounts.of(least));
+    return least <= 1 ? Mask.ALL : amounts.atLeast(least);
   }
 
   private static @Nullable Route onAxis(

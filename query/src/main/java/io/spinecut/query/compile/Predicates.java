@@ -34,20 +34,20 @@ final class Predicates {
       if (selected != null) {
         return nodes.along(selected);
       }
-      if (Sequences.staysInPlace(nodes) && context.isUsedBy(predicate)) {
+      if (Mapping.isOutOfReach(nodes) && context.isUsedBy(predicate)) {
         Context inner = context.where(nodes.route().exists()).withItem(nodes, _ -> Amounts.ONE);
-        return nodes.where(verdict(inner, translator.translate(inner, predicate)));
+        return nodes.where(verdict(inner, translator.condition(inner, predicate)));
       }
       Context inner = context.enter(nodes).withItem(nodes.each(), place(nodes.route(), reverse));
       return nodes.along(
-          nodes.route().keep(verdict(inner, translator.translate(inner, predicate))));
+          nodes.route().keep(verdict(inner, translator.condition(inner, predicate))));
     }
-    return Sequences.map(
+    return Mapping.map(
         context,
         items,
         (each, item, place) -> {
           Context inner = each.withItem(item, place);
-          return item.where(verdict(inner, translator.translate(inner, predicate)));
+          return item.where(verdict(inner, translator.condition(inner, predicate)));
         });
   }
 
@@ -79,7 +79,7 @@ final class Predicates {
 
   /** The items in a range of positions. */
   static Value select(Context context, Value value, PositionRange range, boolean reverse) {
-    if (range.isEmpty() || (Sequences.isAtMostOne(value) && !(value instanceof Nodes))) {
+    if (range.isEmpty() || (Singles.isAtMostOne(value) && !(value instanceof Nodes))) {
       return value.where(Mask.of(range.low() == 1 && !range.isEmpty()));
     }
     return switch (value) {
@@ -98,10 +98,10 @@ final class Predicates {
         }
         yield kept;
       }
-      case Each(Nodes over, Value body) when Sequences.isAtMostOne(body) || range.high() == 1 -> {
+      case Each(Nodes over, Value body) when Singles.isAtMostOne(body) || range.high() == 1 -> {
         Nodes giving = over.along(over.route().keep(Sequences.exists(context.enter(over), body)));
         Value own =
-            Sequences.isAtMostOne(body) ? body : select(context.enter(over), body, range, false);
+            Singles.isAtMostOne(body) ? body : select(context.enter(over), body, range, false);
         yield new Each((Nodes) select(context, giving, range, false), own);
       }
       case Items(List<Value> items, boolean exclusive) when exclusive ->
@@ -115,7 +115,7 @@ final class Predicates {
         }
         yield new Items(List.copyOf(firsts), true);
       }
-      case Items(List<Value> items, _) when items.stream().allMatch(Sequences::isAtMostOne) -> {
+      case Items(List<Value> items, _) when items.stream().allMatch(Singles::isAtMostOne) -> {
         List<Value> kept = new ArrayList<>();
         Amounts position = Amounts.ONE;
         for (Value item : range.fromEnd() ? items.reversed() : items) {
@@ -132,7 +132,7 @@ final class Predicates {
       case Arranged reversed when reversed.kind() == Arranged.Kind.REVERSED ->
           Tables.reverse(select(context, reversed.items(), range.mirrored(), false));
       default ->
-          Sequences.map(
+          Mapping.map(
               context,
               value,
               (_, item, place) -> item.where(range.holds(place.apply(range.fromEnd()))));
@@ -151,25 +151,25 @@ final class Predicates {
         value,
         (inner, atom) ->
             atom.here() instanceof Atom.Numeric number && Atoms.isNumber(number)
-                ? Atoms.number(inner, Sequences.single(inner, inner.position(false)))
+                ? Atoms.number(inner, Singles.single(inner, inner.position(false)))
                     .amounts()
                     .equalTo(number.amounts())
                 : Atoms.truth(inner, atom));
   }
 
   private static Mask decide(Context context, Value value, BiFunction<Context, Atom, Mask> ofAtom) {
-    if (Sequences.isNodes(value)) {
+    if (ItemTypes.isNodes(value)) {
       return Sequences.exists(context, value);
     }
     if (value instanceof Value.Row) {
       throw Refusal.type("an array is neither true nor false");
     }
     if (!(value instanceof Items(List<Value> items, boolean exclusive))) {
-      if (!Sequences.isAtoms(value)) {
+      if (!ItemTypes.isAtoms(value)) {
         throw Refusal.unsupported(
             "this is neither all nodes nor all values: test it with exists()");
       }
-      return ofAtom.apply(context, Sequences.single(context, value));
+      return ofAtom.apply(context, Singles.single(context, value));
     }
     Mask truth = Mask.NONE;
     Mask started = Mask.NONE;
@@ -183,7 +183,7 @@ final class Predicates {
       truth = truth.or(started.not().and(decide(context.where(started.not()), item, ofAtom)));
       if (!exclusive) {
         startedWithAtom =
-            startedWithAtom.or(Sequences.isNodes(item) ? Mask.NONE : started.not().and(present));
+            startedWithAtom.or(ItemTypes.isNodes(item) ? Mask.NONE : started.not().and(present));
         started = started.or(present);
       }
     }

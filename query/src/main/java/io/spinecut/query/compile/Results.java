@@ -20,10 +20,10 @@ final class Results {
 
   static Output.Result of(Context context, Value value, Form form) {
     if (form == Form.SCALAR
-        || (form == Form.EITHER && Sequences.isAtMostOne(value) && Sequences.isAtoms(value))) {
+        || (form == Form.EITHER && Singles.isAtMostOne(value) && ItemTypes.isAtoms(value))) {
       return new Output.Scalar(Fields.shown(context, value));
     }
-    List<List<Flat>> runs = Tables.flatten(context, value);
+    List<List<Flat>> runs = Flattening.runs(context, value);
     List<Flat> flats = runs.stream().flatMap(List::stream).toList();
     List<String> columns = flats.isEmpty() ? List.of("value") : headings(flats.getFirst().item());
     for (Flat flat : flats) {
@@ -49,7 +49,7 @@ final class Results {
   private static List<String> headings(Value item) {
     return item instanceof Row row
         ? row.headings()
-        : List.of(Sequences.isNodes(item) ? "node" : "value");
+        : List.of(ItemTypes.isNodes(item) ? "node" : "value");
   }
 
   /** A table has the same columns for every document. */

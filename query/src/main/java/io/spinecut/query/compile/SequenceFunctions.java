@@ -22,7 +22,7 @@ final class SequenceFunctions {
     library.add("avg", SequenceFunctions::average);
     library.add("min", (context, value) -> extreme(context, value, false));
     library.add("max", (context, value) -> extreme(context, value, true));
-    library.add("distinct-values", Tables::distinct);
+    library.add("distinct-values", DistinctValues::distinct);
     library.addOfItem("data", Sequences::atomize);
     library.add("position", 0, 0, (context, _) -> context.position(false));
     library.add("last", 0, 0, (context, _) -> last(context));
@@ -38,7 +38,7 @@ final class SequenceFunctions {
 
   /** The items as numbers. A blank value is left out, and any other that isn't a number fails. */
   private static Value numbers(Context context, Value atoms, boolean datesToo) {
-    return Sequences.map(
+    return Mapping.map(
         context,
         atoms,
         (inner, item, _) -> {
@@ -56,7 +56,7 @@ final class SequenceFunctions {
         Sequences.total(context, numbers, gather, (_, item) -> ((Numeric) item).amounts());
     Mask nan = Sequences.total(context, numbers, Gathers.ANY, (_, item) -> ((Numeric) item).nan());
     Atom.Unit unit =
-        Sequences.sample(numbers) instanceof Numeric sample ? sample.unit() : Atom.Unit.NUMBER;
+        ItemTypes.sample(numbers) instanceof Numeric sample ? sample.unit() : Atom.Unit.NUMBER;
     return new Numeric((gather.counts() ? total.orZero() : total).where(nan.not()), nan, unit);
   }
 
@@ -83,9 +83,9 @@ final class SequenceFunctions {
 
   private static Value extreme(Context context, Value value, boolean greatest) {
     Value atoms = Sequences.atomize(context, value);
-    Atom sample = Sequences.sample(atoms);
+    Atom sample = ItemTypes.sample(atoms);
     if (sample instanceof Truth || (sample instanceof Textual text && !text.untyped())) {
-      return Sequences.isAtMostOne(atoms) ? atoms : Tables.extremeOfAll(context, atoms, greatest);
+      return Singles.isAtMostOne(atoms) ? atoms : Extremes.extremeOfAll(context, atoms, greatest);
     }
     return total(
         context, numbers(context, atoms, true), greatest ? Gathers.MAXIMUM : Gathers.MINIMUM);
@@ -120,7 +120,7 @@ final class SequenceFunctions {
           Sequences.exists(context, value).not(), "NO_ITEM", "expected an item but found none");
     }
     if (atMostOne) {
-      Sequences.requireAtMostOne(context, value);
+      Singles.requireAtMostOne(context, value);
     }
     return value;
   }

@@ -165,7 +165,7 @@ final class StringFunctions {
           var columns = texts.stream().map(text -> text.whole(context)).toList();
           var part =
               RowFunctions.text(name, columns, row -> body.apply(row::text).apply(row.text(0)));
-          return new Text.Column(part, Mask.NONE, texts.getFirst().column().growth(), null);
+          return texts.getFirst().derived(part);
         });
   }
 
@@ -207,7 +207,7 @@ final class StringFunctions {
               arguments,
               row -> substring(row.text(0), row.number(1), toEnd, toEnd ? null : row.number(2)));
     }
-    return Textual.of(new Text.Column(part, Mask.NONE, text.column().growth(), null));
+    return Textual.of(text.derived(part));
   }
 
   private static String substring(

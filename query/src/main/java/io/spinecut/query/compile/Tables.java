@@ -1,16 +1,6 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.compile.Atom.Numeric;
-import io.spinecut.query.compile.Atom.Remote;
-import io.spinecut.query.compile.Atom.Textual;
-import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Arranged;
-import io.spinecut.query.compile.Value.Each;
-import io.spinecut.query.compile.Value.Items;
-import io.spinecut.query.compile.Value.Members;
-import io.spinecut.query.compile.Value.Nodes;
-import io.spinecut.query.compile.Value.Parted;
-import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Listing;
@@ -45,11 +35,6 @@ final class Tables {
   }
 
   private Tables() {}
-
-  /** The parts of a sequence in a context of one row, as runs that follow one another. */
-  static List<List<Flat>> flatten(Context context, Value value) {
-    return Flattening.runs(context, value, false);
-  }
 
   /**
    * The parts of a run for a sink. Their keys agree as far as the one that tells them apart. After
@@ -92,12 +77,12 @@ final class Tables {
 
   /** The one part of a sequence that doesn't depend on the rows in hand. */
   static Flat onePart(Context context, Value value, String function) {
-    List<List<Flat>> runs = flatten(detach(context, value, function), value);
+    List<List<Flat>> runs = Flattening.runs(detach(context, value, function), value);
     return only(context, runs.stream().flatMap(List::stream).toList(), function);
   }
 
   static Value reverse(Value value) {
-    if (Sequences.isAtMostOne(value)) {
+    if (Singles.isAtMostOne(value)) {
       return value;
     }
     return value instanceof Arranged(Value items, Arranged.Kind kind, _)
@@ -119,80 +104,13 @@ final class Tables {
     return context.detach();
   }
 
-  private static Flat only(Context context, List<Flat> parts, String function) {
+  static Flat only(Context context, List<Flat> parts, String function) {
     if (parts.size() > 1) {
       throw Refusal.unsupported(function + " takes one path here: join several with '|'");
     }
     return parts.isEmpty()
         ? new Flat(context.detach().where(Mask.NONE), List.of(), Atoms.ABSENT)
         : parts.getFirst();
-  }
-
-  /** Rows that between them have every atom of a constant sequence, in any order, at least once. */
-  static List<Flat> distinctRows(Context context, Value atoms) {
-    return switch (atoms) {
-      case Atom atom -> List.of(new Flat(context.where(atom.present()), List.of(), atom));
-      case Each(Nodes over, Value body) ->
-          distinctRows(context.enter(over).where(over.route().forward(context.wanted())), body);
-      case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
-      case Items items ->
-          items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
-      case Arranged arranged -> distinctRows(context, arranged.items());
-      case Words words -> distinctRows(context, words.onRows(context));
-      case Parted parted -> distinctRows(parted.enter(context), parted.body());
-      case Members _ -> throw Refusal.unsupported("aggregate a group's items first");
-      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
-    };
-  }
-
-  /** The distinct values, in ascending order. */
-  static Value distinct(Context context, Value value) {
-    Value atoms = Sequences.atomize(context, value);
-    if (!atoms.isConstant()) {
-      return Sequences.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
-    }
-    Context detached = context.detach();
-    List<Flat> parts = distinctRows(detached, atoms);
-    Flat merged =
-        parts.size() > 1
-            ? Lists.ofValues(detached, parts, Sequences.oneType(context, atoms))
-            : null;
-    Flat part = merged != null ? merged : only(context, parts, "distinct-values");
-    Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
-    return new Table(detached.enter(groups), List.of(), groups.key(0));
-  }
-
-  /** The distinct values of each row's own sequence, on rows of their own. */
-  static Value eachDistinct(Context context, Value atoms) {
-    if (!(atoms instanceof Words
-        || (atoms instanceof Each each && context.focus().leadsBack(each.over().route())))) {
-      throw Refusal.unsupported(
-          "the distinct values of a group, or of a path that several nodes share, can be counted,"
-              + " compared and joined. To go through them, add them to the keys of a 'group by'");
-    }
-    PartRows rows = distinctSets(context, atoms).parts(context);
-    return new Parted(rows, Mask.ALL, rows.value(Sequences.oneType(context, atoms)));
-  }
-
-  private static ItemSets distinctSets(Context context, Value atoms) {
-    return ItemSets.of(context, ItemSets.DISTINCT, atoms)
-        .checked(context, "distinct-values", "go through the nodes and use 'group by'");
-  }
-
-  /** How many distinct values each row's own sequence has. */
-  static Amounts countDistinct(Context context, Value atoms) {
-    var _ = Sequences.oneType(context, atoms);
-    Amounts ofGroups =
-        atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
-    return ofGroups != null ? ofGroups : distinctSets(context, atoms).size();
-  }
-
-  /** The least or greatest of some strings or Booleans. */
-  static Atom extremeOfAll(Context context, Value atoms, boolean greatest) {
-    List<Flat> parts = atoms.isConstant() ? distinctRows(context.detach(), atoms) : List.of();
-    return parts.size() == 1
-        ? extreme(parts.getFirst().rows(), ((Atom) parts.getFirst().item()).here(), greatest)
-        : ItemSets.extreme(context, atoms, greatest);
   }
 
   /** The position of each row of a table whose rows give at most one item. */
@@ -210,35 +128,6 @@ final class Tables {
     return Amounts.of(Listing.positions(flat.part(List.of())));
   }
 
-  /** The least or greatest of an atom over the live rows, as a constant. NaN wins. */
-  static Atom extreme(Context context, Atom atom, boolean greatest) {
-    Context rows = context.where(atom.present());
-    Mask any = rows.wanted().any();
-    return switch (atom) {
-      case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) -> {
-        Mask anyNan = rows.wanted().and(nan).any();
-        Gather<Amounts> gather = greatest ? Gathers.MAXIMUM : Gathers.MINIMUM;
-        yield new Numeric(
-            gather.whole(amounts.where(rows.wanted())).where(anyNan.not()), anyNan, unit);
-      }
-      case Truth(Mask value, _) ->
-          new Truth(
-              greatest
-                  ? rows.wanted().and(value).any()
-                  : any.and(rows.wanted().and(value.not()).any().not()),
-              any);
-      case Textual text -> {
-        Flat sorted = new Flat(rows, List.of(new SortKey(text, greatest, false)), text);
-        var first = Rankings.first(sorted.part(List.of(Fields.key(rows, text))));
-        yield new Textual(
-            new Text.Column(first, Mask.NONE, text.text().column().growth(), null),
-            any,
-            text.untyped());
-      }
-      case Remote remote -> extreme(context, remote.here(), greatest);
-    };
-  }
-
   /** The items of a sorted or grouped sequence in a range of positions. */
   static Value window(Context context, Table table, PositionRange range) {
     boolean unbounded = !range.isBounded();
@@ -254,7 +143,7 @@ final class Tables {
                     ? inRange(flat, range)
                     : partsInRange(flat, range));
     if (range.isSingle() && flat.item() instanceof Atom atom) {
-      return extreme(rows, atom, true);
+      return Extremes.extreme(rows, atom, true);
     }
     return new Table(rows, flat.order(), flat.item());
   }

@@ -14,31 +14,16 @@ import java.util.function.Function;
 final class Terms {
   private final Cycle cycle;
 
-  /** While a body is read for the empty sequence, a call within it would never return. */
-  private boolean forNoNode;
-
   Terms(Cycle cycle) {
     this.cycle = cycle;
   }
 
   Term body(Context rows, int function) {
-    return number(cycle.start(rows, function, new Nodes(Route.SELF, null)), bodyOf(function));
+    return cycle.body(rows, function, this::number);
   }
 
-  /** What a function gives for the empty sequence. */
   Term ofNoNode(Context rows, int function) {
-    if (forNoNode || rows.live().isNone()) {
-      return Term.Known.ABSENT;
-    }
-    forNoNode = true;
-    Term term =
-        number(cycle.start(rows, function, new Nodes(Route.NOWHERE, null)), bodyOf(function));
-    forNoNode = false;
-    return term;
-  }
-
-  private Expr bodyOf(int function) {
-    return cycle.functions().get(function).body();
+    return cycle.ofNoNode(rows, function, this::number, Term.Known.ABSENT);
   }
 
   /** An expression that stands where at most one number may. */
@@ -52,7 +37,7 @@ final class Terms {
     Atom atom =
         Atoms.apply(
             context,
-            Sequences.single(context, Sequences.convertible(context, cycle.translate(site, expr))),
+            Singles.single(context, ItemTypes.convertible(context, cycle.translate(site, expr))),
             Terms::checked);
     return new Term.Known(((Atom.Numeric) atom.here()).amounts());
   }
@@ -126,7 +111,7 @@ final class Terms {
   }
 
   private Term only(Site site, Nodes node, Function<Site, Term> body) {
-    Sequences.requireAtMostOne(site.context(), node);
+    Singles.requireAtMostOne(site.context(), node);
     return cycle.over(
         site,
         node,

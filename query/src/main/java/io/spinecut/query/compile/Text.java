@@ -41,6 +41,11 @@ sealed interface Text {
   /** The whole string, where it isn't too long. */
   Column column();
 
+  /** Strings that are made from this one, and are no longer than it. */
+  default Text derived(Operator<Texts> operator) {
+    return new Column(operator, Mask.NONE, column().growth(), null);
+  }
+
   default boolean isConstant() {
     return false;
   }
@@ -92,7 +97,7 @@ sealed interface Text {
     if (literal != null) {
       return Amounts.of(literal.codePointCount(0, literal.length()));
     }
-    Mask rows = isConstant() ? Mask.ALL : context.candidates();
+    Mask rows = context.candidates(isConstant());
     return Amounts.everywhere(Strings.length(rows.operator(), whole(context)));
   }
 
@@ -103,7 +108,7 @@ sealed interface Text {
       var number = Numeral.parse(literal);
       return number == null ? Amounts.NONE : Amounts.of(number);
     }
-    Mask rows = isConstant() ? Mask.ALL : context.candidates();
+    Mask rows = context.candidates(isConstant());
     return Amounts.of(
         Strings.toNumber(
             rows.operator(), abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));

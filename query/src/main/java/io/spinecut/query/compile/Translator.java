@@ -5,12 +5,14 @@ import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.FunctionDeclaration;
 import io.spinecut.query.syntax.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Gives each kind of expression its {@link Value}. */
 final class Translator {
@@ -45,17 +47,7 @@ final class Translator {
 
   /** How many parts are left after the value's, or a negative number. */
   private static int room(Value value, int parts) {
-    List<Value> inner =
-        switch (value) {
-          case Items items -> items.items();
-          case Value.Row row -> row.members();
-          case Value.Each each -> List.of(each.body());
-          case Value.Table table -> List.of(table.body());
-          case Value.Members members -> List.of(members.body());
-          case Value.Parted parted -> List.of(parted.body());
-          case Value.Arranged arranged -> List.of(arranged.items());
-          case Atom _, Value.Nodes _, Words _ -> List.of();
-        };
+    List<Value> inner = value instanceof Value.Row row ? row.members() : value.sources();
     int left = parts - 1;
     for (int i = 0; i < inner.size() && left >= 0; i++) {
       left = room(inner.get(i), left);
@@ -69,10 +61,22 @@ final class Translator {
         .compilation()
         .at(
             expr.position(),
-            () ->
-                new Witnesses(this, context).of(expr) instanceof Mask found
-                    ? found
-                    : Predicates.truth(context, dispatch(context, expr)));
+            () -> Predicates.truth(context, asCondition(context, expr, this::dispatch)));
+  }
+
+  /** The value of an expression whose nodes, if it gives nodes, only have to exist. */
+  Value condition(Context context, Expr expr) {
+    return asCondition(context, expr, this::translate);
+  }
+
+  private Value asCondition(Context context, Expr expr, BiFunction<Context, Expr, Value> plain) {
+    if (expr instanceof Expr.Flwor(_, List<Clause> clauses, Expr result)
+        && clauses.stream().allMatch(Clause.Let.class::isInstance)) {
+      return new Flwors(this).nest(context, clauses, inner -> condition(inner, result));
+    }
+    return new Witnesses(this, context).of(expr) instanceof Mask found
+        ? Truth.of(found)
+        : plain.apply(context, expr);
   }
 
   private Value dispatch(Context context, Expr expr) {
@@ -85,7 +89,7 @@ final class Translator {
       case Expr.Step step -> paths.step(context, step);
       case Expr.Path path -> paths.path(context, path);
       case Expr.SimpleMap(_, Expr left, Expr right) ->
-          Sequences.map(
+          Mapping.map(
               context,
               translate(context, left),
               (inner, item, place) -> translate(inner.withItem(item, place), right));
@@ -119,7 +123,7 @@ final class Translator {
         yield Truth.of(first.or(test(context.where(first.not()), right)));
       }
       case Expr.SetOperation(_, Expr.SetOperator operator, Expr left, Expr right) ->
-          Sequences.combine(context, operator, nodes(context, left), nodes(context, right));
+          NodeSets.combine(context, operator, nodes(context, left), nodes(context, right));
       case Expr.If choice -> choose(context, choice);
       case Expr.Quantified quantified -> quantify(context, quantified);
       case Expr.Flwor flwor -> new Flwors(this).translate(context, flwor);
@@ -135,7 +139,7 @@ final class Translator {
   }
 
   private Value.Nodes nodes(Context context, Expr expr) {
-    return Sequences.nodes(context, translate(context, expr));
+    return NodeSets.nodes(context, translate(context, expr));
   }
 
   static Relation relation(Expr.Relation relation) {
@@ -164,7 +168,7 @@ final class Translator {
       return Truth.of(found);
     }
     Value witnesses =
-        Sequences.bind(
+        Mapping.bind(
             context,
             source,
             (inner, item, _) -> {

@@ -25,6 +25,19 @@ sealed interface Value
   /** The value that the target of a functional route has, for the row where the route starts. */
   Value via(Route route);
 
+  /** The values that give this one's items, or none if it gives them itself. */
+  default List<Value> sources() {
+    return switch (this) {
+      case Items items -> items.items();
+      case Each each -> List.of(each.body());
+      case Table table -> List.of(table.body());
+      case Members members -> List.of(members.body());
+      case Parted parted -> List.of(parted.body());
+      case Arranged arranged -> List.of(arranged.items());
+      case Atom _, Nodes _, Row _, Words _ -> List.of();
+    };
+  }
+
   /**
    * The targets of a route, or if an attribute is named, that attribute of theirs: attributes have
    * no rows unless the query needs the expanded view.

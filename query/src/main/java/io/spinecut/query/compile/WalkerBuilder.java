@@ -12,7 +12,6 @@ import io.spinecut.query.compile.Link.Keep;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.syntax.Expr.SetOperator;
 import io.spinecut.query.walk.Walker;
 import java.util.ArrayList;
@@ -210,7 +209,7 @@ final class WalkerBuilder {
         inTurn(stay(kept), stay(size.equalTo(Amounts.of(left)))).add(before + left, to);
         Leg enoughBelow =
             either(
-                stay(atLeast(size, left + 1)), inTurn(stay(kept.not()), stay(atLeast(size, left))));
+                stay(size.atLeast(left + 1)), inTurn(stay(kept.not()), stay(size.atLeast(left))));
         inTurn(enoughBelow, lastChild()).add(before + left, before + left);
       }
     };
@@ -228,7 +227,7 @@ final class WalkerBuilder {
       int later = newStates(range.high());
       inTurn(axis(Reach.ANCESTOR_OR_SELF), axis(Reach.PRECEDING_SIBLING)).add(from, subtree);
       for (int left = 1; left <= range.high(); left++) {
-        Mask enough = atLeast(size, left);
+        Mask enough = size.atLeast(left);
         stay(range.holds(earlier.plus(Amounts.of(left))).and(enough)).add(subtree, among + left);
         for (int few = 0; few < left; few++) {
           stay(size.equalTo(Amounts.of(few))).add(among + left, later + left - few);
@@ -239,10 +238,6 @@ final class WalkerBuilder {
             .add(among + left, left == 1 ? to : among + left - 1);
       }
     };
-  }
-
-  private static Mask atLeast(Amounts amounts, int least) {
-    return amounts.compare(Relation.GREATER_OR_EQUAL, Amounts.of(least));
   }
 
   /** Adds so many states, and returns the number before the first. */

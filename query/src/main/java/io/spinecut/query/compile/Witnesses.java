@@ -39,7 +39,7 @@ final class Witnesses {
     return compare(
         translator.translate(context, filtered.base()),
         test,
-        (inner, node) -> inner.withItem(node, Sequences.UNKNOWN_PLACE));
+        (inner, node) -> inner.withItem(node, Mapping.UNKNOWN_PLACE));
   }
 
   /** The rows on which {@code some} holds, or null unless its condition is such a comparison. */
@@ -79,13 +79,13 @@ final class Witnesses {
   private @Nullable Mask compare(
       Value source, Expr.Comparison test, BiFunction<Context, Value, Context> bind) {
     if (!(source instanceof Nodes nodes)
-        || Sequences.staysInPlace(nodes)
+        || (Mapping.isOutOfReach(nodes) && !nodes.isConstant())
         || context.focus().isSingle()
         || context.focus().leadsBack(nodes.route())) {
       return null;
     }
     Value items =
-        Sequences.map(
+        Mapping.map(
             context,
             nodes,
             (inner, node, _) -> translator.translate(bind.apply(inner, node), test.left()));

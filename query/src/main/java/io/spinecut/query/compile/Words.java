@@ -29,7 +29,7 @@ record Words(Textual source, Regex separator) implements Value {
 
   static Value tokenize(Context context, List<Value> arguments) {
     List<Text> texts =
-        arguments.stream().map(value -> Atoms.text(Sequences.single(context, value))).toList();
+        arguments.stream().map(value -> Atoms.text(Singles.single(context, value))).toList();
     return texts.size() == 1
         ? new Words(
             Textual.of(StringFunctions.normalized(context, texts.getFirst())), new Regex(SPACE))
@@ -80,7 +80,7 @@ record Words(Textual source, Regex separator) implements Value {
     return Amounts.everywhere(
         Strings.count(
             name("count"),
-            (text.isConstant() ? Mask.ALL : context.candidates()).operator(),
+            context.candidates(text.isConstant()).operator(),
             text.whole(context),
             this::count));
   }
@@ -96,10 +96,7 @@ record Words(Textual source, Regex separator) implements Value {
                 select(
                     value,
                     position.fromEnd() ? count(value) - position.low() : position.low() - 1));
-    return new Textual(
-        new Text.Column(part, Mask.NONE, text.column().growth(), null),
-        count(context).compare(Relation.GREATER_OR_EQUAL, Amounts.of(position.low())),
-        false);
+    return new Textual(text.derived(part), count(context).atLeast(position.low()), false);
   }
 
   /** The rows where some part compares so with one of a list of single values. */
@@ -109,10 +106,10 @@ record Words(Textual source, Regex separator) implements Value {
           .map(item -> compare(context, relation, item))
           .reduce(Mask.NONE, Mask::or);
     }
-    if (!Sequences.isAtMostOne(others)) {
+    if (!Singles.isAtMostOne(others)) {
       return Comparisons.general(context, relation, onRows(context), others);
     }
-    Atom other = Sequences.anyOne(context, others).here();
+    Atom other = Singles.anyOne(context, others).here();
     Comparisons.requireSameType(source, other);
     Operator<Texts> text = Atoms.text(source).whole(context);
     String literal = Atoms.text(other).literal();

@@ -36,7 +36,7 @@ class RegexesTest {
     for (int i = 0; i < PATTERNS; i++) {
       Regex regex;
       try {
-        regex = Regexes.compile(Text.of(draw(PIECES, 7)), FLAGS.get(random.nextInt(FLAGS.size())));
+        regex = Patterns.compile(Text.of(draw(PIECES, 7)), FLAGS.get(random.nextInt(FLAGS.size())));
       } catch (Refusal _) {
         continue;
       }
@@ -52,7 +52,7 @@ class RegexesTest {
   /** The automaton has a state for each of the last 13 letters, which is more than it keeps. */
   @Test
   void forgettingStatesChangesNothing() {
-    Regex regex = Regexes.compile(Text.of("a[ab]{12}c"), "");
+    Regex regex = Patterns.compile(Text.of("a[ab]{12}c"), "");
     int matched = 0;
     for (int i = 0; i < 30; i++) {
       String text =
@@ -67,9 +67,9 @@ class RegexesTest {
 
   @Test
   void commonSearchesHaveWordsToLookFor() {
-    assertThat(Regexes.compile(Text.of("(^|\\W)sources?(\\W|$)"), "").words()).hasSize(1);
-    assertThat(Regexes.compile(Text.of("cat|dog"), "i").words()).hasSize(2);
-    assertThat(Regexes.compile(Text.of("cat|\\d"), "").words()).isEmpty();
+    assertThat(Patterns.compile(Text.of("(^|\\W)sources?(\\W|$)"), "").words()).hasSize(1);
+    assertThat(Patterns.compile(Text.of("cat|dog"), "i").words()).hasSize(2);
+    assertThat(Patterns.compile(Text.of("cat|\\d"), "").words()).isEmpty();
   }
 
   private static boolean check(Regex regex, String text) {

@@ -1,0 +1,75 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.compile.Value.Arranged;
+import io.spinecut.query.compile.Value.Each;
+import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Members;
+import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Parted;
+import io.spinecut.query.compile.Value.Row;
+import io.spinecut.query.compile.Value.Table;
+import java.util.List;
+
+/** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
+final class DistinctValues {
+  private DistinctValues() {}
+
+  /** Rows that between them have every atom of a constant sequence, in any order, at least once. */
+  static List<Tables.Flat> distinctRows(Context context, Value atoms) {
+    return switch (atoms) {
+      case Atom atom -> List.of(new Tables.Flat(context.where(atom.present()), List.of(), atom));
+      case Each(Nodes over, Value body) ->
+          distinctRows(context.enter(over).where(over.route().forward(context.wanted())), body);
+      case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
+      case Items items ->
+          items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
+      case Arranged arranged -> distinctRows(context, arranged.items());
+      case Words words -> distinctRows(context, words.onRows(context));
+      case Parted parted -> distinctRows(parted.enter(context), parted.body());
+      case Members _ -> throw Refusal.unsupported("aggregate a group's items first");
+      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
+    };
+  }
+
+  /** The distinct values, in ascending order. */
+  static Value distinct(Context context, Value value) {
+    Value atoms = Sequences.atomize(context, value);
+    if (!atoms.isConstant()) {
+      return Singles.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
+    }
+    Context detached = context.detach();
+    List<Tables.Flat> parts = distinctRows(detached, atoms);
+    Tables.Flat merged =
+        parts.size() > 1
+            ? Lists.ofValues(detached, parts, ItemTypes.oneType(context, atoms))
+            : null;
+    Tables.Flat part = merged != null ? merged : Tables.only(context, parts, "distinct-values");
+    Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
+    return new Table(detached.enter(groups), List.of(), groups.key(0));
+  }
+
+  /** The distinct values of each row's own sequence, on rows of their own. */
+  static Value eachDistinct(Context context, Value atoms) {
+    if (!(atoms instanceof Words
+        || (atoms instanceof Each each && context.focus().leadsBack(each.over().route())))) {
+      throw Refusal.unsupported(
+          "the distinct values of a group, or of a path that several nodes share, can be counted,"
+              + " compared and joined. To go through them, add them to the keys of a 'group by'");
+    }
+    PartRows rows = distinctSets(context, atoms).parts(context);
+    return new Parted(rows, Mask.ALL, rows.value(ItemTypes.oneType(context, atoms)));
+  }
+
+  private static ItemSets distinctSets(Context context, Value atoms) {
+    return ItemSets.of(context, ItemSets.DISTINCT, atoms)
+        .checked(context, "distinct-values", "go through the nodes and use 'group by'");
+  }
+
+  /** How many distinct values each row's own sequence has. */
+  static Amounts countDistinct(Context context, Value atoms) {
+    var _ = ItemTypes.oneType(context, atoms);
+    Amounts ofGroups =
+        atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
+    return ofGroups != null ? ofGroups : distinctSets(context, atoms).size();
+  }
+}
