@@ -26,10 +26,8 @@ final class Assignment {
     var copiesByHolders = new IdentityHashMap<List<Locations.Holder>, Share[]>();
     Function<List<Locations.Holder>, Share[]> shares = holders -> shares(run, holders, workers);
     for (int index = 0; index < run.slots.length; index++) {
-      Superstep.Task task = superstep.tasks().get(index);
-      Share[] copies =
-          copiesByHolders.computeIfAbsent(job.locations().holders(task.chunk()), shares);
-      Slot slot = new Slot(index, task, job.locations(), copies);
+      Share[] copies = copiesByHolders.computeIfAbsent(run.bundles.holders(index), shares);
+      Slot slot = new Slot(index, run.bundles, copies);
       if (copies.length == 0) {
         run.fail(slot.outOfReach(Duration.ZERO), now);
         return run;
@@ -44,29 +42,10 @@ final class Assignment {
         share.firstCall = new Call(run, share, true, now);
         run.firstCalls++;
       }
-      share.firstCall.slots.add(slot);
-    }
-    for (Share share : run.shares.values()) {
-      if (share.firstCall != null) {
-        gather(share.firstCall);
-      }
+      share.firstCall.add(slot, slot.chosen);
+      share.stats.setTasks(share.firstCall.slots.size());
     }
     return run;
-  }
-
-  /**
-   * Makes the call's slots afresh, side by side in memory. Its results fill them under the
-   * scheduler's lock, where a cache miss on each would hold up every other query.
-   */
-  private static void gather(Call call) {
-    List<Slot> scattered = List.copyOf(call.slots);
-    call.slots.clear();
-    for (Slot old : scattered) {
-      Slot slot = new Slot(old);
-      call.run.slots[slot.index] = slot;
-      call.add(slot, old.chosen);
-    }
-    call.share.stats.setTasks(call.slots.size());
   }
 
   private static Share[] shares(

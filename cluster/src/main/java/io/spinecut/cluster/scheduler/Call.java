@@ -88,7 +88,7 @@ public final class Call {
     return run.batchNanos;
   }
 
-  /** Indexes into the superstep's tasks, in the order in which to start them. */
+  /** Its slots, in the order in which to start them. */
   public int[] tasks() {
     int[] tasks = new int[slots.size()];
     for (int i = 0; i < tasks.length; i++) {

@@ -77,7 +77,7 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     try {
       for (var outputs = arrivals.take(); !outputs.isEmpty(); outputs = arrivals.take()) {
         for (var output = outputs.poll(); output != null; output = outputs.poll()) {
-          receiver.accept(output.slot(), output.bytes());
+          run.bundles.split(output, receiver);
         }
       }
       var _ = run.result().join();

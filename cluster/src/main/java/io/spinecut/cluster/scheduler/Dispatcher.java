@@ -133,7 +133,8 @@ public final class Dispatcher implements AutoCloseable {
         Deferral.newBuilder()
             .setSender(sender)
             .setQueryId(call.job().queryId())
-            .addAllSlots(slots)
+            .addAllSlots(
+                slots.stream().flatMap(slot -> call.run.bundles.places(slot).boxed()).toList())
             .build();
     try {
       Context.ROOT.run(() -> {
@@ -171,11 +172,13 @@ public final class Dispatcher implements AutoCloseable {
 
   private final class Stream extends ClientCall.Listener<TaskResults> {
     private final Call call;
+    private final Replies replies;
     private @Nullable ClientCall<TaskRequest, TaskResults> started;
     private boolean cancelled;
 
     Stream(Call call) {
       this.call = call;
+      this.replies = new Replies(call.run.bundles);
     }
 
     void start() {
@@ -225,27 +228,14 @@ public final class Dispatcher implements AutoCloseable {
               .setBatchNanos(call.batchNanos())
               .setAgeNanos(System.nanoTime() - job.startNanos());
       for (Slot slot : call.slots) {
-        request.addTasks(
-            TaskRequest.Task.newBuilder()
-                .setSlot(slot.index)
-                .setChunk(slot.chunk)
-                .setChecksum(slot.checksum)
-                .setInput(UnsafeByteOperations.unsafeWrap(slot.input)));
+        call.run.bundles.addTo(request, slot.index);
       }
       return request.build();
     }
 
     @Override
     public void onMessage(TaskResults batch) {
-      List<Outcome> outcomes = new ArrayList<>(batch.getResultsCount());
-      for (TaskResults.Result result : batch.getResultsList()) {
-        outcomes.add(
-            result.hasFailure()
-                ? new Outcome.Failed(result.getSlot(), Failures.decode(result.getFailure()))
-                : new Outcome.Output(
-                    result.getSlot(), result.getOutput().toByteArray(), result.getNanos()));
-      }
-      Batch decoded = new Batch(outcomes, batch.getBusy(), batch.getStalledNanos());
+      Batch decoded = new Batch(replies.add(batch), batch.getBusy(), batch.getStalledNanos());
       run(scheduler -> scheduler.received(call, decoded));
     }
 

@@ -4,7 +4,7 @@ import io.spinecut.tree.SpinecutException;
 
 /** How one attempt at a task ended. */
 public sealed interface Outcome {
-  /** The task's index in its superstep. */
+  /** The number of the task's {@link Slot}. */
   int slot();
 
   /** {@code nanos} is the time spent running, not waiting. */

@@ -44,9 +44,9 @@ final class Share {
     return measuredTasks == 0 ? 0 : (double) measuredNanos / measuredCost;
   }
 
-  /** What each thread has left, and the task, which runs on one however many are idle. */
+  /** What each thread has left, and the task, whose chunks take one each however many are idle. */
   double costUntilEndOf(Slot slot) {
-    return load / pace / threads + slot.cost;
+    return load / pace / threads + (double) slot.cost / Math.min(threads, slot.size);
   }
 
   /**

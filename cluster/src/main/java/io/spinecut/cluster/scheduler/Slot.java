@@ -1,6 +1,5 @@
 package io.spinecut.cluster.scheduler;
 
-import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.time.Duration;
@@ -8,7 +7,8 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task of a superstep: its attempts, at most one on each copy, and the place for its result.
+ * One task of a superstep: its attempts, at most one on each copy, and the place for its result. To
+ * the scheduler, each of the {@link Bundles} is one task.
  */
 final class Slot {
   final int index;
@@ -16,9 +16,8 @@ final class Slot {
   final long cost;
   final Share[] copies;
   final @Nullable Call[] attempts;
-  final byte[] input;
+  final int size;
   final int inputBytes;
-  final int checksum;
 
   /** By copy; null until an attempt breaks. */
   private @Nullable SpinecutException @Nullable [] failures;
@@ -28,28 +27,14 @@ final class Slot {
 
   @Nullable Outcome outcome;
 
-  Slot(int index, Superstep.Task task, Locations locations, Share[] copies) {
+  Slot(int index, Bundles bundles, Share[] copies) {
     this.index = index;
-    this.chunk = task.chunk();
-    this.inputBytes = task.input().length;
-    this.input = task.input();
-    this.cost = locations.cost(chunk);
-    this.checksum = locations.checksum(chunk);
+    this.chunk = bundles.firstChunk(index);
+    this.size = bundles.size(index);
+    this.inputBytes = bundles.inputBytes(index);
+    this.cost = bundles.cost(index);
     this.copies = copies;
     this.attempts = new Call[copies.length];
-  }
-
-  /** A copy of a slot that has had no attempt. */
-  Slot(Slot other) {
-    index = other.index;
-    chunk = other.chunk;
-    input = other.input;
-    inputBytes = other.inputBytes;
-    cost = other.cost;
-    checksum = other.checksum;
-    copies = other.copies;
-    chosen = other.chosen;
-    attempts = new Call[copies.length];
   }
 
   /** Chooses this worker's copy, if it has one. */

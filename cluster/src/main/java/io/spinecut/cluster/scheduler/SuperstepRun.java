@@ -36,6 +36,7 @@ public final class SuperstepRun {
   final Job job;
   final Superstep superstep;
   final long startNanos;
+  final Bundles bundles;
   final Slot[] slots;
   final Map<String, Share> shares = new LinkedHashMap<>();
   final Set<Call> open = new LinkedHashSet<>();
@@ -66,7 +67,8 @@ public final class SuperstepRun {
     this.startNanos = now;
     this.judgedNanos = now;
     this.relievedNanos = now;
-    this.slots = new Slot[superstep.tasks().size()];
+    this.bundles = new Bundles(superstep.tasks(), job.locations());
+    this.slots = new Slot[bundles.count()];
   }
 
   /** One result for each task, or a {@link SpinecutException}. */

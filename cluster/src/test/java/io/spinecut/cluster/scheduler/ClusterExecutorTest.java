@@ -1,5 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,53 @@ class ClusterExecutorTest {
           .isSameAs(refusal);
       assertThat(executor.run(SUPERSTEP)).hasSize(TASKS);
     });
+  }
+
+  @Test
+  void bundledTasksEachGetTheirOwnResultOnceThoughCopiesAreBad() {
+    int chunks = 40_001;
+    List<List<Locations.Holder>> groups =
+        List.of(
+            List.of(new Locations.Holder("0", 2), new Locations.Holder("1", 2)),
+            List.of(new Locations.Holder("1", 2), new Locations.Holder("0", 2)));
+    long[] costs = new long[chunks];
+    Arrays.fill(costs, 1);
+    var document =
+        new SimulatedCluster.Document(
+            IntStream.range(0, chunks).mapToObj(chunk -> groups.get(chunk % 2)).toList(), costs);
+    List<Superstep.Task> tasks =
+        IntStream.range(0, chunks)
+            .mapToObj(
+                at -> new Superstep.Task(at, Integer.toString(at).repeat(at % 3).getBytes(UTF_8)))
+            .toList();
+    TaskService.Engine echo = (_, task, _, _) -> task.getInput().toByteArray();
+    TaskService.Engine damaged =
+        (upload, task, shared, cancelled) -> {
+          if (task.getChunk() % 100 == 42) {
+            throw SpinecutException.unavailable("NO_COPY", "the worker has no copy");
+          }
+          return echo.run(upload, task, shared, cancelled);
+        };
+    try (TaskService first = new TaskService(damaged, 2);
+        TaskService second = new TaskService(echo, 2);
+        RpcServer bad = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(first));
+        RpcServer good = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(second));
+        Channels channels = new Channels(TestIdentity.NODE);
+        Dispatcher dispatcher =
+            new Dispatcher(
+                id -> channels.get((id.equals("0") ? bad : good).address()), HedgePolicy.DEFAULT)) {
+      ClusterExecutor executor = dispatcher.executor("q", document);
+      int[] results = new int[chunks];
+      executor.stream(
+          new Superstep(1, new byte[0], tasks),
+          (task, output) -> {
+            assertThat(output).isEqualTo(tasks.get(task).input());
+            results[task]++;
+          });
+      assertThat(results).containsOnly(1);
+      assertThat(filled(executor)).isLessThan(chunks / 5);
+      assertThat(executor.timeline().getFirst().getRetriedTasks()).isPositive();
+    }
   }
 
   private static int filled(ClusterExecutor executor) {
