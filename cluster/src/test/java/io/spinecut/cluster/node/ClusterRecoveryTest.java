@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.security.NodeIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,7 +78,7 @@ class ClusterRecoveryTest {
   }
 
   private static String startNewcomer(TestCluster cluster) {
-    String address = "127.0.0.1:" + TestCluster.freePort();
+    String address = "127.0.0.1:" + FreePorts.next();
     cluster.start("c9", Map.of("catalog", "c9@" + address));
     return address;
   }

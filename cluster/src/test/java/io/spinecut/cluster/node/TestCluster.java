@@ -3,12 +3,9 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.ClusterSecrets;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,7 +43,9 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path dir, List<String> voters) {
     this.dir = dir;
     catalog =
-        voters.stream().map(id -> id + "@127.0.0.1:" + freePort()).collect(Collectors.joining(","));
+        voters.stream()
+            .map(id -> id + "@127.0.0.1:" + FreePorts.next())
+            .collect(Collectors.joining(","));
     adminToken = ClusterSecrets.create(dir.resolve("secrets"), List.of());
     voters.forEach(id -> Node.bootstrap(config(id, Map.of())));
     // Small documents then have many chunks.
@@ -135,14 +134,6 @@ final class TestCluster implements AutoCloseable {
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadline).as("the condition never came true").isNegative();
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
-    }
-  }
-
-  static int freePort() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

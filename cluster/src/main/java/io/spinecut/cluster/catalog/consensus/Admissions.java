@@ -81,6 +81,26 @@ final class Admissions {
         : 0;
   }
 
+  /**
+   * Whether Ratis may be shown acknowledgements. It would commit a leader's first entry without the
+   * old voters of an unfinished change.
+   */
+  boolean mayCommit() {
+    if (leader.getInfo().isLeaderReady()) {
+      return gate.isAdmitted();
+    }
+    Set<String> holders = new HashSet<>(Set.of(gate.id()));
+    synchronized (this) {
+      followers.forEach((peer, follower) -> {
+        if (follower.report.getAdmitted() && holds(follower.report, 0)) {
+          holders.add(peer);
+        }
+      });
+    }
+    return gate.isAdmitted()
+        && Quorum.isMajority(VoterChanges.outgoing(leader.getRaftLog()), holders);
+  }
+
   private boolean isHeldByQuorum(long barrier) {
     Set<String> holders = new HashSet<>();
     Set<String> admitted = new HashSet<>();
@@ -102,7 +122,7 @@ final class Admissions {
         }
       });
     }
-    return gate.quorum(leader.getRaftConf()).isMet(holders, admitted);
+    return gate.quorum(leader).isMet(holders, admitted);
   }
 
   private boolean holds(RaftReply report, long barrier) {

@@ -42,7 +42,6 @@ final class Appender extends LogAppenderBase {
   private static final int FIRST_COMMIT_TIMEOUTS = 6;
 
   private final RaftLinks links;
-  private final VoteGate gate;
   private final Admissions admissions;
   private final String peer;
   private final DataQueue<?> batch;
@@ -53,11 +52,9 @@ final class Appender extends LogAppenderBase {
       LeaderState state,
       FollowerInfo follower,
       RaftLinks links,
-      VoteGate gate,
       Admissions admissions) {
     super(leader, state, follower);
     this.links = links;
-    this.gate = gate;
     this.admissions = admissions;
     peer = follower.getId().toString();
     try {
@@ -212,7 +209,9 @@ final class Appender extends LogAppenderBase {
 
   private void count(RaftReply report) {
     admissions.record(peer, report);
-    if (report.getAdmitted() && gate.isAdmitted() && report.getHeldTerm() == admissions.term()) {
+    if (report.getAdmitted()
+        && report.getHeldTerm() == admissions.term()
+        && admissions.mayCommit()) {
       getFollower().updateMatchIndex(report.getHeldIndex());
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     } else if (admissions.bootToAdmit(peer) != 0) {
@@ -223,8 +222,10 @@ final class Appender extends LogAppenderBase {
   private void install(SnapshotInfo snapshot)
       throws InterruptedException, IOException, ExecutionException {
     LOGGER.info("Sending voter {} the snapshot at {}", peer, snapshot.getTermIndex());
-    for (InstallSnapshotRequestProto request :
+    LogEntryProto voters = VoterChanges.asOf(getServer(), snapshot.getIndex());
+    for (InstallSnapshotRequestProto chunk :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      var request = chunk.toBuilder().setLastRaftConfigurationLogEntryProto(voters).build();
       getFollower().updateLastRpcSendTime(false);
       RaftReply report =
           exchange(RaftCall.newBuilder().setInstallSnapshot(RaftLinks.bytes(request)));

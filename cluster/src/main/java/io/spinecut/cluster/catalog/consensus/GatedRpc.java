@@ -22,7 +22,6 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -68,9 +67,9 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    RaftConfiguration voters =
-        Objects.requireNonNull(server).getDivision(Replica.GROUP).getRaftConf();
-    RaftPeer peer = voters.getPeer(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+    RaftServer.Division division = Objects.requireNonNull(server).getDivision(Replica.GROUP);
+    RaftPeer peer =
+        division.getRaftConf().getPeer(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
     if (peer == null) {
       throw new IOException("The voters have changed");
     }
@@ -81,7 +80,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
       RaftReply vote = links.call(peer, call, 2L * timeouts.maxRpcTimeoutMs()).get();
       var reply = RequestVoteReplyProto.parseFrom(vote.getReply().asReadOnlyByteBuffer());
       if (reply.getServerReply().getSuccess()) {
-        round.granted(id, vote, gate.quorum(voters));
+        round.granted(id, vote, gate.quorum(division));
         // A higher term ends the round in Ratis without being counted, so it need not wait.
         if (reply.getTerm() <= request.getCandidateTerm()
             && !round.awaitWin(timeouts.maxRpcTimeoutMs() / 2)) {
@@ -131,7 +130,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
       Set<Long> electors = ballot == null ? Set.of() : ballot.electors(term);
       admissions = new Admissions(leader, gate, electors, appendEntry);
     }
-    return new Appender(leader, state, follower, links, gate, admissions);
+    return new Appender(leader, state, follower, links, admissions);
   }
 
   @Override

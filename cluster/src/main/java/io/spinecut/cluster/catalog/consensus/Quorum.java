@@ -21,8 +21,18 @@ record Quorum(List<Set<String>> groups, Set<String> excused, boolean overridden)
     return !groups.isEmpty() && groups.stream().allMatch(group -> isMet(group, agreeing, admitted));
   }
 
+  /** Whether these voters are a plain majority of each group. */
+  static boolean isMajority(List<Set<String>> groups, Set<String> voters) {
+    return groups.stream()
+        .allMatch(group -> group.stream().filter(voters::contains).count() >= majority(group));
+  }
+
+  private static int majority(Set<String> group) {
+    return group.size() / 2 + 1;
+  }
+
   private boolean isMet(Set<String> group, Set<String> agreeing, Set<String> admitted) {
-    int majority = group.size() / 2 + 1;
+    int majority = majority(group);
     if (group.stream().filter(agreeing::contains).filter(admitted::contains).count() >= majority) {
       return true;
     }

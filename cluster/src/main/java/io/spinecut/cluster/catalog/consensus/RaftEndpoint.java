@@ -86,11 +86,12 @@ final class RaftEndpoint {
     return reply.build();
   }
 
-  /** Whether the candidate took its seat in entries that this voter does not have. */
+  /** Whether the candidate has a seat only by entries that this voter does not have. */
   private boolean isNewerStranger(RequestVoteRequestProto request) {
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-    return division.getRaftConf().getPeer(candidate) == null
+    return division.getRaftConf().getCurrentPeers().stream()
+            .noneMatch(peer -> peer.getId().equals(candidate))
         && (last == null || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last) > 0);
   }
 
@@ -146,10 +147,19 @@ final class RaftEndpoint {
         : reply;
   }
 
+  /**
+   * Ratis takes a snapshot's voters in place of all later ones, even from a call that it refuses.
+   * So a voter whose log has got that far is not shown them.
+   */
   private MessageLite install(InstallSnapshotRequestProto request) throws IOException {
     writing.lock();
     try {
-      return server.installSnapshot(request);
+      TermIndex end = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+      RaftLog log = division.getRaftLog();
+      return server.installSnapshot(
+          log.getLastCommittedIndex() >= end.getIndex() || log.contains(end)
+              ? request.toBuilder().clearLastRaftConfigurationLogEntryProto().build()
+              : request);
     } finally {
       writing.unlock();
     }

@@ -12,9 +12,11 @@ import io.spinecut.cluster.catalog.proto.VoterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,7 +60,7 @@ final class Replica implements AutoCloseable {
   static final long CHECK_MILLIS = 100;
 
   private static final int CLOSING_CHECKS = 600;
-  private static final int STALLED_DISK_CHECKS = 10;
+  private static final int STALLED_LEADER_CHECKS = 10;
   private static final int STALLED_CAMPAIGN_CHECKS = 150;
 
   private final Peer self;
@@ -75,7 +77,8 @@ final class Replica implements AutoCloseable {
   private final Map<ClientInvocationId, CompletableFuture<Optional<Result>>> waiting =
       new ConcurrentHashMap<>();
   private final AtomicBoolean tickWanted = new AtomicBoolean();
-  private final Standstill flushes = new Standstill(STALLED_DISK_CHECKS);
+  private final Standstill flushes = new Standstill(STALLED_LEADER_CHECKS);
+  private final Standstill silences = new Standstill(STALLED_LEADER_CHECKS);
   private final Standstill ballots = new Standstill(STALLED_CAMPAIGN_CHECKS);
   private volatile @Nullable Throwable logFailure;
 
@@ -236,16 +239,14 @@ final class Replica implements AutoCloseable {
         && (info.isAlive() ? ballots.check(info.isCandidate(), rpc.ballots()) : !isSeated());
   }
 
-  /**
-   * Ratis commits nothing that the leader has not synced itself, while its heartbeats keep others
-   * from taking over. So a leader steps down if its disk hangs and a majority could go on.
-   */
+  /** A leader that cannot commit steps down, since its heartbeats keep others from taking over. */
   void resignIfStalled() {
-    long flushed = division.getRaftLog().getFlushIndex();
-    long[] matched = division.getInfo().getFollowerMatchIndices();
-    long ahead = matched == null ? 0 : LongStream.of(matched).filter(at -> at > flushed).count();
-    if (flushes.check(ahead > voters().size() / 2, flushed)) {
-      LOG.warn("The disk of voter {} is too slow for a leader, so it resigns", self.getId());
+    boolean slow = hasHungDisk();
+    if (silences.check(isCutOff(), 0) || slow) {
+      LOG.warn(
+          "Voter {} resigns as leader, as {}",
+          self.getId(),
+          slow ? "its disk is too slow" : "it reaches no majority");
       try {
         var _ =
             server.transferLeadershipAsync(
@@ -260,6 +261,29 @@ final class Replica implements AutoCloseable {
         LOG.debug("Cannot resign", e);
       }
     }
+  }
+
+  /** Ratis commits nothing that the leader has not synced itself, even if a majority has. */
+  private boolean hasHungDisk() {
+    long flushed = division.getRaftLog().getFlushIndex();
+    long[] matched = division.getInfo().getFollowerMatchIndices();
+    long ahead = matched == null ? 0 : LongStream.of(matched).filter(at -> at > flushed).count();
+    return flushes.check(ahead > voters().size() / 2, flushed);
+  }
+
+  /** Ratis looks for a lost majority only when idle, which one reply or command prevents. */
+  private boolean isCutOff() {
+    if (!leads()) {
+      return false;
+    }
+    Set<String> heard = new HashSet<>(Set.of(gate.id()));
+    for (var follower :
+        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
+      if (follower.getLastRpcElapsedTimeMs() <= timeouts.maxRpcTimeoutMs()) {
+        heard.add(follower.getId().getId().toStringUtf8());
+      }
+    }
+    return !Quorum.isMajority(VoterChanges.groups(division.getRaftConf()), heard);
   }
 
   VoterStatus status() {

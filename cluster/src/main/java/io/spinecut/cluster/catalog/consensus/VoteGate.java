@@ -3,11 +3,11 @@ package io.spinecut.cluster.catalog.consensus;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  *       candidate also needs a term that is new to each voter ({@link RaftEndpoint}).
  *   <li>A leader <em>admits</em> a boot once that boot and a quorum hold an entry that was appended
  *       after the boot began ({@link Admissions}). From then on it is an ordinary Raft voter.
+ *   <li>Until a change of voters is known to be committed, all of this needs the old voters as well
+ *       as the new ({@link VoterChanges}).
  * </ol>
  *
  * <p>The tests explore every schedule of a model of this rule, and of the rule less each part.
@@ -88,14 +90,18 @@ final class VoteGate {
         .setHeldIndex(held.getIndex());
   }
 
-  Quorum quorum(RaftConfiguration configuration) {
-    List<Set<String>> groups =
-        Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
-            .filter(peers -> !peers.isEmpty())
-            .map(peers ->
-                peers.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()))
-            .toList();
+  Quorum quorum(RaftServer.Division division) {
     boolean overridden = overriddenUntilNanos - System.nanoTime() > 0;
-    return new Quorum(groups, overridden ? attendance.silent() : attendance.excused(), overridden);
+    Set<String> excused = new HashSet<>(overridden ? attendance.silent() : attendance.excused());
+    List<Set<String>> called = VoterChanges.groups(division.getRaftConf());
+    List<Set<String>> groups = new ArrayList<>(called);
+    for (Set<String> old : VoterChanges.outgoing(division.getRaftLog())) {
+      groups.add(old);
+      // It is no use waiting for a voter that Ratis has stopped calling.
+      old.stream()
+          .filter(voter -> called.stream().noneMatch(group -> group.contains(voter)))
+          .forEach(excused::add);
+    }
+    return new Quorum(groups, excused, overridden);
   }
 }

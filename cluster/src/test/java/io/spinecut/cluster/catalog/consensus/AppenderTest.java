@@ -73,7 +73,6 @@ class AppenderTest {
                   default -> Timestamp.currentTime();
                 }),
         new RaftLinks(_ -> voters.channel(0), leader.gate(), leader.timeouts()),
-        leader.gate(),
         new Admissions(division, leader.gate(), Set.of(), () -> {}));
   }
 

@@ -1,5 +1,11 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import static io.spinecut.cluster.catalog.consensus.GateState.JOINT;
+import static io.spinecut.cluster.catalog.consensus.GateState.LEAVER;
+import static io.spinecut.cluster.catalog.consensus.GateState.NEWCOMER;
+import static io.spinecut.cluster.catalog.consensus.GateState.OLD;
+import static io.spinecut.cluster.catalog.consensus.GateState.VOTERS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +28,13 @@ import org.jspecify.annotations.Nullable;
  * {@link Quorum}, with any voter excusable at any time. Voters are interchangeable, so a state is
  * remembered by a 64-bit fingerprint that ignores their order.
  *
- * <p>Not modelled: changes of voters, snapshots, and a rollback to entries since truncated.
+ * <p>Any leader may begin to give one voter's seat to a newcomer, by a joint entry that names the
+ * old voters and the new. The next entry names the new alone. A leader that Ratis has just elected
+ * appends that without waiting for the joint entry to commit; here any leader may. The voter that
+ * leaves may keep running, and may be that leader. A voter knows of a commit as soon as it is made,
+ * which only adds schedules.
+ *
+ * <p>Not modelled: a second change, snapshots, and a rollback to entries since truncated.
  */
 final class GateModel {
   /** The parts of the rule. */
@@ -38,7 +50,11 @@ final class GateModel {
     /** The barrier is an entry made after the voter's boot. */
     FRESH_BARRIER,
     /** A recovering candidate's term must be new to each voter. */
-    FRESH_TERM
+    FRESH_TERM,
+    /** Until the joint entry is committed, elections and admissions need the old voters too. */
+    OLD_VOTERS_ELECT,
+    /** Until then, so do commits. */
+    OLD_VOTERS_COMMIT
   }
 
   /**
@@ -48,31 +64,47 @@ final class GateModel {
    *     voter is admitted and any campaign that it voted in before that has ended
    * @param enough how many recovering voters make a quorum: 5, 4 after the grace period, or 3 on an
    *     operator's word
+   * @param change whether a seat may change hands
    */
-  record Bounds(int campaigns, int entries, int rollbacks, int oldDisks, int enough) {}
+  record Bounds(
+      int campaigns, int entries, int rollbacks, int oldDisks, int enough, boolean change) {
+    Bounds(int campaigns, int entries, int rollbacks, int oldDisks, int enough) {
+      this(campaigns, entries, rollbacks, oldDisks, enough, false);
+    }
+  }
 
   /** The schedule leads to the violation. Both are empty if there is none. */
   record Verdict(int states, String violation, List<String> schedule) {}
 
   private record Visit(GateState state, @Nullable Visit previous, String step) {}
 
-  private static final int VOTERS = GateState.VOTERS;
   private static final int LAST_TERM = 3;
+  private static final int EVERYONE = (1 << VOTERS) - 1;
+
+  /** The groups of voters, as bits, under {@code OLD}, {@code JOINT} and {@code NEW}. */
+  private static final List<List<Integer>> GROUPS =
+      List.of(
+          List.of(EVERYONE ^ 1 << NEWCOMER),
+          List.of(EVERYONE ^ 1 << NEWCOMER, EVERYONE ^ 1 << LEAVER),
+          List.of(EVERYONE ^ 1 << LEAVER));
 
   private final Set<Part> rule;
   private final Bounds bounds;
-  private final boolean[][] quorum = new boolean[1 << VOTERS][1 << VOTERS];
+  private final boolean[][][] quorum = new boolean[GROUPS.size()][1 << VOTERS][1 << VOTERS];
   private final Fingerprints seen = new Fingerprints();
   private final Deque<Visit> pending = new ArrayDeque<>();
 
   private GateModel(Set<Part> rule, Bounds bounds) {
     this.rule = rule;
     this.bounds = bounds;
-    Set<String> all = names(-1);
-    Quorum real = new Quorum(List.of(all), bounds.enough < 5 ? all : Set.of(), bounds.enough < 4);
-    for (int agreeing = 0; agreeing < quorum.length; agreeing++) {
-      for (int admitted = 0; admitted < quorum.length; admitted++) {
-        quorum[agreeing][admitted] = real.isMet(names(agreeing), names(admitted));
+    Set<String> excused = names(bounds.enough < 5 ? EVERYONE : 0);
+    for (int seats = 0; seats < GROUPS.size(); seats++) {
+      List<Set<String>> groups = GROUPS.get(seats).stream().map(GateModel::names).toList();
+      Quorum real = new Quorum(groups, excused, bounds.enough < 4);
+      for (int agreeing = 0; agreeing <= EVERYONE; agreeing++) {
+        for (int admitted = 0; admitted <= EVERYONE; admitted++) {
+          quorum[seats][agreeing][admitted] = real.isMet(names(agreeing), names(admitted));
+        }
       }
     }
   }
@@ -82,7 +114,8 @@ final class GateModel {
   }
 
   private Verdict search() {
-    offer(GateState.initial(), null, "start");
+    offer(GateState.initial(LEAVER, bounds.change), null, "start");
+    offer(GateState.initial(0, bounds.change), null, "start");
     for (Visit visit = pending.poll(); visit != null; visit = pending.poll()) {
       String violation = visit.state.violation();
       if (!violation.isEmpty()) {
@@ -92,7 +125,7 @@ final class GateModel {
         }
         return new Verdict(seen.size(), violation, schedule);
       }
-      for (int voter = 0; voter < VOTERS; voter++) {
+      for (int voter = 0; voter < present(visit.state); voter++) {
         campaign(visit, voter);
         rollBack(visit, voter);
       }
@@ -107,9 +140,19 @@ final class GateModel {
     return new Verdict(seen.size(), "", List.of());
   }
 
+  private static int present(GateState state) {
+    return state.hasNewcomer() ? VOTERS : NEWCOMER;
+  }
+
+  /** Whose word a candidate or leader needs, if this part of the rule holds. */
+  private int seats(GateState state, int voter, Part part) {
+    return rule.contains(part) && state.isChanging(voter) ? JOINT : state.seats(voter);
+  }
+
   private void campaign(Visit visit, int voter) {
     GateState state = visit.state;
-    if (state.reigns() <= bounds.campaigns) {
+    int unseated = state.seats(voter) == OLD ? NEWCOMER : LEAVER;
+    if (state.reigns() <= bounds.campaigns && voter != unseated) {
       // Terms may be skipped, as after campaigns that reached nobody.
       for (int term = state.term(voter) + 1; term <= LAST_TERM; term++) {
         offer(state.campaign(voter, term), visit, "campaign");
@@ -121,7 +164,7 @@ final class GateModel {
     GateState state = visit.state;
     int candidate = state.owner(reign);
     int term = state.term(candidate);
-    for (int voter = 0; voter < VOTERS; voter++) {
+    for (int voter = 0; voter < present(state); voter++) {
       boolean mayRepeat =
           state.term(voter) == term
               && state.mayVoteFor(voter, candidate)
@@ -132,8 +175,9 @@ final class GateModel {
     }
     int votes = state.holders(reign, 1);
     int counted = state.countedHolders(reign, 1);
+    int seats = seats(state, candidate, Part.OLD_VOTERS_ELECT);
     if (state.entries() <= bounds.entries
-        && quorum[votes][rule.contains(Part.ELECTION_QUORUM) ? counted : votes]) {
+        && quorum[seats][votes][rule.contains(Part.ELECTION_QUORUM) ? counted : votes]) {
       offer(state.win(reign), visit, "win");
     }
   }
@@ -143,8 +187,11 @@ final class GateModel {
     int leader = state.owner(reign);
     if (state.entries() <= bounds.entries) {
       offer(state.append(reign), visit, "append");
+      if (bounds.change && state.seats(leader) == OLD && state.isReady(leader)) {
+        offer(state.beginChange(reign), visit, "begin the change");
+      }
     }
-    for (int voter = 0; voter < VOTERS; voter++) {
+    for (int voter = 0; voter < present(state); voter++) {
       if (state.term(voter) <= state.term(leader)) {
         offer(decide(state.replicate(reign, voter), reign), visit, "replicate");
       }
@@ -162,7 +209,8 @@ final class GateModel {
       }
       int holders = state.holders(reign, entry);
       int counted = state.countedHolders(reign, entry);
-      if (quorum[holders][counted] || !rule.contains(Part.ADMISSION_QUORUM)) {
+      if (quorum[seats(state, leader, Part.OLD_VOTERS_ELECT)][holders][counted]
+          || !rule.contains(Part.ADMISSION_QUORUM)) {
         for (int voter = 0; voter < VOTERS; voter++) {
           boolean fresh = entry >= state.bootedAt(voter) || !rule.contains(Part.FRESH_BARRIER);
           if (!state.admitted(voter) && fresh && state.contains(state.log(voter), entry)) {
@@ -171,12 +219,21 @@ final class GateModel {
         }
       }
       int acknowledged = (rule.contains(Part.FOLLOWER_GATE) ? counted : holders) | 1 << leader;
-      if (Integer.bitCount(acknowledged) > VOTERS / 2
+      if (isMajority(seats(state, leader, Part.OLD_VOTERS_COMMIT), acknowledged)
           && (state.admitted(leader) || !rule.contains(Part.LEADER_GATE))) {
         state = state.commit(entry);
       }
     }
     return state;
+  }
+
+  private static boolean isMajority(int seats, int voters) {
+    for (int group : GROUPS.get(seats)) {
+      if (Integer.bitCount(group & voters) <= Integer.bitCount(group) / 2) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void rollBack(Visit visit, int voter) {

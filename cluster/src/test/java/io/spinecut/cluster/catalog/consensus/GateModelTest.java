@@ -15,7 +15,33 @@ class GateModelTest {
   @ParameterizedTest
   @CsvSource({"2, 2, 1, 1, 4", "1, 3, 2, 1, 4", "1, 3, 2, 2, 5"})
   void theRuleIsSafe(int campaigns, int entries, int rollbacks, int oldDisks, int enough) {
-    Bounds bounds = new Bounds(campaigns, entries, rollbacks, oldDisks, enough);
+    assertSafe(new Bounds(campaigns, entries, rollbacks, oldDisks, enough));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 0, 0, 4", "1, 2, 1, 1, 4"})
+  void theRuleIsSafeWhileASeatChangesHands(
+      int campaigns, int entries, int rollbacks, int oldDisks, int enough) {
+    assertSafe(new Bounds(campaigns, entries, rollbacks, oldDisks, enough, true));
+  }
+
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "spinecut.long", matches = "true")
+  @CsvSource({"2, 3, 0, 0, 4", "1, 3, 1, 1, 4", "1, 2, 2, 2, 5", "2, 2, 1, 1, 4"})
+  void theRuleIsSafeWithinWiderBoundsWhileASeatChangesHands(
+      int campaigns, int entries, int rollbacks, int oldDisks, int enough) {
+    theRuleIsSafeWhileASeatChangesHands(campaigns, entries, rollbacks, oldDisks, enough);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OLD_VOTERS_COMMIT, 0", "OLD_VOTERS_ELECT, 1"})
+  void aChangeNeedsTheOldVotersUntilItIsCommitted(Part dropped, int rollbacks) {
+    Bounds bounds = new Bounds(1, 3, rollbacks, rollbacks, 4, true);
+    assertThat(GateModel.check(EnumSet.complementOf(EnumSet.of(dropped)), bounds).violation())
+        .isEqualTo("a commit is lost");
+  }
+
+  private static void assertSafe(Bounds bounds) {
     Verdict verdict = GateModel.check(EnumSet.allOf(Part.class), bounds);
     assertThat(verdict.violation()).as(String.join("\n", verdict.schedule())).isEmpty();
     assertThat(verdict.states()).isGreaterThan(100_000);

@@ -1,16 +1,27 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import java.util.List;
+
 /**
  * One state of {@link GateModel}, packed into fields of 3 bits. Each step returns a new state. A
  * <em>reign</em> is one campaign and the leadership that may follow it. Entries are numbered in the
- * order made, and entry 0 is the root.
+ * order made, and entry 0 is the root. The last voter is a newcomer, which may take the seat of the
+ * one before it.
  */
 final class GateState {
-  static final int VOTERS = 5;
+  static final int VOTERS = 6;
+  static final int LEAVER = 4;
+  static final int NEWCOMER = 5;
+
+  // Which voters an entry names.
+  static final int OLD = 0;
+  static final int JOINT = 1;
+  static final int NEW = 2;
+
   static final int CAMPAIGNING = 1;
   static final int LEADING = 2;
 
-  // A voter's fields. The last three have one field for each of 4 reigns.
+  // A voter's fields. OWNS, HELD and COUNTED have one field for each of 4 reigns.
   private static final int TERM = 0;
   private static final int LOG = 1;
   private static final int VOTED_IN = 2;
@@ -18,6 +29,7 @@ final class GateState {
   private static final int OWNS = 4;
   private static final int HELD = 8;
   private static final int COUNTED = 12;
+  private static final int ROLE = 16;
 
   // The fields of the word that follows the voters. PHASE has one for each reign.
   private static final int SHARED = VOTERS;
@@ -32,6 +44,7 @@ final class GateState {
   private static final int TREE = VOTERS + 1;
   private static final int PARENT = 0;
   private static final int ENTRY_TERM = 7;
+  private static final int SEATS = 14;
 
   private final long[] words;
 
@@ -39,13 +52,15 @@ final class GateState {
     this.words = words;
   }
 
-  static GateState initial() {
+  static GateState initial(int leader, boolean withChange) {
     GateState state = new GateState(new long[VOTERS + 2]);
     for (int voter = 0; voter < VOTERS; voter++) {
       state.set(voter, TERM, 1);
     }
     return state
-        .set(0, OWNS, 1)
+        .set(LEAVER, ROLE, withChange ? 1 : 0)
+        .set(NEWCOMER, ROLE, 2)
+        .set(leader, OWNS, 1)
         .set(SHARED, REIGNS, 1)
         .set(SHARED, ENTRIES, 1)
         .set(SHARED, PHASE, LEADING)
@@ -65,6 +80,15 @@ final class GateState {
   String violation() {
     if (get(SHARED, LOST) != 0) {
       return "a commit is lost";
+    }
+    for (int later = 1; later < reigns(); later++) {
+      for (int reign = 0; reign < later; reign++) {
+        if (phase(reign) == LEADING
+            && phase(later) == LEADING
+            && term(owner(reign)) == term(owner(later))) {
+          return "a term has two leaders";
+        }
+      }
     }
     for (int later = 1; later < entries(); later++) {
       for (int entry = 1; entry < later; entry++) {
@@ -102,12 +126,21 @@ final class GateState {
   }
 
   GateState append(int reign) {
+    return append(reign, seats(owner(reign)) == OLD ? OLD : NEW);
+  }
+
+  GateState beginChange(int reign) {
+    return append(reign, JOINT);
+  }
+
+  private GateState append(int reign, int seats) {
     int leader = owner(reign);
     int entry = entries();
     return copy()
         .set(SHARED, ENTRIES, entry + 1)
         .set(TREE, PARENT + entry, log(leader))
         .set(TREE, ENTRY_TERM + entry, term(leader))
+        .set(TREE, SEATS + entry, seats)
         .set(leader, LOG, entry)
         .tally(leader, reign, entry);
   }
@@ -150,6 +183,34 @@ final class GateState {
   /** The last entry of its log. */
   int log(int voter) {
     return get(voter, LOG);
+  }
+
+  /** Which voters its last entry names. */
+  int seats(int voter) {
+    return get(TREE, SEATS + log(voter));
+  }
+
+  /** Whether its log has a joint entry that is not committed. */
+  boolean isChanging(int voter) {
+    return seats(voter) != OLD && get(TREE, SEATS + lastCommitted(voter)) == OLD;
+  }
+
+  /** Whether an entry of its present term is committed. */
+  boolean isReady(int leader) {
+    return entryTerm(lastCommitted(leader)) == term(leader);
+  }
+
+  /** Whether the newcomer has been offered its seat. */
+  boolean hasNewcomer() {
+    return words[TREE] >>> 3 * SEATS != 0;
+  }
+
+  private int lastCommitted(int voter) {
+    int entry = log(voter);
+    while (!contains(get(SHARED, COMMITTED), entry)) {
+      entry = parent(entry);
+    }
+    return entry;
   }
 
   /** The number of the first entry made after it restarted, or 0 once it is admitted. */
@@ -305,12 +366,17 @@ final class GateState {
     return mixed ^ mixed >>> 31;
   }
 
-  /** Each voter's term and last entry, starred if it is recovering. */
+  /**
+   * Each voter's term and last entry, marked if it is joint or new, and starred if it is
+   * recovering.
+   */
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();
     for (int voter = 0; voter < VOTERS; voter++) {
-      text.append("t%se%s%s ".formatted(term(voter), log(voter), admitted(voter) ? "" : "*"));
+      String seats = List.of("", "j", "n").get(seats(voter));
+      text.append(
+          "t%se%s%s%s ".formatted(term(voter), log(voter), seats, admitted(voter) ? "" : "*"));
     }
     return text.append("committed e").append(get(SHARED, COMMITTED)).toString();
   }

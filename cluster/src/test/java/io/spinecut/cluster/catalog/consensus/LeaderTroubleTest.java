@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.RemoteCatalog;
-import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,13 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,6 +139,29 @@ class LeaderTroubleTest {
     }
   }
 
+  /** Its one follower would otherwise stay loyal, and the other two could elect nobody. */
+  @Test
+  void aLeaderThatReachesOnlyOneFollowerMakesWayForAMajority() {
+    try (Voters voters = Voters.found(dir)) {
+      int leader = voters.leader();
+      int loyal = (leader + 1) % ALL.length;
+      voters.stop((leader + 2) % ALL.length);
+      voters.sift((from, to, _) -> from == loyal || to == loyal || from != leader && to != leader);
+      long term = voters.status(leader).getTerm();
+      Replica replica = voters.voter(leader).replica();
+
+      Voters.await(
+          "a successor",
+          () -> {
+            var _ = replica.submit(Replica.TICK);
+            return others(leader)
+                .filter(voters.running()::contains)
+                .anyMatch(voter -> voters.status(voter).getState() == VoterStatus.State.LEADER);
+          });
+      assertThat(voters.status(voters.leader()).getTerm()).isGreaterThan(term);
+    }
+  }
+
   private static IntStream others(int voter) {
     return IntStream.of(ALL).filter(other -> other != voter);
   }
@@ -177,64 +193,5 @@ class LeaderTroubleTest {
 
       assertThat(voters.isAdmitted(wiped)).isTrue();
     }
-  }
-
-  @Test
-  void aLateCopyOfABatchDoesNotUndoALaterChangeOfVoters() throws IOException {
-    try (Voters voters = Voters.found(dir)) {
-      int leader = voters.leader();
-      int follower = (leader + 1) % ALL.length;
-      voters.awaitCaughtUp(ALL);
-      voters.isolate(follower);
-      Replica replica = voters.voter(follower).replica();
-      TermIndex end = replica.division().getRaftLog().getLastEntryTermIndex();
-      long term = replica.division().getInfo().getCurrentTerm() + 1;
-      var four = RaftConfigurationProto.newBuilder();
-      var five = RaftConfigurationProto.newBuilder();
-      for (RaftPeer peer : replica.division().getRaftConf().getCurrentPeers()) {
-        five.addPeers(peer.getRaftPeerProto());
-        if (!peer.getId().toString().equals(voters.id((leader + 2) % ALL.length))) {
-          four.addPeers(peer.getRaftPeerProto());
-        }
-      }
-      RaftCall first = batch(voters.id(leader), voters.id(follower), end, term, five);
-      TermIndex next = TermIndex.valueOf(term, end.getIndex() + 1);
-      replica.endpoint().handle(first);
-      replica.endpoint().handle(batch(voters.id(leader), voters.id(follower), next, term, four));
-
-      var reply =
-          AppendEntriesReplyProto.parseFrom(
-              replica.endpoint().handle(first).getReply().toByteArray());
-
-      assertThat(reply.getMatchIndex()).isEqualTo(next.getIndex());
-      assertThat(replica.division().getRaftConf().getCurrentPeers()).hasSize(4);
-    }
-  }
-
-  private static RaftCall batch(
-      String from,
-      String to,
-      TermIndex previous,
-      long term,
-      RaftConfigurationProto.Builder voters) {
-    var request =
-        AppendEntriesRequestProto.newBuilder()
-            .setLeaderTerm(term)
-            .setPreviousLog(previous.toProto());
-    request
-        .getServerRequestBuilder()
-        .setRequestorId(RaftPeerId.valueOf(from).toByteString())
-        .setReplyId(RaftPeerId.valueOf(to).toByteString())
-        .getRaftGroupIdBuilder()
-        .setId(Replica.GROUP.toByteString());
-    request
-        .addEntriesBuilder()
-        .setTerm(term)
-        .setIndex(previous.getIndex() + 1)
-        .setConfigurationEntry(voters);
-    return RaftCall.newBuilder()
-        .setTo(to)
-        .setAppendEntries(RaftLinks.bytes(request.build()))
-        .build();
   }
 }

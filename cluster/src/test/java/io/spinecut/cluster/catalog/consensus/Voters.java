@@ -7,22 +7,23 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -43,18 +43,24 @@ final class Voters implements AutoCloseable {
   static final int[] ALL = {0, 1, 2, 3, 4};
   static final Duration GRACE = Duration.ofSeconds(2);
 
+  /** Decides which of Raft's calls get through. */
+  interface Sieve {
+    boolean passes(int from, int to, RaftCall call) throws IOException;
+  }
+
   private record Running(Voter voter, RpcServer server) {}
 
   private final Path root;
   private final int snapshotEntries;
   private final Channels channels = new Channels(TestIdentity.NODE);
-  private final List<Integer> ports = freePorts(6);
+  private final List<Integer> ports = Stream.generate(FreePorts::next).limit(6).toList();
   private final Map<Integer, Running> running = new ConcurrentHashMap<>();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<List<Integer>> faultyLinks = ConcurrentHashMap.newKeySet();
   private final RpcServer nobody = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of());
   private final List<String> stops = new CopyOnWriteArrayList<>();
   private volatile Duration lag = Duration.ZERO;
+  private volatile Sieve sieve = (_, _, _) -> true;
   private boolean gated = true;
 
   Voters(Path root, int snapshotEntries) {
@@ -73,21 +79,6 @@ final class Voters implements AutoCloseable {
     start(ALL);
     awaitAdmitted(ALL);
     return this;
-  }
-
-  /** Ports below the ephemeral range, so that no connection takes one while its voter is down. */
-  static List<Integer> freePorts(int count) {
-    List<Integer> ports = new ArrayList<>();
-    for (int port = ThreadLocalRandom.current().nextInt(20_000, 30_000);
-        ports.size() < count;
-        port++) {
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
-      } catch (IOException e) {
-        // In use; the next may be free.
-      }
-    }
-    return ports;
   }
 
   static void await(String what, BooleanSupplier condition) {
@@ -157,15 +148,21 @@ final class Voters implements AutoCloseable {
     lag = delay;
   }
 
+  /** Mends every cut link, and from now on loses only what the sieve holds back. */
+  void sift(Sieve calls) {
+    sieve = calls;
+    cutLinks.clear();
+  }
+
   void isolate(int voter) {
-    for (int other : ALL) {
+    for (int other = 0; other < ports.size(); other++) {
       cut(voter, other);
       cut(other, voter);
     }
   }
 
   void heal() {
-    cutLinks.clear();
+    sift((_, _, _) -> true);
   }
 
   /** Copies an idle voter's log and snapshots, for {@link #rollBack}. */
@@ -194,6 +191,10 @@ final class Voters implements AutoCloseable {
     for (int voter : voters) {
       FileUtils.deleteFully(dir(voter));
     }
+  }
+
+  Set<Integer> running() {
+    return running.keySet();
   }
 
   Voter voter(int voter) {
@@ -300,9 +301,42 @@ final class Voters implements AutoCloseable {
               }
               LockSupport.parkNanos(lag.toNanos());
             }
-            return next.newCall(method, options);
+            return new SiftedCall<>(next.newCall(method, options), from, to);
           }
         });
+  }
+
+  private final class SiftedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private final int from;
+    private final int to;
+    private boolean dropped;
+
+    SiftedCall(ClientCall<Q, R> call, int from, int to) {
+      super(call);
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public void sendMessage(Q message) {
+      try {
+        dropped = message instanceof RaftCall call && !sieve.passes(from, to, call);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      if (!dropped) {
+        super.sendMessage(message);
+      }
+    }
+
+    @Override
+    public void halfClose() {
+      if (dropped) {
+        cancel("a planted loss", null);
+      } else {
+        super.halfClose();
+      }
+    }
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -1,0 +1,89 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.ProtoUtils;
+
+/**
+ * Reads from a voter's log who the voters are, where Ratis's own account is not enough. A change
+ * takes two entries: a <em>joint</em> one that names the old voters and the new, and then one that
+ * names the new alone.
+ */
+final class VoterChanges {
+  private VoterChanges() {}
+
+  /** The groups of voters that Ratis calls, and wants a majority of. */
+  static List<Set<String>> groups(RaftConfiguration voters) {
+    return Stream.of(voters.getCurrentPeers(), voters.getPreviousPeers())
+        .filter(peers -> !peers.isEmpty())
+        .map(VoterChanges::ids)
+        .toList();
+  }
+
+  /**
+   * The old voters of any joint entry that is not known to be committed. A majority of them may
+   * never have heard of the change, and could elect a leader. Yet a leader that is elected in the
+   * middle of a change names the new voters alone at once, and Ratis then forgets the old.
+   */
+  static List<Set<String>> outgoing(RaftLog log) {
+    return after(log, log.getLastCommittedIndex()).stream()
+        .filter(entry -> entry.getOldPeersCount() > 0)
+        .map(joint -> ids(ProtoUtils.toRaftPeers(joint.getOldPeersList())))
+        .toList();
+  }
+
+  /**
+   * An entry that names the voters as of a snapshot. Ratis would send the latest such entry. If
+   * that follows the snapshot, its receiver forgets it at the next batch, and goes back to the
+   * voters that it knew before the snapshot.
+   */
+  static LogEntryProto asOf(RaftServer.Division leader, long snapshotIndex) {
+    var voters = RaftConfigurationProto.newBuilder();
+    leader
+        .getRaftConf()
+        .getCurrentPeers()
+        .forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
+    List<RaftConfigurationProto> later = after(leader.getRaftLog(), snapshotIndex);
+    if (!later.isEmpty()) {
+      RaftConfigurationProto next = later.getFirst();
+      voters
+          .clearPeers()
+          .addAllPeers(next.getOldPeersCount() > 0 ? next.getOldPeersList() : next.getPeersList());
+    }
+    return LogEntryProto.newBuilder().setIndex(snapshotIndex).setConfigurationEntry(voters).build();
+  }
+
+  private static List<RaftConfigurationProto> after(RaftLog log, long index) {
+    List<RaftConfigurationProto> found = new ArrayList<>();
+    try {
+      if (index + 1 < log.getNextIndex()) {
+        for (LogEntryHeader header : log.getEntries(index + 1, Long.MAX_VALUE)) {
+          if (header.getLogEntryBodyCase() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
+            found.add(log.get(header.getIndex()).getConfigurationEntry());
+          }
+        }
+      }
+    } catch (RaftLogIOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return found;
+  }
+
+  private static Set<String> ids(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> peer.getId().toString()).collect(toSet());
+  }
+}

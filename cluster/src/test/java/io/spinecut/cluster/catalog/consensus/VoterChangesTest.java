@@ -1,0 +1,307 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.query;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.RaftCall;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes of voters that meet elections, late batches and snapshots. */
+class VoterChangesTest {
+  private static final int SPARE = 5;
+
+  @TempDir Path dir;
+
+  /** The schedule that {@link GateModel} finds without {@code OLD_VOTERS_COMMIT}. */
+  @Test
+  void aChangeThatMostOldVotersLackCommitsNothingUnderTheNextLeader() throws Exception {
+    try (Voters voters = Voters.found(dir)) {
+      registerWorkers(voters.catalog(), 3);
+      int leader = voters.leader();
+      int leaver = (leader + 2) % ALL.length;
+      Set<Integer> informed = Set.of(leader, (leader + 1) % ALL.length, SPARE);
+      AtomicBoolean begun = new AtomicBoolean();
+      voters.sift((from, to, call) -> {
+        if (hasJointEntry(call)) {
+          begun.set(true);
+        }
+        return !begun.get()
+            || informed.contains(from) && (informed.contains(to) || call.hasRequestVote());
+      });
+      voters.start(SPARE);
+      long term = voters.status(leader).getTerm();
+      assertThat(replace(voters, leader, leaver)).isFalse();
+      Voters.await(
+          "a leader's first entry that names the new voters alone",
+          () ->
+              informed.stream()
+                  .allMatch(voter ->
+                      lastEntry(voters, voter).getTerm() > term
+                          && division(voters, voter).getRaftConf().getPreviousPeers().isEmpty()));
+
+      assertRefused("CATALOG_UNAVAILABLE", voters.catalog(Duration.ofSeconds(3))::members);
+
+      // Now the others elect a leader of their own, and the informed must not.
+      voters.sift((from, to, _) -> informed.contains(from) == informed.contains(to));
+      int successor = voters.leader();
+      assertThat(informed).doesNotContain(successor);
+      assertThat(ingest(voters.catalog(), "doc").getNumber()).isEqualTo(1);
+      Predicate<Integer> leads = voter -> division(voters, voter).getInfo().isLeader();
+      Voters.await("the end of their leader's term", () -> informed.stream().noneMatch(leads));
+      for (int check = 0; check < 30; check++) {
+        Thread.sleep(100);
+        assertThat(informed).noneMatch(leads);
+      }
+
+      voters.heal();
+      voters.awaitCaughtUp(ALL);
+      voters.admin().replace("c" + leaver, voters.address(SPARE));
+      assertThat(ingest(voters.catalog(), "doc").getNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aChangeThatItsLeaderLeftUnfinishedIsFinishedWithoutTheVoterThatLeaves() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      registerWorkers(voters.catalog(), 3);
+      int leader = voters.leader();
+      int leaver = (leader + 2) % ALL.length;
+      int witness = (leader + 1) % ALL.length;
+      voters.stop(leaver);
+      AtomicBoolean begun = new AtomicBoolean();
+      voters.sift((from, to, call) -> {
+        if (hasJointEntry(call)) {
+          begun.set(true);
+        }
+        return !begun.get() || from != leader || to == witness || to == SPARE;
+      });
+      voters.start(SPARE);
+      assertThat(replace(voters, leader, leaver)).isFalse();
+      voters.stop(leader);
+
+      assertThat(ingest(voters.catalog(), "doc").getNumber()).isEqualTo(1);
+      assertThat(voters.status(witness).getVotersList())
+          .extracting(Peer::getAddress)
+          .contains(voters.address(SPARE));
+    }
+  }
+
+  @Test
+  void aLateCopyOfABatchDoesNotUndoALaterChangeOfVoters() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = isolatedFollower(voters);
+      RaftEndpoint endpoint = voters.voter(follower).replica().endpoint();
+      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
+      long term = voters.status(follower).getTerm() + 1;
+      RaftCall first = batch(voters, follower, term, five, List.of());
+      endpoint.handle(first);
+      TermIndex next = lastEntry(voters, follower);
+      endpoint.handle(batch(voters, follower, term, without(five, voters, follower), List.of()));
+
+      var reply =
+          AppendEntriesReplyProto.parseFrom(endpoint.handle(first).getReply().toByteArray());
+
+      assertThat(reply.getMatchIndex()).isEqualTo(next.getIndex());
+      assertThat(voters.status(follower).getVotersList()).hasSize(4);
+    }
+  }
+
+  @Test
+  void aVoterThatAnAbandonedChangeWouldUnseatStillGetsVotes() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = isolatedFollower(voters);
+      RaftEndpoint endpoint = voters.voter(follower).replica().endpoint();
+      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
+      long term = voters.status(follower).getTerm() + 1;
+      endpoint.handle(batch(voters, follower, term, without(five, voters, follower), five));
+
+      var request =
+          RequestVoteRequestProto.newBuilder()
+              .setServerRequest(route(voters.id(leaver(follower)), voters.id(follower)))
+              .setCandidateTerm(term + 2)
+              .setCandidateLastEntry(TermIndex.valueOf(term + 1, 1_000).toProto());
+      RaftCall call =
+          RaftCall.newBuilder()
+              .setTo(voters.id(follower))
+              .setRequestVote(RaftLinks.bytes(request.build()))
+              .build();
+
+      var reply = RequestVoteReplyProto.parseFrom(endpoint.handle(call).getReply().toByteArray());
+      assertThat(reply.getServerReply().getSuccess()).isTrue();
+    }
+  }
+
+  @Test
+  void aSnapshotBringsTheVotersOfItsTimeAndALateCopyOfItUndoesNothing() throws IOException {
+    try (Voters voters = new Voters(dir, 200).found()) {
+      registerWorkers(voters.catalog(), 3);
+      int absent = isolatedFollower(voters);
+      int leaver = leaver(absent) == voters.leader() ? leaver(leaver(absent)) : leaver(absent);
+      voters.start(SPARE);
+      voters.admin().replace("c" + leaver, voters.address(SPARE));
+      voters.stop(leaver);
+      outrun(voters, absent);
+      // An election puts the voters into the log again, after the snapshot.
+      int leader = voters.leader();
+      voters.stop(leader);
+      voters.start(leader);
+      voters.awaitAdmitted(leader);
+
+      // It gets the snapshot, and of the entries after it only the first.
+      List<RaftCall> chunks = new CopyOnWriteArrayList<>();
+      List<RaftCall> batches = new CopyOnWriteArrayList<>();
+      voters.sift((_, to, call) -> {
+        if (to == absent && call.hasInstallSnapshot()) {
+          chunks.add(call);
+        }
+        boolean held = to == absent && !chunks.isEmpty() && entries(call).getEntriesCount() > 1;
+        return !(held && batches.add(call));
+      });
+      Voters.await("the batch after the snapshot", () -> !batches.isEmpty());
+      var batch = entries(batches.getFirst());
+      var shortened = batch.toBuilder().clearEntries().addEntries(batch.getEntries(0)).build();
+      RaftEndpoint endpoint = voters.voter(absent).replica().endpoint();
+      endpoint.handle(
+          batches.getFirst().toBuilder().setAppendEntries(RaftLinks.bytes(shortened)).build());
+      assertThat(lastEntry(voters, absent).getIndex()).isEqualTo(batch.getEntries(0).getIndex());
+      assertThat(addresses(voters, absent)).contains(voters.address(SPARE));
+
+      voters.heal();
+      voters.wipe(leaver);
+      voters.start(leaver);
+      voters.admin().replace("c" + SPARE, voters.address(leaver));
+      Voters.await(
+          "the second change", () -> addresses(voters, absent).contains(voters.address(leaver)));
+      endpoint.handle(chunks.getFirst());
+      assertThat(addresses(voters, absent)).contains(voters.address(leaver));
+    }
+  }
+
+  /** Writes until every other voter has purged entries that this one lacks. */
+  private static void outrun(Voters voters, int absent) {
+    Catalog catalog = voters.catalogWithout(absent);
+    ingest(catalog, "doc");
+    long hadUpTo = voters.status(absent).getLastIndex();
+    ByteString large = ByteString.copyFrom(new byte[Catalog.MAX_ANSWER_BYTES]);
+    for (int query = 0; query < 10; query++) {
+      catalog.pin(query("q" + query, "doc"), LEASE);
+      catalog.record(USER, "q" + query, large, LEASE);
+    }
+    Voters.await(
+        "a purge",
+        () -> {
+          catalog.members();
+          return voters.running().stream()
+              .filter(voter -> voter != absent)
+              .allMatch(
+                  voter -> division(voters, voter).getRaftLog().getStartIndex() > hadUpTo + 1);
+        });
+  }
+
+  private static boolean replace(Voters voters, int leader, int leaver) throws IOException {
+    Replica replica = voters.voter(leader).replica();
+    List<Peer> wanted = new ArrayList<>(replica.voters());
+    wanted.removeIf(peer -> peer.getAddress().equals(voters.address(leaver)));
+    wanted.add(voters.status(SPARE).getPeer());
+    return replica.changeVoters(replica.voters(), wanted);
+  }
+
+  private static int isolatedFollower(Voters voters) {
+    int follower = (voters.leader() + 1) % ALL.length;
+    voters.awaitCaughtUp(ALL);
+    voters.isolate(follower);
+    return follower;
+  }
+
+  private static int leaver(int follower) {
+    return (follower + 1) % ALL.length;
+  }
+
+  private static List<RaftPeer> without(List<RaftPeer> peers, Voters voters, int follower) {
+    String address = voters.address(leaver(follower));
+    return peers.stream().filter(peer -> !peer.getAddress().equals(address)).toList();
+  }
+
+  /** An entry that names voters, at the end of the follower's log, from the voter before it. */
+  private static RaftCall batch(
+      Voters voters, int follower, long term, List<RaftPeer> peers, List<RaftPeer> oldPeers) {
+    var named = RaftConfigurationProto.newBuilder();
+    peers.forEach(peer -> named.addPeers(peer.getRaftPeerProto()));
+    oldPeers.forEach(peer -> named.addOldPeers(peer.getRaftPeerProto()));
+    TermIndex previous = lastEntry(voters, follower);
+    String sender = voters.id((follower + ALL.length - 1) % ALL.length);
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(route(sender, voters.id(follower)))
+            .setLeaderTerm(term)
+            .setPreviousLog(previous.toProto());
+    request
+        .addEntriesBuilder()
+        .setTerm(term)
+        .setIndex(previous.getIndex() + 1)
+        .setConfigurationEntry(named);
+    return RaftCall.newBuilder()
+        .setTo(voters.id(follower))
+        .setAppendEntries(RaftLinks.bytes(request.build()))
+        .build();
+  }
+
+  private static RaftRpcRequestProto route(String from, String to) {
+    var route =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(RaftPeerId.valueOf(from).toByteString())
+            .setReplyId(RaftPeerId.valueOf(to).toByteString());
+    route.getRaftGroupIdBuilder().setId(Replica.GROUP.toByteString());
+    return route.build();
+  }
+
+  private static AppendEntriesRequestProto entries(RaftCall call) throws IOException {
+    return AppendEntriesRequestProto.parseFrom(call.getAppendEntries().toByteArray());
+  }
+
+  private static boolean hasJointEntry(RaftCall call) throws IOException {
+    return entries(call).getEntriesList().stream()
+        .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0);
+  }
+
+  private static List<String> addresses(Voters voters, int voter) {
+    return voters.status(voter).getVotersList().stream().map(Peer::getAddress).toList();
+  }
+
+  private static TermIndex lastEntry(Voters voters, int voter) {
+    return division(voters, voter).getRaftLog().getLastEntryTermIndex();
+  }
+
+  private static RaftServer.Division division(Voters voters, int voter) {
+    return voters.voter(voter).replica().division();
+  }
+}
