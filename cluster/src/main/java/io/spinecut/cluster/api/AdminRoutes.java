@@ -137,8 +137,7 @@ public final class AdminRoutes {
     Path file = scratch.resolve("backup-" + UUID.randomUUID());
     try {
       voters.backup(file);
-      context.contentType("application/octet-stream");
-      Files.copy(file, context.outputStream());
+      Files.copy(file, ApiServer.stream(context, "application/octet-stream"));
     } finally {
       Files.deleteIfExists(file);
     }

@@ -16,9 +16,11 @@ import io.spinecut.cluster.security.Caller;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -125,6 +127,17 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
+  /**
+   * For a reply of unknown length. It goes in chunks even to a client that asked for the connection
+   * to be closed, where Jetty would let a break look like the end.
+   */
+  static OutputStream stream(Context context, String type) throws IOException {
+    if (context.protocol().equals("HTTP/1.1")) {
+      context.header("Transfer-Encoding", "chunked");
+    }
+    return context.contentType(type).res().getOutputStream();
+  }
+
   private void configure(JavalinConfig config, BooleanSupplier ready) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
@@ -138,17 +151,16 @@ public final class ApiServer implements AutoCloseable {
             .header("X-Content-Type-Options", "nosniff")
             .header("Cache-Control", "no-store")
             .header("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"));
-    config.routes.get("/health", ApiServer::replyHealthy);
-    config.routes.get(
-        "/ready",
-        context -> {
-          if (!ready.getAsBoolean()) {
-            throw SpinecutException.unavailable("NOT_READY", "not in touch with the catalog");
-          }
-          replyHealthy(context);
-        });
+    // Left to itself, Javalin answers 200 to a HEAD of any route.
+    for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {
+      config.routes.addHttpHandler(method, "/health", ApiServer::replyHealthy);
+      config.routes.addHttpHandler(method, "/ready", context -> replyReady(context, ready));
+    }
     for (Routes.Route route : routes.all()) {
       config.routes.addHttpHandler(route.method(), route.path(), context -> serve(route, context));
+      if (route.method().equals(HandlerType.GET)) {
+        config.routes.head(route.path(), context -> context.status(405).header("Allow", "GET"));
+      }
     }
     if (ApiServer.class.getResource(CONSOLE + "/index.html") != null) {
       config.staticFiles.add(CONSOLE, Location.CLASSPATH);
@@ -202,7 +214,7 @@ public final class ApiServer implements AutoCloseable {
         throw new SpinecutException(Kind.FORBIDDEN, "ROLE_TOO_WEAK", message);
       }
       route.handler().handle(context, caller);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       SpinecutException error = errorOf(e);
       replyError(context, error);
       refusal = error.code();
@@ -232,7 +244,7 @@ public final class ApiServer implements AutoCloseable {
                 Kind.UNAUTHENTICATED, "TOKEN_INVALID", "the token is unknown or revoked"));
   }
 
-  private static SpinecutException errorOf(Exception failure) {
+  private static SpinecutException errorOf(Throwable failure) {
     return switch (failure) {
       case HttpResponseException e when e.getStatus() == 404 ->
           new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_ROUTE", "there is no such request");
@@ -294,6 +306,13 @@ public final class ApiServer implements AutoCloseable {
         .put("message", error.getMessage())
         .put("retryable", error.retryable());
     return body;
+  }
+
+  private static void replyReady(Context context, BooleanSupplier ready) {
+    if (!ready.getAsBoolean()) {
+      throw SpinecutException.unavailable("NOT_READY", "not in touch with the catalog");
+    }
+    replyHealthy(context);
   }
 
   private static void replyHealthy(Context context) {

@@ -86,6 +86,7 @@ public final class DocumentRoutes {
   }
 
   private void remove(Context context) {
+    Requests.allowOnly(context, "version");
     OptionalLong version = version(context);
     ObjectNode body = Json.object().put("document", name(context)).put("removed", true);
     ArrayNode versions = body.putArray("versions");

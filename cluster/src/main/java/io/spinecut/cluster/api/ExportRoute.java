@@ -9,7 +9,6 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import java.io.IOException;
-import java.util.Objects;
 
 /** Streams a version's text. */
 public final class ExportRoute {
@@ -33,12 +32,10 @@ public final class ExportRoute {
     Version version = exports.resolve(document, number);
     Format format =
         Format.parse(
-            Objects.requireNonNullElse(
-                context.queryParam("format"), VersionInfo.of(version).format()));
+            Requests.parameter(context, "format").orElse(VersionInfo.of(version).format()));
     context
-        .contentType("application/" + format)
         .header("Content-Disposition", "attachment")
         .header("Spinecut-Version", Long.toString(version.getNumber()));
-    exports.export(version, format, context.res().getOutputStream());
+    exports.export(version, format, ApiServer.stream(context, "application/" + format));
   }
 }

@@ -6,8 +6,12 @@ import io.javalin.http.Context;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 
 /** Reads and checks the parts of a request. */
 public final class Requests {
@@ -30,9 +34,39 @@ public final class Requests {
     return value;
   }
 
+  /** A query parameter, if it is there. */
+  public static Optional<String> parameter(Context context, String name) {
+    List<String> values = parameters(context).getValuesOrEmpty(name);
+    if (values.size() > 1) {
+      throw bad("'" + name + "' is given more than once");
+    }
+    return values.stream().findFirst();
+  }
+
+  /** For a request that would do harm if a misspelt parameter were taken for an absent one. */
+  public static void allowOnly(Context context, String parameter) {
+    for (String name : parameters(context).getNames()) {
+      if (!name.equals(parameter)) {
+        throw bad("unknown parameter '" + name + "'; expected " + parameter);
+      }
+    }
+  }
+
+  /** Javalin's own reading drops whatever it can't decode, without a word. */
+  private static Fields parameters(Context context) {
+    String query = Objects.requireNonNullElse(context.queryString(), "");
+    Fields fields = new Fields(true);
+    try {
+      UrlEncoded.decodeUtf8To(query, 0, query.length(), fields);
+    } catch (IllegalArgumentException e) {
+      throw bad("the parameters are not percent-encoded UTF-8");
+    }
+    return fields;
+  }
+
   /** A query parameter from 0 to {@code most}, if it is there. */
   public static OptionalLong number(Context context, String parameter, long most) {
-    String value = context.queryParam(parameter);
+    String value = parameter(context, parameter).orElse(null);
     if (value == null) {
       return OptionalLong.empty();
     }

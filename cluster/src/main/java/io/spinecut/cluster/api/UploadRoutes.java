@@ -16,7 +16,6 @@ import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,7 +52,7 @@ public final class UploadRoutes {
   }
 
   private void begin(Context context, Caller caller) {
-    String document = Objects.requireNonNullElse(context.queryParam("document"), "");
+    String document = Requests.parameter(context, "document").orElse("");
     int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", 0xffff_ffffL).orElse(0);
     UploadStatus status = uploads.begin(request(context, caller, document, 0), dtdChecksum);
     ApiServer.audit(context, "document", document);
@@ -98,7 +97,7 @@ public final class UploadRoutes {
         Requests.name("a document's name", name),
         key == null ? "" : Requests.name("an Idempotency-Key", key),
         ifMatch(context),
-        Format.parse(Objects.requireNonNullElse(context.queryParam("format"), "xml")),
+        Format.parse(Requests.parameter(context, "format").orElse("xml")),
         Requests.number(context, "size", MAX_OFFSET).orElse(Math.min(length, MAX_OFFSET)));
   }
 

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.security.AuditLog;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
-import java.net.ServerSocket;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -17,19 +22,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApiServerTest {
+  @TempDir Path folder;
+  private final Routes routes = new Routes();
+
   @Test
-  void noClientIsServedUntilAFirstRequestHasGoneThroughAlone(@TempDir Path folder)
-      throws Exception {
+  void noClientIsServedUntilAFirstRequestHasGoneThroughAlone() throws Exception {
     CompletableFuture<Boolean> entered = new CompletableFuture<>();
     CompletableFuture<Boolean> released = new CompletableFuture<>();
     BooleanSupplier ready = () -> entered.complete(true) && released.join();
-    var listener = new ApiServer.Listener("127.0.0.1", freePort(), null);
+    var listener = new ApiServer.Listener("127.0.0.1", FreePorts.next(), null);
     try (AuditLog audit = new AuditLog(folder, InstantSource.system())) {
       var guard = new ApiServer.Guard(_ -> Optional.empty(), audit);
       var starting =
-          CompletableFuture.supplyAsync(() -> new ApiServer(listener, guard, new Routes(), ready));
+          CompletableFuture.supplyAsync(() -> new ApiServer(listener, guard, routes, ready));
       entered.get(60, TimeUnit.SECONDS);
 
       try (Socket client = new Socket(listener.host(), listener.port())) {
@@ -48,9 +58,81 @@ class ApiServerTest {
     }
   }
 
-  private static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
+  @Test
+  void anErrorOfTheJvmGetsAnErrorBody() throws IOException {
+    routes.add(HandlerType.GET, "/x", Role.READ, (_, _) -> overflow());
+    assertThat(exchange("GET /x", "")).contains(" 500 ", "\"code\":\"INTERNAL\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "an exception", "an error"})
+  void aStreamEndsInOrderOnlyIfItIsWhole(String failure) throws IOException {
+    routes.add(
+        HandlerType.GET,
+        "/x",
+        Role.READ,
+        (context, _) -> {
+          OutputStream out = ApiServer.stream(context, "application/xml");
+          out.write("<a>".getBytes(US_ASCII));
+          out.flush();
+          switch (failure) {
+            case "an exception" -> throw SpinecutException.unavailable("NO_COPY", "planted");
+            case "an error" -> overflow();
+            default -> {}
+          }
+        });
+    String reply = exchange("GET /x", "");
+    assertThat(reply).contains("Transfer-Encoding: chunked", "<a>");
+    assertThat(reply.endsWith("\r\n0\r\n\r\n")).isEqualTo(failure.equals("nothing"));
+  }
+
+  @Test
+  void headSaysOkOnlyWhereGetWould() throws IOException {
+    routes.add(HandlerType.GET, "/x", Role.READ, (context, _) -> context.status(404));
+    assertThat(exchange("HEAD /health", "")).startsWith("HTTP/1.1 200");
+    assertThat(exchange("HEAD /ready", "")).startsWith("HTTP/1.1 503");
+    assertThat(exchange("HEAD /x", "")).startsWith("HTTP/1.1 405").contains("Allow: GET");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "version=3, '', 203",
+    "version=%33, '', 203",
+    "version=3%, '', 400",
+    "version%=3, '', 400",
+    "version=3&version=4, '', 400",
+    "version=3, Content-Type: text/plain; charset=unheard-of, 203"
+  })
+  void aParameterIsReadOrRefusedButNeverDropped(String query, String header, int status)
+      throws IOException {
+    routes.add(
+        HandlerType.DELETE,
+        "/x",
+        Role.READ,
+        (context, _) ->
+            context.status(200 + (int) Requests.number(context, "version", 9).orElse(0)));
+    assertThat(exchange("DELETE /x?" + query, header)).startsWith("HTTP/1.1 " + status);
+  }
+
+  private static void overflow() {
+    throw new StackOverflowError("planted");
+  }
+
+  /** One request to a server that is not ready, from a client that keeps no connection. */
+  private String exchange(String request, String header) throws IOException {
+    var listener = new ApiServer.Listener("127.0.0.1", 0, null);
+    Optional<Caller> caller = Optional.of(new Caller("ada", Role.READ));
+    try (AuditLog audit = new AuditLog(folder, InstantSource.system());
+        var server =
+            new ApiServer(listener, new ApiServer.Guard(_ -> caller, audit), routes, () -> false);
+        Socket client = new Socket(listener.host(), server.url().getPort())) {
+      String head =
+          request
+              + " HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer t\r\nConnection: close\r\n"
+              + header;
+      client.getOutputStream().write((head.strip() + "\r\n\r\n").getBytes(US_ASCII));
+      client.setSoTimeout(60_000);
+      return new String(client.getInputStream().readAllBytes(), US_ASCII);
     }
   }
 }

@@ -251,6 +251,7 @@ class ClusterQueriesTest {
     assertThat(plan.path("plan").asText()).containsIgnoringCase("superstep");
 
     first.delete("/v1/documents/kept?version=0").refusal(400);
+    first.delete("/v1/documents/kept?versions=2").refusal(400);
     first.delete("/v1/documents/kept?version=2").expect(200);
     assertThat(first.get("/v1/documents/kept").expect(200).path("versions").toString())
         .isEqualTo("[1,3]");
