@@ -141,9 +141,22 @@ final class Mapping {
    * body can still see the row in hand.
    */
   static Value bind(Context context, Value value, Mapper body) {
-    return value instanceof Nodes node && isOutOfReach(node) && !node.isConstant()
+    if (value instanceof Table(Context rows, List<SortKey> order, Nodes node)
+        && staysInPlace(node)) {
+      Value present = new Row(List.of(), List.of(), node.route().exists());
+      return map(
+          context,
+          new Table(rows, order, present),
+          (inner, _, place) -> body.map(inner, node, place));
+    }
+    return value instanceof Nodes node && staysInPlace(node)
         ? inPlace(context, node, body)
         : map(context, value, body);
+  }
+
+  /** Whether a variable is bound to the node without moving to its row. */
+  static boolean staysInPlace(Nodes node) {
+    return isOutOfReach(node) && !node.isConstant();
   }
 
   /** The result for at most one node, on the rows in hand. */

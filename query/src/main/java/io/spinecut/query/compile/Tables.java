@@ -136,6 +136,10 @@ final class Tables {
           "a sorted sequence takes positions up to " + Listing.MAX_ROWS + " from either end");
     }
     Flat flat = onePart(context, table, "a position");
+    if (!Singles.isAtMostOne(flat.item())) {
+      throw Refusal.unsupported(
+          "take the position first, and then go on to the nodes that rows share");
+    }
     Context rows =
         flat.rows()
             .where(

@@ -79,7 +79,7 @@ final class Witnesses {
   private @Nullable Mask compare(
       Value source, Expr.Comparison test, BiFunction<Context, Value, Context> bind) {
     if (!(source instanceof Nodes nodes)
-        || (Mapping.isOutOfReach(nodes) && !nodes.isConstant())
+        || Mapping.staysInPlace(nodes)
         || context.focus().isSingle()
         || context.focus().leadsBack(nodes.route())) {
       return null;
