@@ -55,6 +55,29 @@ final class ByteReader {
     return (int) readVarint();
   }
 
+  /**
+   * Reads so many counts, and writes 0 and then their running sums. Whether one takes a second byte
+   * is often a toss-up, so nothing branches on that. The array has a byte to spare after them.
+   */
+  void readSums(int count, int[] into) {
+    int at = position;
+    into[0] = 0;
+    for (int i = 0, sum = 0; i < count; i++) {
+      int first = bytes[at];
+      int second = bytes[at + 1] & first >> 7;
+      if (second < 0) {
+        position = at;
+        sum += readCount();
+        at = position;
+      } else {
+        sum += (first & 0x7F) | second << 7;
+        at += 1 + (first >>> 31);
+      }
+      into[i + 1] = sum;
+    }
+    position = at;
+  }
+
   byte[] readSized() {
     int start = skip(readCount());
     return Arrays.copyOfRange(bytes, start, position);

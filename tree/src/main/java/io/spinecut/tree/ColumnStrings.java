@@ -6,11 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of a {@link StoredColumn} as strings, by slot: its text, and its numbers spelled. */
 final class ColumnStrings {
+  private static final int MAX_LONE_READS = 16;
+
   private final ColumnHeader header;
   private final Scratch scratch;
   private final int slots;
   private final Planes codePlanes;
   private int @Nullable [] codes;
+  private int loneReads;
 
   private final byte[] text;
   private final int[] starts;
@@ -36,12 +39,9 @@ final class ColumnStrings {
             : Packing.unpack(section, codePlanes.end(), kept::bytes);
     text = in.array();
     starts = kept.ints(header.texts() + 1);
-    for (int i = 0; i < header.texts(); i++) {
-      starts[i + 1] = in.readCount();
-    }
-    starts[0] = in.position();
-    for (int i = 0; i < header.texts(); i++) {
-      starts[i + 1] += starts[i];
+    in.readSums(header.texts(), starts);
+    for (int i = 0; i <= header.texts(); i++) {
+      starts[i] += in.position();
     }
 
     hasSpelledNumbers = header.lowestSpelling() > 0 || header.spellingBits() > 0;
@@ -57,18 +57,61 @@ final class ColumnStrings {
   }
 
   void read(int slot, Slice into) {
-    int spelling = hasSpelledNumbers ? header.lowestSpelling() + spellings[slot] : 0;
-    if (spelling == 0) {
-      readText(header.dictionary() ? codes()[slot] : slot, into);
-      return;
+    int decimals = decimals(slot);
+    if (decimals < 0) {
+      readText(textOf(slot), into);
+    } else {
+      int end = (slot + 1) * Numeral.MAX_PLAIN_BYTES;
+      into.set(digits, Numeral.format(number(slot, decimals), decimals, digits, end), end);
     }
-    int decimals = spelling - 1;
-    long number =
-        decimals == header.scale()
-            ? unscaled[slot]
-            : unscaled[slot] / Numeral.powerOfTen(header.scale() - decimals);
-    int end = (slot + 1) * Numeral.MAX_PLAIN_BYTES;
-    into.set(digits, Numeral.format(number, decimals, digits, end), end);
+  }
+
+  int length(int slot) {
+    int decimals = decimals(slot);
+    if (decimals >= 0) {
+      return Numeral.formattedLength(number(slot, decimals), decimals);
+    }
+    int index = textOf(slot);
+    return starts[index + 1] - starts[index];
+  }
+
+  /** Writes a value so that it ends at {@code end}. */
+  void copy(int slot, byte[] into, int end) {
+    int decimals = decimals(slot);
+    if (decimals >= 0) {
+      var _ = Numeral.format(number(slot, decimals), decimals, into, end);
+    } else {
+      int index = textOf(slot);
+      int length = starts[index + 1] - starts[index];
+      System.arraycopy(text, starts[index], into, end - length, length);
+    }
+  }
+
+  /** How many decimals a slot's number is spelled with, or -1 if it has a text. */
+  private int decimals(int slot) {
+    return hasSpelledNumbers ? header.lowestSpelling() + spellings[slot] - 1 : -1;
+  }
+
+  private long number(int slot, int decimals) {
+    return decimals == header.scale()
+        ? unscaled[slot]
+        : unscaled[slot] / Numeral.powerOfTen(header.scale() - decimals);
+  }
+
+  private int textOf(int slot) {
+    return header.dictionary() ? codeOf(slot) : slot;
+  }
+
+  /** A summary reads a value or two, which isn't worth unpacking every code for. */
+  private int codeOf(int slot) {
+    if (codes != null || ++loneReads > MAX_LONE_READS) {
+      return codes()[slot];
+    }
+    int code = 0;
+    for (int bit = 0; bit < codePlanes.bits(); bit++) {
+      code |= (int) (codePlanes.word(bit, slot >>> 6) >>> slot & 1) << bit;
+    }
+    return code;
   }
 
   /** Each slot's code in the dictionary. */
@@ -115,7 +158,7 @@ final class ColumnStrings {
       }
     }
     for (int slot = 0; hasSpelledNumbers && slot < slots; slot++) {
-      if (header.lowestSpelling() + spellings[slot] > 0) {
+      if (decimals(slot) >= 0) {
         Bits.set(into, slot);
       }
     }

@@ -194,7 +194,7 @@ final class ExpandedTile implements Tile {
         places[i] = place;
       }
     }
-    return new GatheredColumn.Part(part.column(), places, part.sources(), part.count());
+    return new GatheredColumn.Moved(part.column(), places, part.sources(), part.count());
   }
 
   private GatheredColumn.Part moved(GatheredColumn.Part part, int[] places) {
@@ -202,6 +202,6 @@ final class ExpandedTile implements Tile {
     for (int i = 0; i < part.count(); i++) {
       newRows[i] = places[part.rows()[i]];
     }
-    return new GatheredColumn.Part(part.column(), newRows, part.sources(), part.count());
+    return new GatheredColumn.Moved(part.column(), newRows, part.sources(), part.count());
   }
 }

@@ -3,6 +3,8 @@ package io.spinecut.tree;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,35 @@ final class GatheredColumn implements ValueColumn {
   private long @Nullable [] origins;
 
   /** Row {@code rows[i]} has the value of the column's row {@code sources[i]}. */
-  record Part(StoredColumn column, int[] rows, int[] sources, int count) {}
+  sealed interface Part {
+    StoredColumn column();
+
+    int[] rows();
+
+    int[] sources();
+
+    int count();
+  }
+
+  record Moved(StoredColumn column, int[] rows, int[] sources, int count) implements Part {}
+
+  /** Every value, on its own row. Masks then move a word at a time. */
+  record InPlace(StoredColumn column) implements Part {
+    @Override
+    public int[] rows() {
+      return column.valueRows();
+    }
+
+    @Override
+    public int[] sources() {
+      return column.valueRows();
+    }
+
+    @Override
+    public int count() {
+      return column.valueCount();
+    }
+  }
 
   GatheredColumn(int rows, List<Part> parts, Scratch scratch) {
     this.rows = rows;
@@ -132,6 +162,43 @@ final class GatheredColumn implements ValueColumn {
   }
 
   @Override
+  public void lengths(long[] chosen, int[] into) {
+    forEach(
+        chosen, column -> column.lengths(chosen, into), (value, row) -> into[row] = value.length());
+  }
+
+  @Override
+  public void copy(long[] chosen, int[] starts, byte[] into) {
+    forEach(
+        chosen,
+        column -> column.copy(chosen, starts, into),
+        (value, row) ->
+            System.arraycopy(
+                value.bytes(),
+                value.start(),
+                into,
+                starts[row + 1] - value.length(),
+                value.length()));
+  }
+
+  /** Visits the columns that are in place whole, and the chosen values of the rest one by one. */
+  private void forEach(long[] chosen, Consumer<StoredColumn> whole, ObjIntConsumer<Slice> single) {
+    Slice value = new Slice();
+    for (Part part : parts) {
+      if (part instanceof InPlace) {
+        whole.accept(part.column());
+        continue;
+      }
+      for (int i = 0; i < part.count(); i++) {
+        if (Bits.get(chosen, part.rows()[i])) {
+          part.column().read(part.sources()[i], value);
+          single.accept(value, part.rows()[i]);
+        }
+      }
+    }
+  }
+
+  @Override
   public void retain(Predicate<Slice> test, long[] chosen) {
     int mark = temporary.mark();
     long[] passing = temporary.mask(rows);
@@ -140,7 +207,7 @@ final class GatheredColumn implements ValueColumn {
       int partMark = temporary.mark();
       long[] source = atSource(part, chosen);
       part.column().retain(test, source);
-      transfer(source, part.sources(), passing, part.rows(), part.count());
+      fromSource(part, source, passing);
       temporary.release(partMark);
     }
     Bits.copy(passing, chosen, rows);
@@ -149,7 +216,7 @@ final class GatheredColumn implements ValueColumn {
 
   @Override
   public int codes(int[] into) {
-    if (!parts.stream().allMatch(part -> part.column().hasDictionary())) {
+    if (!parts.stream().allMatch(part -> part.column().hasCodes())) {
       return -1;
     }
     int bound = 0;
@@ -176,7 +243,7 @@ final class GatheredColumn implements ValueColumn {
       int mark = temporary.mark();
       long[] source = temporary.mask(part.column().rows());
       operation.accept(part.column(), source);
-      transfer(source, part.sources(), into, part.rows(), part.count());
+      fromSource(part, source, into);
       temporary.release(mark);
     }
   }
@@ -184,9 +251,22 @@ final class GatheredColumn implements ValueColumn {
   /** A temporary mask of the part's source rows that are chosen here. */
   private long[] atSource(Part part, long[] chosen) {
     long[] source = temporary.mask(part.column().rows());
+    if (part instanceof InPlace) {
+      part.column().present(source);
+      return Bits.and(source, chosen, source, rows);
+    }
     Bits.clearAll(source, part.column().rows());
     transfer(chosen, part.rows(), source, part.sources(), part.count());
     return source;
+  }
+
+  /** Adds to a mask here the rows of a mask of the part's values. */
+  private void fromSource(Part part, long[] source, long[] into) {
+    if (part instanceof InPlace) {
+      Bits.or(source, into, rows);
+    } else {
+      transfer(source, part.sources(), into, part.rows(), part.count());
+    }
   }
 
   private static void transfer(long[] from, int[] fromRows, long[] to, int[] toRows, int count) {

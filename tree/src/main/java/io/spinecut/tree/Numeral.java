@@ -150,6 +150,15 @@ public final class Numeral {
     return POWERS_OF_TEN[exponent];
   }
 
+  /** How many bytes {@link #format} writes. */
+  static int formattedLength(long unscaled, int scale) {
+    long magnitude = Math.abs(unscaled);
+    // 1233 / 4096 is just under the logarithm of 2.
+    int digits = Planes.bitsFor(magnitude) * 1233 >>> 12;
+    digits += (int) (POWERS_OF_TEN[digits] - 1 - magnitude >>> 63);
+    return Math.max(digits, scale + 1) + Integer.signum(scale) + (int) (unscaled >>> 63);
+  }
+
   /** Writes a narrow number so that it ends at {@code end}, and returns where it starts. */
   static int format(long unscaled, int scale, byte[] into, int end) {
     int at = end;

@@ -21,7 +21,7 @@ final class StoredColumn implements ValueColumn {
   private final Planes numbers;
   private @Nullable ColumnStrings strings;
   private int @Nullable [] slotsBeforeWord;
-  private GatheredColumn.@Nullable Part part;
+  private int @Nullable [] valueRows;
 
   StoredColumn(TileSections sections, int number, int rows) {
     this.sections = sections;
@@ -61,17 +61,23 @@ final class StoredColumn implements ValueColumn {
     return header.numbers() > 0;
   }
 
-  boolean hasDictionary() {
-    return header.dictionary();
+  /** Numbers in a small range that are all spelled alike are their own codes. */
+  boolean hasCodes() {
+    return header.dictionary()
+        || (header.texts() == 0 && header.spellingBits() == 0 && maximum() - minimum() < rows);
   }
 
-  /** Every value, on its own row. */
   GatheredColumn.Part asPart() {
-    if (part == null) {
-      int[] list = kept.ints(header.values());
-      part = new GatheredColumn.Part(this, list, list, Bits.list(presentRows, rows, list));
+    return new GatheredColumn.InPlace(this);
+  }
+
+  /** The row of each value. */
+  int[] valueRows() {
+    if (valueRows == null) {
+      valueRows = kept.ints(header.values());
+      var _ = Bits.list(presentRows, rows, valueRows);
     }
-    return part;
+    return valueRows;
   }
 
   @Override
@@ -172,6 +178,28 @@ final class StoredColumn implements ValueColumn {
   }
 
   @Override
+  public void lengths(long[] chosen, int[] into) {
+    int[] listed = valueRows();
+    for (int value = 0; value < header.values(); value++) {
+      int row = listed[value];
+      if (Bits.get(chosen, row)) {
+        into[row] = strings().length(slots == rows ? row : value);
+      }
+    }
+  }
+
+  @Override
+  public void copy(long[] chosen, int[] starts, byte[] into) {
+    int[] listed = valueRows();
+    for (int value = 0; value < header.values(); value++) {
+      int row = listed[value];
+      if (Bits.get(chosen, row)) {
+        strings().copy(slots == rows ? row : value, into, starts[row + 1]);
+      }
+    }
+  }
+
+  @Override
   public void retain(Predicate<Slice> test, long[] chosen) {
     Bits.and(presentRows, chosen, rows);
     int candidates = Bits.count(chosen, rows);
@@ -198,19 +226,25 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public int codes(int[] into) {
-    if (!header.dictionary()) {
+    if (!hasCodes()) {
       return -1;
     }
-    int[] codes = strings().codes();
+    int[] codes;
+    if (header.dictionary()) {
+      codes = strings().codes();
+    } else {
+      codes = kept.ints(slots);
+      numbers.unpack(codes, temporary);
+    }
     if (slots == rows) {
       System.arraycopy(codes, 0, into, 0, rows);
     } else {
-      int[] slotRows = asPart().rows();
+      int[] slotRows = valueRows();
       for (int slot = 0; slot < slots; slot++) {
         into[slotRows[slot]] = codes[slot];
       }
     }
-    return header.texts();
+    return header.dictionary() ? header.texts() : (int) (maximum() - minimum()) + 1;
   }
 
   private void retainSlots(Consumer<long[]> selection, long[] chosen) {

@@ -52,7 +52,7 @@ final class TileAttributes {
         matchSources[next++] = sources[i];
       }
     }
-    return new GatheredColumn.Part(
+    return new GatheredColumn.Moved(
         tile.column(tile.labelList().column(label)), matchRows, matchSources, matches);
   }
 

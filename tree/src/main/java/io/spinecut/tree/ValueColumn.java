@@ -51,6 +51,12 @@ public interface ValueColumn {
   /** Points the slice at a present row's value. The bytes stay valid while the tile is in use. */
   void read(int row, Slice into);
 
+  /** Writes the length in bytes of the value of each given row that has one. */
+  void lengths(long[] rows, int[] into);
+
+  /** Copies the value of each given row that has one, so that it ends where the next row starts. */
+  void copy(long[] rows, int[] starts, byte[] into);
+
   /**
    * Clears from the mask each row that has no value or whose value fails. The test is pure, so
    * equal values may be tested once.
@@ -58,8 +64,9 @@ public interface ValueColumn {
   void retain(Predicate<Slice> test, long[] rows);
 
   /**
-   * If the column has a dictionary, writes each present row's code and returns a bound on the
-   * codes; rows with the same code have the same value. Otherwise writes nothing and returns -1.
+   * If the column has few distinct values, writes each present row's code and returns a bound on
+   * the codes; rows with the same code have the same value. Otherwise writes nothing and returns
+   * -1.
    */
   int codes(int[] into);
 }

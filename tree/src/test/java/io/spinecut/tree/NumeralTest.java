@@ -74,6 +74,19 @@ class NumeralTest {
         int start = Numeral.format(numeral.unscaled(), numeral.scale(), spelled, spelled.length);
         assertThat(Arrays.copyOfRange(spelled, start, spelled.length))
             .isEqualTo(Ingested.utf8(text));
+        assertThat(Numeral.formattedLength(numeral.unscaled(), numeral.scale())).isEqualTo(length);
+      }
+    }
+  }
+
+  @Test
+  void aLengthIsRightAtEveryPowerOfTen() {
+    byte[] spelled = new byte[Numeral.MAX_PLAIN_BYTES];
+    for (int exponent = 0; exponent <= Numeral.MAX_DIGITS; exponent++) {
+      long power = Numeral.powerOfTen(exponent);
+      for (long number : new long[] {power - 1, power, -power, 4 * power}) {
+        assertThat(Numeral.formattedLength(number, 0))
+            .isEqualTo(spelled.length - Numeral.format(number, 0, spelled, spelled.length));
       }
     }
   }

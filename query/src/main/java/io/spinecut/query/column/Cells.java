@@ -25,6 +25,11 @@ public record Cells<V>(long[] valid, IntFunction<V> values) {
     return cells.build();
   }
 
+  /** The cells of no rows at all. */
+  public static <V> Cells<V> none() {
+    return new Cells<>(new long[0], row -> List.<V>of().get(row));
+  }
+
   public @Nullable V get(int row) {
     return Bits.get(valid, row) ? values.apply(row) : null;
   }

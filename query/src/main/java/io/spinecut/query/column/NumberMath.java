@@ -240,7 +240,7 @@ public final class NumberMath {
 
   /** About how much memory a number takes. */
   public static long footprint(BigDecimal number) {
-    return 64L + number.unscaledValue().bitLength() / Byte.SIZE;
+    return 64L + number.precision() / 2;
   }
 
   /** Two narrow columns at one scale. */

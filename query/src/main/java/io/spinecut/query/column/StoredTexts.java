@@ -1,14 +1,19 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The strings of a stored column. Numbers and dictionaries are used without reading the text. */
 public final class StoredTexts extends Texts {
+  /** Room for a vector that starts in the last string. */
+  private static final int SPARE_BYTES = 128;
+
   private final @Nullable ValueColumn column;
   private long @Nullable [] present;
   private @Nullable Numbers numbers;
@@ -37,6 +42,29 @@ public final class StoredTexts extends Texts {
     } else {
       into.clear();
     }
+  }
+
+  @Override
+  public @Nullable Joined joinAtOnce(long[] rows, int gapRow, int gapBytes) {
+    if (column == null) {
+      return null;
+    }
+    int[] starts = scratch.ints();
+    Arrays.fill(starts, 0, scratch.rows() + 1, 0);
+    column.lengths(rows, starts);
+    if (gapBytes > 0) {
+      starts[gapRow] = gapBytes;
+    }
+    int total = 0;
+    for (int row = 0; row <= scratch.rows(); row++) {
+      int length = starts[row];
+      starts[row] = total;
+      total += length;
+    }
+    Heap.expect(total);
+    byte[] bytes = new byte[total + SPARE_BYTES];
+    column.copy(rows, starts, bytes);
+    return new Joined(bytes, starts);
   }
 
   @Override

@@ -8,7 +8,9 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,12 @@ public abstract class Texts {
 
   /** Strings computed on demand. The latest is remembered, for an operand that is used twice. */
   public static Texts computed(Scratch scratch, IntFunction<byte[]> compute) {
+    return computed(scratch, compute, (_, _) -> -1);
+  }
+
+  /** The same, with a function that gives their {@link #codes}. */
+  public static Texts computed(
+      Scratch scratch, IntFunction<byte[]> compute, ToIntBiFunction<long[], int[]> coder) {
     return new Texts(scratch) {
       private int lastRow = -1;
       private byte[] last = {};
@@ -60,6 +68,11 @@ public abstract class Texts {
           lastRow = row;
         }
         into.set(last, 0, last.length);
+      }
+
+      @Override
+      public int codes(long[] rows, int[] into) {
+        return coder.applyAsInt(rows, into);
       }
     };
   }
@@ -92,6 +105,14 @@ public abstract class Texts {
   /** Whether every row is known to have the same string. */
   public boolean isConstant() {
     return false;
+  }
+
+  /**
+   * The strings of some rows in one array, with room for so many bytes at one other row, or null if
+   * they can't be had more cheaply than one by one.
+   */
+  public @Nullable Joined joinAtOnce(long[] rows, int gapRow, int gapBytes) {
+    return null;
   }
 
   /** A function of each string. Tests and codes go through to this column. */
@@ -131,6 +152,14 @@ public abstract class Texts {
       public int codes(long[] rows, int[] into) {
         return source.codes(rows, into);
       }
+
+      @Override
+      public @Nullable Joined joinAtOnce(long[] rows, int gapRow, int gapBytes) {
+        Joined joined = source.joinAtOnce(rows, gapRow, gapBytes);
+        return joined != null && change.applyInPlace(joined.slice(0, scratch.rows(), new Slice()))
+            ? joined
+            : null;
+      }
     };
   }
 
@@ -144,12 +173,28 @@ public abstract class Texts {
       }
       return;
     }
-    scratch.retain(
-        rows,
+    retainRows(
         row -> {
           read(row, slice);
           return test.test(slice);
-        });
+        },
+        rows);
+  }
+
+  private void retainRows(IntPredicate test, long[] rows) {
+    Representatives few = representatives(rows);
+    if (few == null) {
+      scratch.retain(rows, test);
+    } else {
+      few.retain(test);
+    }
+  }
+
+  /** Null unless the strings have {@link #codes}. */
+  public final @Nullable Representatives representatives(long[] rows) {
+    int[] codes = scratch.ints();
+    int bound = scratch.isEmpty(rows) ? -1 : codes(rows, codes);
+    return bound < 0 ? null : new Representatives(scratch, rows, codes, bound);
   }
 
   /** The numbers that the strings of these rows spell. */
@@ -169,21 +214,8 @@ public abstract class Texts {
       BigDecimal number = ofRow.apply(0);
       return number == null ? Numbers.none(scratch) : Numbers.constant(scratch, number).where(rows);
     }
-    int[] codes = scratch.ints();
-    int bound = scratch.isEmpty(rows) ? -1 : codes(rows, codes);
-    if (bound < 0) {
-      return NumberMath.compute(scratch, rows, ofRow);
-    }
-    @Nullable BigDecimal[] byCode = new BigDecimal[bound];
-    return NumberMath.compute(
-        scratch,
-        rows,
-        row -> {
-          if (byCode[codes[row]] == null) {
-            byCode[codes[row]] = ofRow.apply(row);
-          }
-          return byCode[codes[row]];
-        });
+    Representatives few = representatives(rows);
+    return few == null ? NumberMath.compute(scratch, rows, ofRow) : few.compute(ofRow);
   }
 
   /**

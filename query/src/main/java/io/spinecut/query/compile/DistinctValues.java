@@ -12,6 +12,8 @@ import java.util.List;
 
 /** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
 final class DistinctValues {
+  private static final String ADVICE = "go through the nodes and use 'group by'";
+
   private DistinctValues() {}
 
   /** Rows that between them have every atom of a constant sequence, in any order, at least once. */
@@ -56,13 +58,11 @@ final class DistinctValues {
           "the distinct values of a group, or of a path that several nodes share, can be counted,"
               + " compared and joined. To go through them, add them to the keys of a 'group by'");
     }
-    PartRows rows = distinctSets(context, atoms).parts(context);
+    PartRows rows =
+        ItemSets.of(context, ItemSets.DISTINCT, atoms)
+            .checked(context, "distinct-values", ADVICE)
+            .parts(context);
     return new Parted(rows, Mask.ALL, rows.value(ItemTypes.oneType(context, atoms)));
-  }
-
-  private static ItemSets distinctSets(Context context, Value atoms) {
-    return ItemSets.of(context, ItemSets.DISTINCT, atoms)
-        .checked(context, "distinct-values", "go through the nodes and use 'group by'");
   }
 
   /** How many distinct values each row's own sequence has. */
@@ -70,6 +70,8 @@ final class DistinctValues {
     var _ = ItemTypes.oneType(context, atoms);
     Amounts ofGroups =
         atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
-    return ofGroups != null ? ofGroups : distinctSets(context, atoms).size();
+    return ofGroups != null
+        ? ofGroups
+        : ValueSets.of(context, atoms).checked(context, "distinct-values", ADVICE).size();
   }
 }

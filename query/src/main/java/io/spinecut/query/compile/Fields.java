@@ -66,7 +66,11 @@ final class Fields {
       Mask present = nodes.route().exists();
       Text text = Atoms.valueOf(context.where(present), nodes).text();
       var start = text.abridged(context, new Abridgement.Head(Field.NodeCase.TEXT_BYTES));
-      return Field.of(new Field.NodeCase(present.operator(), start));
+      return Field.of(
+          new Field.NodeCase(
+              present.operator(),
+              start,
+              text instanceof Text.StringValue own ? own.starts() : _ -> start));
     }
     if (value instanceof Value.Items(List<Value> items, boolean exclusive)
         && (exclusive || items.isEmpty())) {

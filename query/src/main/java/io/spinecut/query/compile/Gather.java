@@ -17,6 +17,12 @@ interface Gather<T> {
   /** Gives each row the total over the rows that it sees. */
   T scan(Axis axis, T values);
 
+  /** Gives each row the total over all that lies wholly on the same side as these siblings. */
+  default T flank(Reach siblings, T values) {
+    T subtrees = Reach.DESCENDANT_OR_SELF.gather(this, values);
+    return Reach.ANCESTOR_OR_SELF.gather(this, siblings.gather(this, subtrees));
+  }
+
   /** The total over all rows, as a constant. */
   T whole(T values);
 

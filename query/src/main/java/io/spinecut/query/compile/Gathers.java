@@ -6,7 +6,9 @@ import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.operator.BarrierSum;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.operator.Flanks;
 import io.spinecut.query.operator.Grouping;
+import io.spinecut.query.operator.NearestAncestor;
 import io.spinecut.query.operator.Scans;
 import io.spinecut.query.operator.Totals;
 import java.math.BigDecimal;
@@ -48,15 +50,37 @@ final class Gathers {
     }
 
     @Override
+    public Mask flank(Reach siblings, Mask values) {
+      if (values.isNone()) {
+        return values;
+      }
+      return Mask.of(
+          siblings.isReverse()
+              ? Flanks.anyPreceding(values.operator())
+              : Flanks.anyFollowing(values.operator()));
+    }
+
+    @Override
     public Mask whole(Mask values) {
       return values.any();
     }
 
     @Override
     public Mask picked(Pick pick, Mask values) {
-      return Mask.of(pick.among().labelsFrom(Labels.ROWS)).implies(values)
-          ? pick.among().exists()
-          : rankOf(pick, values).equalTo(rankOf(pick, Mask.ALL));
+      Route among = pick.among();
+      if (Mask.of(among.labelsFrom(Labels.ROWS)).implies(values)) {
+        return among.exists();
+      }
+      if (pick.last()
+          && among.moves().size() == 1
+          && among.links().getFirst().is(Reach.ANCESTOR, Reach.ANCESTOR_OR_SELF)) {
+        Mask kept = among.from(1).forward(Mask.ALL);
+        Mask above = Mask.of(NearestAncestor.isMarked(kept.operator(), values.operator()));
+        return among.links().getFirst().is(Reach.ANCESTOR)
+            ? above
+            : kept.and(values).or(kept.not().and(above));
+      }
+      return rankOf(pick, values).equalTo(rankOf(pick, Mask.ALL));
     }
 
     @Override
@@ -90,7 +114,7 @@ final class Gathers {
         return values;
       }
       var totals = carrier.carry(combiner(), Carrying.ofNumbers(values.operator()));
-      return Amounts.of(Carrying.numbers("result", totals, number -> number));
+      return Amounts.of(Carrying.toNumbers(totals));
     }
 
     @Override

@@ -185,8 +185,6 @@ final class GroupMembers {
             fields(rows, pairs.keys().subList(0, keys.size() - 1)),
             Carrying.ofNumbers(pairs.all().indicator().operator()));
     var found = counts.at(groups.all().operator(), fields(rows, groups.keys()));
-    return Amounts.of(Carrying.numbers("result", found, count -> count))
-        .where(members.groups())
-        .orZero();
+    return Amounts.of(Carrying.toNumbers(found)).where(members.groups()).orZero();
   }
 }

@@ -2,19 +2,20 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.ItemSet;
 import io.spinecut.query.operator.Ordering;
 import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
-import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
  * A set of items for each row, gathered along any path. It gives what needs more than one number of
- * a row's own sequence: the least string, the distinct values, or all items in order.
+ * a row's own sequence: the least string, or all items in order.
  */
 record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   static final ItemSet.Union DISTINCT = new ItemSet.Union(Ordering.ASCENDING, 1, 0);
@@ -31,18 +32,25 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   static ItemSets of(Context context, ItemSet.Union union, Value atoms) {
     return new ItemSets(
         union,
-        Sequences.total(
-            context,
-            atoms,
-            new Carried<>(union),
-            (inner, item) -> singleton(inner, union, ((Atom) item).here())));
+        gather(context, atoms, union, (rows, field) -> union.singletons(rows, List.of(field))));
   }
 
-  private static Operator<Cells<ItemSet>> singleton(
-      Context context, ItemSet.Union union, Atom atom) {
-    // Unlike the wanted rows, those with the right labels take no pass to find.
-    Mask rows = context.candidates(atom.isConstant()).and(atom.present());
-    return union.singletons(rows.operator(), List.of(Fields.key(context, atom)));
+  /** Totals the sets of one value each that are made of an atomized sequence. */
+  static <V> Operator<Cells<V>> gather(
+      Context context,
+      Value atoms,
+      Combiner<V> union,
+      BiFunction<Operator<long[]>, Field, Operator<Cells<V>>> singletons) {
+    return Sequences.total(
+        context,
+        atoms,
+        new Carried<>(union),
+        (inner, item) -> {
+          Atom atom = ((Atom) item).here();
+          // Unlike the wanted rows, those with the right labels take no pass to find.
+          Mask rows = inner.candidates(atom.isConstant()).and(atom.present());
+          return singletons.apply(rows.operator(), Fields.key(inner, atom));
+        });
   }
 
   /** The least or greatest of an atomized sequence. NaN is the least. */
@@ -63,18 +71,16 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
 
   /** Fails the query on the live rows whose set is past the limits. */
   ItemSets checked(Context context, String use, String advice) {
-    context.check(
-        Mask.of(Carrying.test("too many", cells, ItemSet::tooLarge)),
-        "TOO_MANY_ITEMS",
-        "%s takes at most %d values and %d characters for each node or group: %s"
-            .formatted(use, ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS, advice));
+    refuse(context, Carrying.test("too many", cells, ItemSet::tooLarge), use, advice);
     return this;
   }
 
-  Amounts size() {
-    return Amounts.of(
-            Carrying.numbers("size", cells, set -> BigDecimal.valueOf(set.items().size())))
-        .orZero();
+  static void refuse(Context context, Operator<long[]> tooLarge, String use, String advice) {
+    context.check(
+        Mask.of(tooLarge),
+        "TOO_MANY_ITEMS",
+        "%s takes at most %d values and %d characters for each node or group: %s"
+            .formatted(use, ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS, advice));
   }
 
   Mask meets(ItemSets other) {

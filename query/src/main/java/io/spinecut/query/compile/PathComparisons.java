@@ -138,8 +138,8 @@ final class PathComparisons {
               + " @id = ancestor::a/@id, or a path from the root. Or bring equal values together with"
               + " 'group by'");
     }
-    ItemSets first = values(left);
-    ItemSets second = values(right);
+    ValueSets first = values(left);
+    ValueSets second = values(right);
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
     first.checked(context.where(second.present()), "'=' with a path", advice);
     second.checked(context.where(first.present()), "'=' with a path", advice);
@@ -147,14 +147,14 @@ final class PathComparisons {
   }
 
   /** NaN equals nothing, and so is left out. */
-  private ItemSets values(Value atoms) {
+  private ValueSets values(Value atoms) {
     Value comparable =
         Mapping.map(
             context,
             atoms,
             (_, item, _) ->
                 item instanceof Numeric number ? number.where(number.nan().not()) : item);
-    return ItemSets.of(context, ItemSets.DISTINCT, comparable);
+    return ValueSets.of(context, comparable);
   }
 
   /** Whether a value of the row in hand can be taken to the rows of the items. */

@@ -39,14 +39,8 @@ enum Reach {
       case FOLLOWING_SIBLING -> gather.scan(Axis.FOLLOWING_SIBLING, values);
       case BEFORE -> gather.scan(Axis.BEFORE, values);
       case AFTER -> gather.scan(Axis.AFTER, values);
-      case PRECEDING ->
-          ANCESTOR_OR_SELF.gather(gather, subtrees(PRECEDING_SIBLING, gather, values));
-      case FOLLOWING ->
-          ANCESTOR_OR_SELF.gather(gather, subtrees(FOLLOWING_SIBLING, gather, values));
+      case PRECEDING -> gather.flank(PRECEDING_SIBLING, values);
+      case FOLLOWING -> gather.flank(FOLLOWING_SIBLING, values);
     };
-  }
-
-  private static <T> T subtrees(Reach siblings, Gather<T> gather, T values) {
-    return siblings.gather(gather, DESCENDANT_OR_SELF.gather(gather, values));
   }
 }

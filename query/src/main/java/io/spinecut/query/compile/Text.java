@@ -10,12 +10,14 @@ import io.spinecut.query.operator.Logic;
 import io.spinecut.query.operator.Nodes;
 import io.spinecut.query.operator.StringValues;
 import io.spinecut.query.operator.Strings;
+import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.TileLimits;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -225,6 +227,12 @@ sealed interface Text {
       return isStored()
           ? forShowing()
           : within(StringValues.overlapping(wanted.labels().toTest(), wanted.operator()));
+    }
+
+    /** For a few of the wanted rows, as much of their values as a node shows. */
+    Function<Operator<long[]>, Operator<Texts>> starts() {
+      return StringValues.starts(
+          wanted.labels().toTest(), wanted.operator(), Field.NodeCase.TEXT_BYTES, profile);
     }
 
     @Override

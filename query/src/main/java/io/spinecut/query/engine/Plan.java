@@ -11,6 +11,7 @@ import io.spinecut.query.operator.Logic;
 import io.spinecut.query.operator.Scans;
 import io.spinecut.query.operator.Shortlist;
 import io.spinecut.query.operator.Totals;
+import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
@@ -60,8 +61,8 @@ public final class Plan {
       list(run, Math.clamp(end, 0, Integer.MAX_VALUE));
     } else if (alone && part.order().isEmpty()) {
       Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);
-      Listing listing =
-          new Listing(new Output.Part(window, part.fields(), List.of()), page.limit());
+      List<Field> fields = part.fields().stream().map(field -> field.onlyOn(window)).toList();
+      Listing listing = new Listing(new Output.Part(window, fields, List.of()), page.limit());
       parts.add(new Listed(listing, Totals.count(part.rows()), page.offset()));
     } else if (end <= Listing.MAX_ROWS) {
       list(run, (int) end);

@@ -8,6 +8,15 @@ public interface TextChange {
   /** Points the slice at the result: a part of what it shows, or new bytes. It changes no bytes. */
   void apply(Slice text);
 
+  /**
+   * Changes the bytes of many strings that are joined, if each character can be replaced by one as
+   * long. Whether a capital sigma is final isn't heeded. If it says no, the bytes may be anything.
+   * The array has room for a vector after the text.
+   */
+  default boolean applyInPlace(Slice text) {
+    return false;
+  }
+
   default String apply(String text) {
     Slice slice = Slice.of(text);
     apply(slice);

@@ -16,7 +16,19 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** The string functions, on UTF-8. Most have a way for ASCII that never makes a Java string. */
 public final class TextChanges {
-  public static final TextChange LOWER_CASE = text -> changeCase(text, 'A');
+  public static final TextChange LOWER_CASE =
+      new TextChange() {
+        @Override
+        public void apply(Slice text) {
+          changeCase(text, 'A');
+        }
+
+        @Override
+        public boolean applyInPlace(Slice text) {
+          changeAsciiCase(text, 'A');
+          return Utf8.codePoints(text) == text.length() || lowerBeyondAscii(text);
+        }
+      };
   public static final TextChange UPPER_CASE = text -> changeCase(text, 'a');
   public static final TextChange NORMALIZE_SPACE = TextChanges::normalizeSpace;
 
@@ -54,8 +66,30 @@ public final class TextChanges {
           it -> firstLetter == 'A' ? it.toLowerCase(Locale.ROOT) : it.toUpperCase(Locale.ROOT));
       return;
     }
-    byte[] bytes = detach(text);
-    for (int at = 0; at < text.length(); at += BYTES.length()) {
+    var _ = detach(text);
+    changeAsciiCase(text, firstLetter);
+  }
+
+  /** False if some character becomes a longer or a shorter one, or two. */
+  private static boolean lowerBeyondAscii(Slice text) {
+    byte[] bytes = text.bytes();
+    for (int at = text.start(); at < text.end(); at += Utf8.width(bytes[at])) {
+      int character = Utf8.characterAt(bytes, at);
+      if (bytes[at] < 0 && Character.toLowerCase(character) != character) {
+        byte[] lower =
+            Character.toString(character).toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8);
+        if (lower.length != Utf8.width(bytes[at])) {
+          return false;
+        }
+        System.arraycopy(lower, 0, bytes, at, lower.length);
+      }
+    }
+    return true;
+  }
+
+  private static void changeAsciiCase(Slice text, char firstLetter) {
+    byte[] bytes = text.bytes();
+    for (int at = text.start(); at < text.end(); at += BYTES.length()) {
       ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
       VectorMask<Byte> letters =
           some.sub((byte) firstLetter).compare(VectorOperators.ULT, (byte) LETTERS);

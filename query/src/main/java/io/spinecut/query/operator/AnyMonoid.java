@@ -69,10 +69,14 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
   }
 
   /** A scan whose boundary is a bit on each side, so a task can try them all in one pass. */
-  static final class Scan extends AxisScan<long[], Boolean>
+  static class Scan extends AxisScan<long[], Boolean>
       implements Homomorphism.TwoValued<AxisScan.Summary<Boolean>> {
     Scan(Axis axis, Operator<long[]> marks) {
-      super(axis, ANY, marks);
+      this(ANY.name(), axis, marks);
+    }
+
+    Scan(String name, Axis axis, Operator<long[]> marks) {
+      super(name, axis, ANY, marks);
     }
 
     @Override

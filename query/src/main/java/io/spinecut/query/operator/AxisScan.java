@@ -35,7 +35,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   private final boolean oneLevel;
 
   AxisScan(Axis axis, Monoid<C, V> monoid, Operator<C> input) {
-    super(monoid.name(), List.of(axis), List.of(input));
+    this(monoid.name(), axis, monoid, input);
+  }
+
+  AxisScan(String name, Axis axis, Monoid<C, V> monoid, Operator<C> input) {
+    super(name, List.of(axis), List.of(input));
     this.axis = axis;
     this.monoid = monoid;
     this.input = input;
@@ -63,7 +67,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
       return new Summary<>(where, monoid.identity(), monoid.identity());
     }
     return new Summary<>(
-        where, total(frame, shape.seenFromOutside(axis)), total(frame, shape.seenFromHole(axis)));
+        where, total(frame, shape.seenFromOutside(axis)), total(frame, seenFromHole(shape)));
+  }
+
+  long[] seenFromHole(Shape shape) {
+    return shape.seenFromHole(axis);
   }
 
   private V total(Frame frame, long[] rows) {

@@ -3,8 +3,10 @@ package io.spinecut.query.operator;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Representatives;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
@@ -15,9 +17,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,12 +104,37 @@ public final class Carrying {
         List.of("cells"),
         List.of(input),
         (frame, rows) -> {
+          Scratch scratch = frame.scratch();
           Cells<V> cells = frame.get(input);
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row -> Bits.get(cells.valid(), row) && test.test(cells.values().apply(row)));
+          Bits.and(rows, cells.valid(), rows, scratch.rows());
+          IntPredicate passes = row -> test.test(cells.values().apply(row));
+          if (CodedCells.representatives(scratch, cells, rows) instanceof Representatives few) {
+            few.retain(passes);
+          } else {
+            scratch.retain(rows, passes);
+          }
+        });
+  }
+
+  /** The same for the rows that have two objects, which the test may get in either order. */
+  static <V> Operator<long[]> test(
+      String name, Operator<Cells<V>> left, Operator<Cells<V>> right, BiPredicate<V, V> test) {
+    return new Filter(
+        name,
+        List.of(),
+        List.of(left, right),
+        (frame, rows) -> {
+          Scratch scratch = frame.scratch();
+          Cells<V> first = frame.get(left);
+          if (!scratch.isEmpty(Bits.and(rows, first.valid(), rows, scratch.rows()))) {
+            Cells<V> second = frame.get(right);
+            boolean coded = second.values() instanceof CodedCells<V>;
+            var passes = CodedCells.pairing(coded ? second : first, test::test);
+            IntFunction<V> others = (coded ? first : second).values();
+            scratch.retain(
+                Bits.and(rows, second.valid(), rows, scratch.rows()),
+                row -> passes.apply(row, others.apply(row)));
+          }
         });
   }
 
@@ -113,9 +143,49 @@ public final class Carrying {
         "result",
         List.of("cells of numbers"),
         List.of(input),
+        frame -> NumberCells.of(frame.get(input)));
+  }
+
+  /** The inverse of {@link #ofNumbers}. */
+  public static Operator<Numbers> toNumbers(Operator<Cells<BigDecimal>> input) {
+    return Operator.local(
+        "result",
+        List.of("numbers of cells"),
+        List.of(input),
         frame -> {
-          Numbers numbers = frame.get(input);
-          return new Cells<>(numbers.valid(), numbers::get);
+          Cells<BigDecimal> cells = frame.get(input);
+          return cells.values() instanceof NumberCells(Numbers numbers)
+              ? numbers.where(cells.valid())
+              : NumberMath.compute(frame.scratch(), cells.valid(), cells::get);
+        });
+  }
+
+  /** On each row of the mask, a pure function of a field, which the name and kind tell apart. */
+  static <V> Operator<Cells<V>> fromField(
+      String name, Object kind, Operator<long[]> mask, Field field, Function<Datum, V> body) {
+    List<Operator<?>> inputs = new ArrayList<>(List.of(mask));
+    inputs.addAll(FieldReader.inputs(List.of(field)));
+    return Operator.local(
+        name,
+        List.of(kind, FieldReader.forms(List.of(field))),
+        inputs,
+        frame -> {
+          long[] rows = rows(frame, mask);
+          return new Cells<>(rows, new FieldReader(frame, field, rows).mapped(rows, body));
+        });
+  }
+
+  /** A count from each valid row's object, by a pure function that the name tells apart. */
+  public static <V> Operator<Numbers> counts(
+      String name, Operator<Cells<V>> input, ToIntFunction<V> body) {
+    return Operator.local(
+        name,
+        List.of("counts of cells"),
+        List.of(input),
+        frame -> {
+          Cells<V> cells = frame.get(input);
+          return RowFunctions.counts(
+              frame.scratch(), cells.valid(), row -> body.applyAsInt(cells.values().apply(row)));
         });
   }
 

@@ -1,11 +1,13 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Representatives;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -35,6 +37,10 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
     Scratch scratch = frame.scratch();
     Cells<V> cells = frame.get(input);
     long[] valid = scratch.and(rows, cells.valid());
+    if (combiner.isIdempotent()
+        && CodedCells.representatives(scratch, cells, valid) instanceof Representatives few) {
+      valid = few.mask();
+    }
     V total = null;
     for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
       total = combiner.merge(total, cells.get(row));
@@ -59,21 +65,28 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
           case PARENT, ANCESTOR, PRECEDING_SIBLING, BEFORE -> false;
           case CHILD, DESCENDANT, FOLLOWING_SIBLING, AFTER -> true;
         };
+    CodedCells.Pairing<V, V> adding =
+        CodedCells.pairing(cells, (own, others) -> combiner.combine(others, own));
     for (int step = 0; step < shape.rows(); step++) {
       int row = backward ? shape.rows() - 1 - step : step;
       int depth = axis == Axis.BEFORE || axis == Axis.AFTER ? 0 : depths[row];
-      V own = row == shape.hole() ? inside.orElse(null) : cells.get(row);
       V level = stack.get(depth);
       V seen = axis.looksOutside() ? level : stack.get(depth + 1);
       totals.set(row, seen);
-      if (axis.looksInside()) {
-        stack.set(
-            depth,
-            combiner.merge(level, axis == Axis.DESCENDANT ? combiner.merge(own, seen) : own));
-        stack.set(depth + 1, null);
-      } else {
-        stack.set(depth + 1, axis == Axis.PARENT ? own : combiner.merge(level, own));
+      // A leaf has nobody to hand anything down to.
+      if (!axis.looksInside() && depths[row + 1] <= depth) {
+        continue;
       }
+      V total = axis == Axis.PARENT ? null : axis == Axis.DESCENDANT ? seen : level;
+      if (row == shape.hole()) {
+        total = combiner.merge(total, inside.orElse(null));
+      } else if (Bits.get(cells.valid(), row)) {
+        total = total == null ? cells.values().apply(row) : adding.apply(row, total);
+      }
+      if (axis.looksInside()) {
+        stack.set(depth, axis == Axis.DESCENDANT ? combiner.merge(level, total) : total);
+      }
+      stack.set(depth + 1, axis.looksInside() ? null : total);
     }
     return totals.build();
   }

@@ -1,6 +1,8 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Codec;
 import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
@@ -27,6 +29,16 @@ public interface Combiner<V> extends Codec<V> {
     return value;
   }
 
+  /** Whether a value that comes twice counts once. */
+  default boolean isIdempotent() {
+    return false;
+  }
+
+  /** A ledger for a tile's cells, and for some values from beyond the tile. */
+  default Ledger<V> ledger(Scratch scratch, Cells<V> cells, List<V> visitors) {
+    return new Ledger.Listed<>(this, cells);
+  }
+
   default @Nullable V merge(@Nullable V left, @Nullable V right) {
     return left == null ? right : right == null ? left : combine(left, right);
   }
@@ -40,6 +52,16 @@ public interface Combiner<V> extends Codec<V> {
     @Override
     public BigDecimal combine(BigDecimal left, BigDecimal right) {
       return Objects.requireNonNull(NumberTotals.combine(ordinal() - 1, left, right));
+    }
+
+    @Override
+    public Ledger<BigDecimal> ledger(
+        Scratch scratch, Cells<BigDecimal> cells, List<BigDecimal> visitors) {
+      Ledger<BigDecimal> ledger =
+          cells.values() instanceof NumberCells numbers
+              ? numbers.ledger(scratch, ordinal() - 1, cells.valid(), visitors)
+              : null;
+      return ledger != null ? ledger : Combiner.super.ledger(scratch, cells, visitors);
     }
 
     @Override

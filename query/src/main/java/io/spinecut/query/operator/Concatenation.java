@@ -1,7 +1,7 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.memory.Heap;
@@ -9,6 +9,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.TileLimits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -44,52 +45,39 @@ final class Concatenation extends TextScan<byte[], Texts> {
         frame.scratch(), (row, into) -> joined.slice(row, shape.ends()[row], into), false);
   }
 
-  /** The covered values in one array, and where each row's subtree starts in it. */
-  private record Joined(byte[] bytes, int[] starts) {
-    Slice slice(int from, int to, Slice into) {
-      return into.set(bytes, starts[from], starts[to]);
-    }
-  }
-
-  /** Stops reading once it has {@code enough} bytes. */
+  /** It may stop reading once it has {@code enough} bytes. */
   private Joined join(Frame frame, long[] rows, byte[] inHole, long enough) {
-    Scratch scratch = frame.scratch();
-    int[] starts = scratch.ints();
     int hole = frame.shape().hole();
     Texts texts = frame.get(source.values());
-    byte[] bytes = NOTHING;
-    int length = 0;
-    int filled = 0;
-    int afterHole = 0;
     boolean squeezes = abridgement instanceof Abridgement.Squeezed;
-    Slice value = new Slice();
-    for (int row = scratch.next(rows, 0);
-        row >= 0 && length < enough;
-        row = scratch.next(rows, row + 1)) {
-      Arrays.fill(starts, filled, row + 1, length);
-      filled = row + 1;
-      if (row == hole) {
-        value.set(inHole, 0, inHole.length);
-        afterHole = length + inHole.length;
-      } else {
-        texts.read(row, value);
-        // A long run of blanks would be scanned again for each of the rows above it.
-        if (squeezes
-            && length > afterHole
-            && Utf8.isBlank(bytes[length - 1])
-            && Utf8.isBlank(value)) {
-          continue;
-        }
-      }
-      if (length + value.length() > bytes.length) {
-        Heap.expect(2L * (length + value.length()));
-        bytes = Arrays.copyOf(bytes, 2 * (length + value.length()));
-      }
-      System.arraycopy(value.bytes(), value.start(), bytes, length, value.length());
-      length += value.length();
+    // A tile seldom has much more than a fragment's worth of text.
+    if (!squeezes
+        && enough > TileLimits.DEFAULT.fragmentBytes()
+        && texts.joinAtOnce(rows, hole, inHole.length) instanceof Joined all) {
+      System.arraycopy(inHole, 0, all.bytes(), all.starts()[Math.max(hole, 0)], inHole.length);
+      return all;
     }
-    Arrays.fill(starts, filled, scratch.rows() + 1, length);
-    return new Joined(bytes, starts);
+    var reader =
+        new Texts.Reader() {
+          private boolean afterBlank;
+
+          @Override
+          public void read(int row, Slice value) {
+            if (row == hole) {
+              value.set(inHole, 0, inHole.length);
+              afterBlank = false;
+              return;
+            }
+            texts.read(row, value);
+            // A long run of blanks would be scanned again for each of the rows above it.
+            if (squeezes && afterBlank && Utf8.isBlank(value)) {
+              value.clear();
+            } else if (value.length() > 0) {
+              afterBlank = Utf8.isBlank(value.bytes()[value.end() - 1]);
+            }
+          }
+        };
+    return Joined.oneByOne(frame.scratch(), rows, reader, enough);
   }
 
   @Override

@@ -5,23 +5,27 @@ import io.spinecut.query.Answer.Type;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Reads a field on some rows of a frame. */
 final class FieldReader {
   private final Frame frame;
+  private final Field field;
 
   private final List<long[]> masks = new ArrayList<>();
   private final List<IntFunction<Datum>> readers = new ArrayList<>();
 
   FieldReader(Frame frame, Field field, long[] rows) {
     this.frame = frame;
+    this.field = field;
 
     long[] rest = rows;
     for (Field.Case alternative : field.cases()) {
@@ -71,6 +75,23 @@ final class FieldReader {
       }
     }
     return Datum.Plain.EMPTY;
+  }
+
+  /** A pure function of each row's value. Where the column has codes, it is applied once a code. */
+  <V> IntFunction<V> mapped(long[] rows, Function<Datum, V> body) {
+    IntFunction<V> ofRow = row -> body.apply(read(row));
+    Scratch scratch = frame.scratch();
+    if (masks.isEmpty() || scratch.isEmpty(rows) || !scratch.isWithin(rows, masks.getFirst())) {
+      return ofRow;
+    }
+    int[] codes = scratch.ints();
+    int bound =
+        switch (field.cases().getFirst()) {
+          case Field.NumberCase it -> frame.get(it.column()).codes(rows, codes);
+          case Field.StringCase it -> frame.get(it.column()).codes(rows, codes);
+          default -> -1;
+        };
+    return bound < 0 ? ofRow : new CodedCells<>(codes, bound, ofRow);
   }
 
   private IntFunction<Datum> reader(Field.Case alternative, long[] rows) {

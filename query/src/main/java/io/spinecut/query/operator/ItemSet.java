@@ -6,7 +6,6 @@ import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -41,9 +40,13 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
   public record Union(Ordering order, int width, int keep) implements Combiner<ItemSet> {
     /** On each row of the mask, the set of the one item that the fields make. */
     public Operator<Cells<ItemSet>> singletons(Operator<long[]> mask, List<Field> fields) {
+      ItemSet empty = empty();
+      if (fields.size() == 1) {
+        return Carrying.fromField(
+            "item", this, mask, fields.getFirst(), value -> add(empty, List.of(value)));
+      }
       List<Operator<?>> inputs = new ArrayList<>(List.of(mask));
       inputs.addAll(FieldReader.inputs(fields));
-      ItemSet empty = empty();
       return Operator.local(
           "item",
           List.of(this, FieldReader.forms(fields)),
@@ -67,6 +70,9 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
     public ItemSet combine(ItemSet left, ItemSet right) {
       if (left.tooLarge || right.tooLarge || left == right) {
         return left.tooLarge ? left : right;
+      }
+      if (keep == 1) {
+        return order.compare(left.items.first(), right.items.first()) <= 0 ? left : right;
       }
       boolean leftIsLarger = left.items.size() >= right.items.size();
       ItemSet union = leftIsLarger ? left : right;
@@ -103,6 +109,11 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
     /** Only the last value counts: any before it are there to order the items. */
     private static long characters(List<Datum> item) {
       return item.getLast().characters();
+    }
+
+    @Override
+    public boolean isIdempotent() {
+      return true;
     }
 
     @Override
@@ -146,26 +157,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
   /** The rows on which two sets have an item in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ItemSet>> left, Operator<Cells<ItemSet>> right) {
-    return new Filter(
-        "meet",
-        List.of(),
-        List.of(left, right),
-        (frame, rows) -> {
-          Cells<ItemSet> first = frame.get(left);
-          Bits.and(rows, first.valid(), rows, frame.scratch().rows());
-          if (frame.scratch().isEmpty(rows)) {
-            return;
-          }
-          Cells<ItemSet> second = frame.get(right);
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row ->
-                      first.get(row) instanceof ItemSet one
-                          && second.get(row) instanceof ItemSet other
-                          && one.meets(other));
-        });
+    return Carrying.test("meet", left, right, ItemSet::meets);
   }
 
   /** The rows whose one item is the first of those in their set that start with the same values. */

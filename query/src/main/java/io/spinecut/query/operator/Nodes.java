@@ -65,7 +65,11 @@ public final class Nodes {
   }
 
   public static Operator<long[]> hasAttribute(String name) {
-    Operator<Texts> values = attribute(name);
+    return present(attribute(name));
+  }
+
+  /** The rows on which a stored column has a value. */
+  static Operator<long[]> present(Operator<Texts> values) {
     return Operator.local(
         "present",
         List.of(),

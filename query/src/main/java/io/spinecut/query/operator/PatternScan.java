@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
@@ -12,10 +13,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** The wanted rows in whose joined text a pattern has a match. No text is ever joined. */
+/** The wanted rows in whose joined text a pattern has a match. No text is joined across tiles. */
 final class PatternScan extends TextScan<Effect, long[]> {
   private final Regex regex;
 
@@ -26,17 +26,11 @@ final class PatternScan extends TextScan<Effect, long[]> {
 
   @Override
   Effect summarizeText(Frame frame, long[] rows) {
-    int[] listed = frame.scratch().ints();
-    int count = Bits.list(rows, frame.scratch().rows(), listed);
-    Texts texts = frame.get(source.values());
-    Slice value = new Slice();
-    var values =
-        Arrays.stream(listed, 0, count)
-            .mapToObj(row -> {
-              texts.read(row, value);
-              return value;
-            });
-    return regex.searcher().runs().effectOf(values.iterator());
+    if (frame.scratch().isEmpty(rows)) {
+      return Effect.NONE;
+    }
+    Slice text = join(frame, rows).slice(0, frame.scratch().rows(), new Slice());
+    return regex.searcher().runs().effectOf(text);
   }
 
   @Override
@@ -48,34 +42,42 @@ final class PatternScan extends TextScan<Effect, long[]> {
       return matching;
     }
     int hole = frame.shape().hole();
-    long[] visited = scratch.or(wanted, textRows(frame));
-    if (hole >= 0) {
-      Bits.set(visited, hole);
-    }
+    long[] visited = hole < 0 ? wanted : scratch.or(wanted, scratch.only(hole));
     int[] ends = frame.shape().ends();
-    Texts texts = frame.get(source.values());
-    Slice value = new Slice();
+    Joined joined = join(frame, textRows(frame));
+    Slice text = new Slice();
     Runs runs = regex.searcher().runs();
     int[] openRows = scratch.ints();
     List<Runs.Run> open = new ArrayList<>();
+    int unread = 0;
     for (int row = scratch.next(visited, 0); ; row = scratch.next(visited, row + 1)) {
       while (!open.isEmpty() && (row < 0 || ends[openRows[open.size() - 1]] <= row)) {
+        int end = ends[openRows[open.size() - 1]];
+        runs.read(joined.slice(unread, end, text));
+        unread = end;
         if (runs.end(open.removeLast())) {
           Bits.set(matching, openRows[open.size()]);
         }
       }
       if (row < 0) {
         return matching;
-      } else if (row == hole) {
+      }
+      runs.read(joined.slice(unread, row, text));
+      unread = row;
+      if (row == hole) {
         runs.read(frame.boundary(this).inside().before());
-      } else if (Bits.get(wanted, row)) {
+      } else {
         openRows[open.size()] = row;
         open.add(runs.start());
-      } else if (!open.isEmpty() && !runs.isIdle()) {
-        texts.read(row, value);
-        runs.read(value);
       }
     }
+  }
+
+  private Joined join(Frame frame, long[] rows) {
+    Texts texts = frame.get(source.values());
+    return texts.joinAtOnce(rows, -1, 0) instanceof Joined all
+        ? all
+        : Joined.oneByOne(frame.scratch(), rows, texts::read, Long.MAX_VALUE);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Operator;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 
 /**
@@ -35,17 +38,51 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
     }
   }
 
+  /** The values of cells that are a column of picks, and can be totalled by their positions. */
+  private record PickCells(Picks picks) implements IntFunction<Candidate> {
+    static Cells<Candidate> of(Picks picks) {
+      return new Cells<>(picks.valid(), new PickCells(picks));
+    }
+
+    @Override
+    public Candidate apply(int row) {
+      return new Candidate(picks.positions().get().get(row).longValue(), picks.lookup());
+    }
+  }
+
+  private record ByPosition(Scratch scratch, Picks own, Map<Long, Candidate> visitors)
+      implements Ledger.Coding<Candidate> {
+    @Override
+    public long encode(Candidate candidate) {
+      return candidate.position;
+    }
+
+    @Override
+    public Candidate decode(long position) {
+      return visitors.getOrDefault(position, new Candidate(position, own.lookup()));
+    }
+
+    @Override
+    public Cells<Candidate> decode(long[] valid, long[] positions) {
+      Numbers column = Narrow.of(scratch, valid, positions, 0, Narrow.LIMIT - 1);
+      Picks.Provenance provenance = own.provenance();
+      return PickCells.of(
+          new Picks(
+              valid,
+              () -> column,
+              position -> decode(position).picked(),
+              provenance == null
+                  ? null
+                  : provenance.with(visitors.keySet().stream().mapToLong(it -> it), null)));
+    }
+  }
+
   public static Operator<Cells<Candidate>> cells(Operator<Picks> input) {
     return Operator.local(
         "result",
         List.of("cells of picks"),
         List.of(input),
-        frame -> {
-          Picks picks = frame.get(input);
-          return new Cells<>(
-              picks.valid(),
-              row -> new Candidate(picks.positions().get().get(row).longValue(), picks.lookup()));
-        });
+        frame -> PickCells.of(frame.get(input)));
   }
 
   public static Operator<Picks> picks(Operator<Cells<Candidate>> input) {
@@ -55,6 +92,9 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
         List.of(input),
         frame -> {
           Cells<Candidate> cells = frame.get(input);
+          if (cells.values() instanceof PickCells(Picks picks)) {
+            return new Picks(cells.valid(), picks.positions(), picks.lookup(), picks.provenance());
+          }
           Map<Long, Candidate> byPosition = new HashMap<>();
           Numbers positions =
               NumberMath.compute(
@@ -75,6 +115,22 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
   @Override
   public Candidate combine(Candidate left, Candidate right) {
     return left.position > right.position == (this == LAST) ? left : right;
+  }
+
+  @Override
+  public Ledger<Candidate> ledger(
+      Scratch scratch, Cells<Candidate> cells, List<Candidate> visitors) {
+    if (cells.values() instanceof PickCells(Picks picks)
+        && (scratch.isEmpty(cells.valid())
+                ? Numbers.none(scratch)
+                : picks.positions().get().where(cells.valid()))
+            instanceof Narrow positions) {
+      Map<Long, Candidate> byPosition = new HashMap<>();
+      visitors.forEach(visitor -> byPosition.put(visitor.position, visitor));
+      return Ledger.Integers.of(
+          this == LAST ? 1 : -1, positions.values(), new ByPosition(scratch, picks, byPosition));
+    }
+    return Combiner.super.ledger(scratch, cells, visitors);
   }
 
   @Override

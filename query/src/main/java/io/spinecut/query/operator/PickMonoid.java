@@ -7,6 +7,7 @@ import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -109,6 +110,11 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           lookup,
           provenance == null ? null : provenance.with(visitors, null));
     }
+    if (axis == Axis.CHILD
+        && LeadingFields.byParent(frame.shape(), picks.valid()) instanceof int[] children) {
+      long[] valid = withHoleParent(frame.shape(), picks.valid(), inside.isPresent(), children);
+      return new Picks(valid, positions, lookup, provenance.with(visitors, row -> children[row]));
+    }
     // Rows are in document order too, and cost nothing to find.
     int rows = frame.scratch().rows();
     int hole = frame.shape().hole();
@@ -130,6 +136,17 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           return source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source;
         };
     return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
+  }
+
+  /** Gives the rows that pick a child, and lets the hole's parent choose the only visitor. */
+  private long[] withHoleParent(Shape shape, long[] marks, boolean visited, int[] children) {
+    long[] parents = shape.seeing(Axis.CHILD, marks);
+    long[] aboveHole = shape.seeingBeyond(Axis.CHILD, false, visited);
+    int row = shape.scratch().next(aboveHole, 0);
+    if (row >= 0 && (!Bits.get(parents, row) || sign * (shape.hole() - children[row]) > 0)) {
+      children[row] = ~0;
+    }
+    return shape.scratch().or(parents, aboveHole);
   }
 
   private BigDecimal signed(int row) {

@@ -1,8 +1,10 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Filter;
@@ -15,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,33 @@ public final class RowFunctions {
         columns[argument] = column;
       }
       return column;
+    }
+
+    /** If all arguments but one are the same on these rows, the codes of that one. Otherwise -1. */
+    private int codes(long[] rows, int[] into) {
+      Object varying = null;
+      for (int argument = 0; argument < columns.length; argument++) {
+        if (!isSameOn(rows, column(argument))) {
+          if (varying != null) {
+            return -1;
+          }
+          varying = column(argument);
+        }
+      }
+      return varying instanceof Texts texts
+          ? texts.codes(rows, into)
+          : varying instanceof Numbers numbers ? numbers.codes(rows, into) : -1;
+    }
+
+    private boolean isSameOn(long[] rows, Object column) {
+      Scratch scratch = frame.scratch();
+      return switch (column) {
+        case Texts texts -> texts.isConstant();
+        case Numbers numbers -> numbers.isConstant() && isSameOn(rows, numbers.valid());
+        case long[] mask ->
+            scratch.isWithin(rows, mask) || scratch.isEmpty(scratch.and(rows, mask));
+        default -> false;
+      };
     }
 
     public String text(int argument) {
@@ -110,7 +140,7 @@ public final class RowFunctions {
           if (constant) {
             return Texts.constant(frame.scratch(), body.apply(values.at(0)));
           }
-          return Texts.computed(frame.scratch(), row -> body.apply(values.at(row)));
+          return Texts.computed(frame.scratch(), row -> body.apply(values.at(row)), values::codes);
         });
   }
 
@@ -138,5 +168,16 @@ public final class RowFunctions {
           return NumberMath.compute(
               frame.scratch(), frame.get(guard), row -> body.apply(values.at(row)));
         });
+  }
+
+  /** A count on each row of a mask. */
+  static Numbers counts(Scratch scratch, long[] rows, IntUnaryOperator count) {
+    long[] counts = scratch.longs();
+    long most = 0;
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      counts[row] = count.applyAsInt(row);
+      most = Math.max(most, counts[row]);
+    }
+    return Narrow.of(scratch, rows, counts, 0, most);
   }
 }

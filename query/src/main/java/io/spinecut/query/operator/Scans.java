@@ -4,12 +4,12 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * For each row, a total over the rows that it sees on an axis. A scan of a scan costs another pass,
@@ -66,17 +66,22 @@ public final class Scans {
   public static Operator<long[]> window(Operator<long[]> marks, long from, long to) {
     var ranks = new AxisScan<>(Axis.BEFORE, SumMonoid.SUM, Arithmetic.where(marks, Arithmetic.ONE));
     Operator<long[]> near =
-        new Filter(
+        Operator.cheap(
+            Operator.Scope.DOCUMENT,
             "near window",
             List.of(from, to),
             List.of(ranks),
-            (frame, rows) -> {
+            frame -> {
               Boundary<AxisScan.Summary<BigDecimal>> boundary = frame.boundary(ranks);
               long before = boundary.outside().inward().longValue();
               long inside = boundary.inside().outward().longValue();
-              if (before >= to || before + inside + frame.scratch().rows() <= from) {
-                Arrays.fill(rows, 0);
-              }
+              Scratch scratch = frame.scratch();
+              // The rows before the hole are in one range of ranks, and those after it in another.
+              int hole = frame.shape().hole();
+              boolean overlaps =
+                  (before < to && before + hole > from)
+                      || (before + inside < to && before + inside + scratch.rows() > from);
+              return overlaps ? scratch.all() : scratch.none();
             });
     return Logic.and(
         near,
@@ -84,5 +89,35 @@ public final class Scans {
         Arithmetic.compare(
             ranks, Relation.GREATER_OR_EQUAL, Arithmetic.constant(BigDecimal.valueOf(from))),
         Arithmetic.compare(ranks, Relation.LESS, Arithmetic.constant(BigDecimal.valueOf(to))));
+  }
+
+  /**
+   * Whole tiles, among them every row that has fewer than {@code distance} counted rows between
+   * itself and a marked row before it. Other tiles are ruled out by their boundaries alone.
+   */
+  static Operator<long[]> shortlyAfter(
+      Operator<long[]> marks, Operator<long[]> counted, int distance) {
+    var ranks =
+        new AxisScan<>(Axis.BEFORE, SumMonoid.SUM, Arithmetic.where(counted, Arithmetic.ONE));
+    var latest = new AxisScan<>(Axis.BEFORE, ExtremeMonoid.MAX, Arithmetic.where(marks, ranks));
+    return Operator.cheap(
+        Operator.Scope.DOCUMENT,
+        "shortly after",
+        List.of(distance),
+        List.of(marks, ranks, latest),
+        frame -> {
+          long before = frame.boundary(ranks).outside().inward().longValue();
+          long inside = frame.boundary(ranks).inside().outward().longValue();
+          Boundary<AxisScan.Summary<Optional<BigDecimal>>> marked = frame.boundary(latest);
+          boolean near =
+              isWithin(marked.outside().inward(), distance, before)
+                  || isWithin(marked.inside().outward(), distance, before + inside)
+                  || !frame.scratch().isEmpty(frame.among(frame.real(), marks));
+          return near ? frame.scratch().all() : frame.scratch().none();
+        });
+  }
+
+  private static boolean isWithin(Optional<BigDecimal> earlier, int distance, long rank) {
+    return earlier.isPresent() && rank - earlier.get().longValue() < distance;
   }
 }

@@ -10,6 +10,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import java.math.BigDecimal;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -49,8 +50,31 @@ public final class StringValues {
       UnaryOperator<Operator<Texts>> change,
       Abridgement abridgement,
       Profile profile) {
-    return new Gathering(test, guard, change, profile)
+    return new Gathering(test, guard, change, Nesting.of(test, profile), (_, _) -> Logic.TRUE)
         .of(own -> own, source -> new Concatenation(source, abridgement), Strings::choose);
+  }
+
+  /**
+   * For a few of those rows, so many bytes of their values. It takes another pass, to find the
+   * tiles that have those bytes, and reads no others: on a deep document most of them lie below any
+   * given row.
+   */
+  public static Function<Operator<long[]>, Operator<Texts>> starts(
+      LabelTest test, Operator<long[]> guard, int bytes, Profile profile) {
+    // A worker replays the profile's answers in order, so they have to be asked for now.
+    Nesting nesting = Nesting.of(test, profile);
+    // No own value is empty, so as many values as bytes are enough.
+    return few ->
+        new Gathering(
+                test,
+                Logic.and(few, guard),
+                UnaryOperator.identity(),
+                nesting,
+                (wanted, valued) -> Scans.shortlyAfter(wanted, valued, bytes))
+            .of(
+                own -> own,
+                source -> new Concatenation(source, new Abridgement.Head(bytes)),
+                Strings::choose);
   }
 
   /** Of those rows, the ones whose string value, of any length, has a match. */
@@ -60,7 +84,7 @@ public final class StringValues {
       UnaryOperator<Operator<Texts>> change,
       Regex regex,
       Profile profile) {
-    return new Gathering(test, guard, change, profile)
+    return new Gathering(test, guard, change, Nesting.of(test, profile), (_, _) -> Logic.TRUE)
         .of(
             own -> Strings.test("matches " + regex, own, regex),
             source -> new PatternScan(source, regex),
@@ -73,22 +97,34 @@ public final class StringValues {
     Operator<C> of(Operator<long[]> rows, Operator<C> chosen, Operator<C> others);
   }
 
+  /** What the profile says of the rows that pass a test. */
+  private record Nesting(boolean hasChildRows, boolean hasLongNotes) {
+    static Nesting of(LabelTest test, Profile profile) {
+      return new Nesting(
+          profile.mayHaveChildRows(test),
+          test.kinds().stream().anyMatch(NOTES.kinds()::contains)
+              && profile.mayHaveChildRows(NOTES));
+    }
+  }
+
+  /** The last component gives the rows worth reading, from the wanted and the valued ones. */
   private record Gathering(
       LabelTest test,
       Operator<long[]> guard,
       UnaryOperator<Operator<Texts>> change,
-      Profile profile) {
+      Nesting nesting,
+      BinaryOperator<Operator<long[]>> worthReading) {
     <C> Operator<C> of(
         Function<Operator<Texts>, Operator<C>> ofLeaves,
         Function<TextScan.Source, Operator<C>> ofParents,
         Choice<C> choice) {
       Operator<C> own = ofLeaves.apply(change.apply(Nodes.ownValue(test)));
-      if (!profile.mayHaveChildRows(test)) {
+      if (!nesting.hasChildRows) {
         return own;
       }
       Operator<long[]> wanted = wantedParents(test, guard);
       Operator<C> below = ofParents.apply(source(TEXT_HOLDERS, wanted));
-      if (hasLongNotes(test, profile)) {
+      if (nesting.hasLongNotes) {
         Operator<long[]> notes = Nodes.labelled(NOTES);
         below =
             choice.of(
@@ -99,9 +135,9 @@ public final class StringValues {
 
     private TextScan.Source source(LabelTest holders, Operator<long[]> wanted) {
       Operator<Texts> stored = Nodes.ownValue(holders);
+      Operator<long[]> valued = Logic.and(Nodes.labelled(holders), Nodes.present(stored));
       return new TextScan.Source(
-          Nodes.labelled(holders),
-          stored,
+          Logic.and(worthReading.apply(wanted, valued), valued),
           change.apply(stored),
           wanted,
           Scans.any(Axis.ANCESTOR, wanted));
@@ -139,12 +175,13 @@ public final class StringValues {
     Operator<long[]> rows = Logic.and(Nodes.labelled(test), guard);
     Operator<Numbers> own =
         Strings.length(Logic.and(rows, Logic.not(Nodes.PARENTS)), Nodes.ownValue(test));
-    if (!profile.mayHaveChildRows(test)) {
+    Nesting nesting = Nesting.of(test, profile);
+    if (!nesting.hasChildRows) {
       return own;
     }
     Operator<long[]> wanted = Logic.and(rows, Nodes.PARENTS);
     Operator<Numbers> below = lengthBelow(TEXT_HOLDERS, wanted);
-    if (hasLongNotes(test, profile)) {
+    if (nesting.hasLongNotes) {
       below = Arithmetic.choose(Nodes.labelled(NOTES), lengthBelow(NOTE_HOLDERS, wanted), below);
     }
     return Arithmetic.choose(wanted, below, own);
@@ -157,10 +194,5 @@ public final class StringValues {
   private static Operator<Numbers> coveredLengths(LabelTest holders, Operator<long[]> wanted) {
     Operator<long[]> covered = Logic.and(Nodes.labelled(holders), Scans.any(Axis.ANCESTOR, wanted));
     return Strings.length(covered, Nodes.ownValue(holders));
-  }
-
-  private static boolean hasLongNotes(LabelTest test, Profile profile) {
-    return test.kinds().stream().anyMatch(NOTES.kinds()::contains)
-        && profile.mayHaveChildRows(NOTES);
   }
 }

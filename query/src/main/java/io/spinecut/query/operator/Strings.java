@@ -1,7 +1,6 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.ChosenTexts;
-import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Needle;
@@ -60,6 +59,13 @@ public final class Strings {
       Operator<Texts> left, Relation relation, Operator<Texts> right) {
     if (left.scope() == Operator.Scope.CONSTANT && right.scope() != Operator.Scope.CONSTANT) {
       return compare(right, relation.swapped(), left);
+    }
+    if (relation == Relation.EQUAL) {
+      return binary(
+          relation.name(),
+          left,
+          right,
+          (a, b) -> a.length() == b.length() && Utf8.occursAt(a, 0, b));
     }
     return binary(relation.name(), left, right, (a, b) -> relation.holds(Utf8.compare(a, b)));
   }
@@ -150,15 +156,14 @@ public final class Strings {
             texts.read(0, only);
             return Numbers.constant(scratch, BigDecimal.valueOf(body.applyAsInt(only))).where(rows);
           }
-          long[] counts = scratch.longs();
-          long most = 0;
           Slice slice = new Slice();
-          for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-            texts.read(row, slice);
-            counts[row] = body.applyAsInt(slice);
-            most = Math.max(most, counts[row]);
-          }
-          return Narrow.of(scratch, rows, counts, 0, most);
+          return RowFunctions.counts(
+              scratch,
+              rows,
+              row -> {
+                texts.read(row, slice);
+                return body.applyAsInt(slice);
+              });
         });
   }
 

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
@@ -23,14 +22,12 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
   /**
    * Where the text is.
    *
-   * @param holders the rows whose own values it is made of
-   * @param stored those values
-   * @param values the same, or a function of each
+   * @param holders the rows that have own values, of which it is made
+   * @param values those values, or a function of each
    * @param covered the rows below a wanted one
    */
   record Source(
       Operator<long[]> holders,
-      Operator<Texts> stored,
       Operator<Texts> values,
       Operator<long[]> wanted,
       Operator<long[]> covered) {}
@@ -42,7 +39,7 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
     super(
         name,
         List.of(parameter),
-        List.of(source.holders, source.stored, source.values, source.wanted, source.covered));
+        List.of(source.holders, source.values, source.wanted, source.covered));
     this.source = source;
     this.nothing = nothing;
   }
@@ -58,15 +55,16 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
 
   /** The covered rows that have a value, as a new array. */
   final long[] textRows(Frame frame) {
-    long[] rows = frame.among(frame.get(source.covered), source.holders);
-    long[] present = ((StoredTexts) frame.get(source.stored)).present();
-    return Bits.and(rows, present, rows, frame.scratch().rows());
+    return frame.among(frame.get(source.covered), source.holders);
   }
 
   @Override
   public final Summary<T> summarize(Frame frame) {
     Scratch scratch = frame.scratch();
     int hole = frame.shape().hole();
+    if (frame.isRuledOut(source.holders)) {
+      return hole < 0 ? empty() : hole();
+    }
     // The first real row is a root, so it is covered exactly when a wanted row lies above the tile.
     int root = scratch.next(frame.real(), 0);
     if (root < 0 || !Bits.get(frame.get(source.covered), root)) {

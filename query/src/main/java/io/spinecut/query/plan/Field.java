@@ -6,6 +6,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * A value to show, sort or group by. On each row it is the first of its cases whose mask holds, or
@@ -32,8 +33,13 @@ public record Field(List<Case> cases) {
    * A reference to the row's node.
    *
    * @param column at least the first {@link #TEXT_BYTES} bytes of its string value
+   * @param narrowed gives a column that is good only on some rows, and may cost far less
    */
-  public record NodeCase(Operator<long[]> when, Operator<Texts> column) implements Case {
+  public record NodeCase(
+      Operator<long[]> when,
+      Operator<Texts> column,
+      Function<Operator<long[]>, Operator<Texts>> narrowed)
+      implements Case {
     public static final int TEXT_CODE_POINTS = 200;
     public static final int TEXT_BYTES = 4 * TEXT_CODE_POINTS;
   }
@@ -44,6 +50,17 @@ public record Field(List<Case> cases) {
 
   public static Field of(Case... cases) {
     return new Field(List.of(cases));
+  }
+
+  /** The same field for showing on only a few rows, which are known some passes ahead. */
+  public Field onlyOn(Operator<long[]> rows) {
+    return new Field(
+        cases.stream()
+            .map(each ->
+                each instanceof NodeCase node
+                    ? new NodeCase(node.when, node.narrowed.apply(rows), node.narrowed)
+                    : each)
+            .toList());
   }
 
   public List<Operator<?>> operators() {

@@ -25,7 +25,7 @@ final class Automaton {
 
   private static final int LINE_START = 1;
   private static final int TEXT_START = 2;
-  private static final int ASCII = 128;
+  static final int ASCII = 128;
   private static final int MAX_STATES = 2_000;
   private static final int MAX_CACHED_INTS = 500_000;
 
@@ -82,6 +82,7 @@ final class Automaton {
   /** For a state and an ASCII byte, the offset here of the next state if it is plain, or else 0. */
   private int[] table = new int[0];
 
+  private final Strides strides;
   private final int[] visited;
   private final int[] reached;
   private final int[] stack;
@@ -93,6 +94,7 @@ final class Automaton {
     this.program = program;
     this.alphabet = alphabet;
     this.goal = goal;
+    strides = new Strides(alphabet);
     Heap.expect(20L * program.size());
     visited = new int[program.size()];
     reached = new int[program.size()];
@@ -145,7 +147,8 @@ final class Automaton {
     int at = start;
     for (boolean stop = state.settled; at < end && !stop; stop = state.settled || state.matched) {
       int[] steps = table;
-      int offset = offset(cached(state));
+      int offset = strides.run(steps, offset(cached(state)), bytes, at, end);
+      at = strides.stoppedAt();
       for (int last = offset < steps.length ? end : at; at < last; at++) {
         int next = bytes[at] < 0 ? 0 : steps[offset + bytes[at]];
         if (next == 0) {
@@ -228,6 +231,7 @@ final class Automaton {
     known.clear();
     cachedInts = 0;
     Arrays.fill(table, 0);
+    strides.forget();
   }
 
   /** Walks from each thread, most preferred first, to the instructions that take the symbol. */

@@ -1,10 +1,10 @@
 package io.spinecut.query.regex;
 
+import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.regex.Automaton.State;
 import io.spinecut.tree.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Runs {
   /** So few runs are compared with each other, and not hashed. */
   private static final int FEW = 6;
+
+  private static final int FIRST_STEP = 16;
 
   private final Automaton automaton;
 
@@ -53,13 +55,18 @@ public final class Runs {
     return live.getLast();
   }
 
-  /** Whether no further text matters to the searches that have started. */
-  public boolean isIdle() {
-    return live.isEmpty();
-  }
-
+  /** While there are several runs, it stops ever less often to see whether some have met. */
   public void read(Slice text) {
-    advance(state -> automaton.run(state, text.bytes(), text.start(), text.end()));
+    byte[] bytes = text.bytes();
+    for (int at = text.start(), step = FIRST_STEP; at < text.end() && !live.isEmpty(); step *= 2) {
+      int from = at;
+      int to =
+          live.size() == 1 || step >= text.end() - at
+              ? text.end()
+              : Utf8.startBefore(bytes, at + step + 1);
+      advance(state -> automaton.run(state, bytes, from, to));
+      at = to;
+    }
   }
 
   /** Reads a text that is known only by its effect. */
@@ -74,21 +81,15 @@ public final class Runs {
     return automaton.accepts(leader.state);
   }
 
-  /** The effect of some texts in a row, each of which is read before the next is asked for. */
-  public Effect effectOf(Iterator<Slice> texts) {
+  /** The effect of a text. */
+  public Effect effectOf(Slice text) {
     Map<Integer, Run> byThread = new HashMap<>();
-    while (texts.hasNext()) {
-      Slice text = texts.next();
-      if (text.length() > 0 && byThread.isEmpty()) {
-        automaton
-            .threads()
-            .forEach(thread -> byThread.put(thread, start(new State(new int[] {thread}))));
-      }
-      read(text);
-      if (isIdle() && !byThread.isEmpty()) {
-        break;
-      }
+    if (text.length() > 0) {
+      automaton
+          .threads()
+          .forEach(thread -> byThread.put(thread, start(new State(new int[] {thread}))));
     }
+    read(text);
     int[][] rows = Effect.deadRows(byThread.isEmpty() ? 0 : automaton.threadBound());
     byThread.forEach((thread, run) -> rows[thread] = leader(run).state.threads);
     live.clear();

@@ -1,61 +1,48 @@
 package io.spinecut.query.walk;
 
-import io.spinecut.query.column.Cells;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.walk.Circuit.Passage;
 import io.spinecut.query.walk.Circuit.Share;
 import io.spinecut.query.walk.Walker.Edge;
 import io.spinecut.query.walk.Walker.Motion;
-import io.spinecut.tree.Bits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * The circuit of each single row of a tile. Its ports lead to the row before it (its previous
- * sibling, or else its parent), to its next sibling and to its first child. Signal {@code i} at the
- * last port starts operand {@code i} on the row itself.
+ * The circuit of a single row. Its ports lead to the row before it (its previous sibling, or else
+ * its parent), to its next sibling and to its first child. Signal {@code i} at the last port starts
+ * operand {@code i} on the row itself.
  */
-final class RowCircuits<V> {
+final class RowCircuits {
   private static final int BEFORE = 0;
   private static final int NEXT = 1;
   private static final int CHILD = 2;
   private static final int START = 3;
 
-  /** What a row in certain guards does, and the pins from which a walk can end on it. */
-  private record Kind(Passage passage, BitSet entries) {}
-
   private final Walker walker;
   private final List<Edge> moves;
   private final int signals;
-  private final long[][] guards;
-  private final Cells<V> values;
-  private final Map<Long, Kind> kinds = new HashMap<>();
 
-  RowCircuits(Walker walker, int signals, long[][] guards, Cells<V> values) {
+  /** The edges that stay on the row, by the state that they leave. */
+  private final Map<Integer, List<Edge>> stays;
+
+  RowCircuits(Walker walker) {
     this.walker = walker;
     this.moves = walker.moves();
-    this.signals = signals;
-    this.guards = guards;
-    this.values = values;
+    this.signals = walker.signals();
+    this.stays =
+        walker.edges().stream()
+            .filter(edge -> edge.motion() == Motion.STAY)
+            .collect(Collectors.groupingBy(Edge::from));
   }
 
-  Circuit<V> of(int row) {
-    long passed = 0;
-    for (int guard = 0; guard < guards.length; guard++) {
-      passed |= Bits.get(guards[guard], row) ? 1L << guard : 0;
-    }
-    Kind kind = kinds.computeIfAbsent(passed, this::kind);
-    V value = kind.entries.isEmpty() ? null : values.get(row);
-    return new Circuit<>(
-        kind.passage, value == null ? List.of() : List.of(new Share<>(kind.entries, value)));
-  }
-
-  private Kind kind(long passed) {
+  /** For a row that passes certain guards. The total of its share, if it has one, is a stand-in. */
+  Circuit<Boolean> of(long passed, boolean valued) {
     List<BitSet> exits = new ArrayList<>();
     BitSet entries = new BitSet();
     for (int pin = 0; pin < (START + 1) * signals; pin++) {
@@ -69,7 +56,9 @@ final class RowCircuits<V> {
       entries.set(pin, walker.operands().stream().anyMatch(operand -> states.get(operand.end())));
     }
     Heap.expect(100L * exits.size());
-    return new Kind(new Passage(exits), entries);
+    return new Circuit<>(
+        new Passage(exits),
+        valued && !entries.isEmpty() ? List.of(new Share<>(entries, true)) : List.of());
   }
 
   private static int departure(Motion motion) {
@@ -93,11 +82,8 @@ final class RowCircuits<V> {
     while (!pending.isEmpty()) {
       int from = pending.pop();
       states.set(from);
-      for (Edge edge : walker.edges()) {
-        if (edge.from() == from
-            && edge.motion() == Motion.STAY
-            && (edge.guard() < 0 || (passed >>> edge.guard() & 1) != 0)
-            && !states.get(edge.to())) {
+      for (Edge edge : stays.getOrDefault(from, List.of())) {
+        if ((edge.guard() < 0 || (passed >>> edge.guard() & 1) != 0) && !states.get(edge.to())) {
           pending.push(edge.to());
         }
       }

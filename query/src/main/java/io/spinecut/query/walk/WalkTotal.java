@@ -2,8 +2,8 @@ package io.spinecut.query.walk;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.operator.Ledger;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
@@ -11,18 +11,20 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.query.walk.Circuit.Passage;
 import io.spinecut.query.walk.Circuit.Share;
-import io.spinecut.query.walk.Wiring.Layout;
+import io.spinecut.tree.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's total over the targets of a {@link Walker}, each taken once however many walks lead to
@@ -40,29 +42,10 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
   private static final int HOLE_HEAD = 2;
   private static final int HOLE_TAIL = 3;
   private static final int PORTS = 4;
-  private static final int X = Wiring.LOOSE;
+  private static final int X = Layout.LOOSE;
 
-  private static final Layout BESIDE = new Layout(PORTS, wires(0, 4, 2, 3), wires(4, 1, 2, 3));
-  private static final Layout NEST = new Layout(PORTS, wires(0, 1, 4, 5), wires(4, 5, 2, 3));
-
-  /** A row, the forest of its children and that of its later siblings. */
-  private static final Layout FOREST =
-      new Layout(PORTS, wires(0, 4, 5, X), wires(5, X, 2, 3), wires(4, 1, 2, 3));
-
-  /** What lies beyond each edge of a context's hole. */
-  private static final Layout BEYOND_HEAD = new Layout(1, wires(X, X, 0, X));
-
-  private static final Layout BEYOND_TAIL = new Layout(1, wires(X, X, X, 0));
-
-  /**
-   * A row and all that lies beyond its other ports, in their order, seen from each port in turn.
-   */
-  private static final Layout FROM_BEFORE = new Layout(1, wires(0, 1, 2, X), wires(1), wires(2));
-
-  private static final Layout FROM_NEXT = new Layout(1, wires(1, 0, 2, X), wires(1), wires(2));
-  private static final Layout FROM_CHILD = new Layout(1, wires(1, 2, 0, X), wires(1), wires(2));
-  private static final Layout FROM_START =
-      new Layout(1, wires(1, 2, 3, 0), wires(1), wires(2), wires(3));
+  /** A board that has grown past this is let go, with all that it has learnt. */
+  private static final long MAX_KEPT_BYTES = 32 << 20;
 
   private final Walker walker;
   private final List<Operator<long[]>> guards;
@@ -72,6 +55,12 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
   private final Circuit<V> empty;
   private final Circuit<V> hole;
   private final Circuit<V> deadEnd;
+
+  /** What a board holds between uses, in place of a ledger that refers to a tile. */
+  private final Ledger<V> idle;
+
+  /** Boards that no thread is using. */
+  private final Queue<Board<V>> boards = new ConcurrentLinkedQueue<>();
 
   /** The path is what {@code explain} calls the walk. */
   public WalkTotal(
@@ -88,14 +77,11 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
     this.guards = guards;
     this.combiner = combiner;
     this.input = input;
-    this.signals = Math.max(walker.moves().size(), walker.operands().size());
+    this.signals = walker.signals();
     this.empty = straight(TAIL, HEAD, X, X);
     this.hole = straight(HOLE_HEAD, HOLE_TAIL, HEAD, TAIL);
     this.deadEnd = straight(X);
-  }
-
-  private static int[] wires(int... wires) {
-    return wires;
+    this.idle = new Ledger.Listed<>(combiner, Cells.none());
   }
 
   /** A circuit without rows, given the port to which each port leads. */
@@ -110,28 +96,39 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
     return new Circuit<>(new Passage(exits), List.of());
   }
 
-  private RowCircuits<V> rows(Frame frame) {
-    long[][] masks = guards.stream().map(frame::get).toArray(long[][]::new);
-    return new RowCircuits<>(walker, signals, masks, frame.get(input));
+  /** Lends a board to some work. After a failure it may be half changed, and isn't kept. */
+  private <R> R onBoard(Ledger<V> ledger, Function<Board<V>, R> work) {
+    Board<V> board = Objects.requireNonNullElseGet(boards.poll(), () -> new Board<>(walker, idle));
+    board.clear(ledger);
+    R result = work.apply(board);
+    board.clear(idle);
+    if (board.footprint() <= MAX_KEPT_BYTES) {
+      boards.add(board);
+    }
+    return result;
+  }
+
+  /** Puts every row of the tile on the board. */
+  private long[] rows(Frame frame, Board<V> board) {
+    int count = frame.scratch().rows();
+    long[] rows = frame.scratch().longs();
+    Arrays.fill(rows, 0, count, 0);
+    for (int guard = 0; guard < guards.size(); guard++) {
+      long[] mask = frame.get(guards.get(guard));
+      for (int word = 0; word < Bits.words(count); word++) {
+        for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+          rows[word << 6 | Long.numberOfTrailingZeros(bits)] |= 1L << guard;
+        }
+      }
+    }
+    board.putRows(rows, count, frame.scratch().and(frame.get(input).valid(), frame.real()));
+    return rows;
   }
 
   @Override
   public Circuit<V> summarize(Frame frame) {
-    Shape shape = frame.shape();
-    char[] depths = shape.depths();
-    RowCircuits<V> rows = rows(frame);
-    Wiring<V> wiring = new Wiring<>(signals, combiner);
-    List<Circuit<V>> forests = new ArrayList<>(Collections.nCopies(shape.height() + 2, empty));
-    for (int row = shape.rows() - 1; row >= 0; row--) {
-      Circuit<V> children = forests.set(depths[row] + 1, empty);
-      Circuit<V> later = forests.get(depths[row]);
-      forests.set(
-          depths[row],
-          row == shape.hole()
-              ? wiring.connect(BESIDE, List.of(hole, later))
-              : wiring.connect(FOREST, List.of(rows.of(row), children, later)));
-    }
-    Circuit<V> tile = forests.getFirst();
+    Ledger<V> ledger = combiner.ledger(frame.scratch(), frame.get(input), List.of());
+    Circuit<V> tile = onBoard(ledger, board -> summarize(frame, board));
     return new Circuit<>(
         tile.passage(),
         tile.shares().stream()
@@ -139,56 +136,86 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
             .toList());
   }
 
-  /** A row, and all that lies beyond its next sibling and its first child. */
-  private record Surroundings<V>(Circuit<V> row, Circuit<V> next, Circuit<V> child) {}
+  private Circuit<V> summarize(Frame frame, Board<V> board) {
+    Shape shape = frame.shape();
+    char[] depths = shape.depths();
+    long[] rows = rows(frame, board);
+    long nothing = board.put(empty);
+    long[] forests = frame.scratch().longs();
+    Arrays.fill(forests, 0, shape.height() + 2, nothing);
+    for (int row = shape.rows() - 1; row >= 0; row--) {
+      int depth = depths[row];
+      forests[depth] =
+          row == shape.hole()
+              ? board.connect(Layout.BESIDE, board.put(hole), forests[depth], 0, 0)
+              : board.connect(Layout.FOREST, rows[row], forests[depth + 1], forests[depth], 0);
+      forests[depth + 1] = nothing;
+    }
+    return board.get(forests[0]);
+  }
 
   @Override
   public Cells<V> evaluate(Frame frame) {
+    Boundary<Circuit<V>> boundary = frame.boundary(this);
+    List<V> visitors =
+        Stream.of(boundary.outside(), boundary.inside())
+            .flatMap(circuit -> circuit.shares().stream().map(Share::total))
+            .toList();
+    Ledger<V> ledger = combiner.ledger(frame.scratch(), frame.get(input), visitors);
+    long[] valid = frame.scratch().emptyMask();
+    return ledger.cells(valid, onBoard(ledger, board -> totals(frame, board, valid)));
+  }
+
+  /** Gives each row's total, and marks the rows that have one. */
+  private long[] totals(Frame frame, Board<V> board, long[] valid) {
     Shape shape = frame.shape();
     char[] depths = shape.depths();
     Boundary<Circuit<V>> boundary = frame.boundary(this);
-    RowCircuits<V> rows = rows(frame);
-    Wiring<V> wiring = new Wiring<>(signals, combiner);
-    List<Circuit<V>> stack = new ArrayList<>(Collections.nCopies(shape.height() + 2, deadEnd));
-
-    List<Surroundings<V>> lastFirst = new ArrayList<>(shape.rows());
-    stack.set(0, wiring.connect(BEYOND_TAIL, List.of(boundary.outside())));
-    for (int row = shape.rows() - 1; row >= 0; row--) {
+    long[] rows = rows(frame, board);
+    if (shape.hole() >= 0) {
       // The forest in the hole has a head and a tail, like a row without children.
-      Circuit<V> own = row == shape.hole() ? boundary.inside() : rows.of(row);
-      Circuit<V> child = stack.set(depths[row] + 1, deadEnd);
-      Circuit<V> next = stack.get(depths[row]);
-      lastFirst.add(new Surroundings<>(own, next, child));
-      stack.set(depths[row], wiring.connect(FROM_BEFORE, List.of(own, next, child)));
-      Heap.expect(100L * (2 + stack.get(depths[row]).shares().size()));
+      rows[shape.hole()] = board.put(boundary.inside());
+    }
+    long outside = board.put(boundary.outside());
+    long nowhere = board.put(deadEnd);
+
+    // For each row, all that lies beyond its next sibling and its first child.
+    long[] next = frame.scratch().longs();
+    long[] child = frame.scratch().longs();
+    long[] stack = frame.scratch().longs();
+    Arrays.fill(stack, 0, shape.height() + 2, nowhere);
+    stack[0] = board.connect(Layout.BEYOND_TAIL, outside, 0, 0, 0);
+    for (int row = shape.rows() - 1; row >= 0; row--) {
+      int depth = depths[row];
+      next[row] = stack[depth];
+      child[row] = stack[depth + 1];
+      stack[depth] = board.connect(Layout.FROM_BEFORE, rows[row], next[row], child[row], 0);
+      stack[depth + 1] = nowhere;
     }
 
-    Cells.Builder<V> totals = new Cells.Builder<>(frame.scratch());
-    stack.set(0, wiring.connect(BEYOND_HEAD, List.of(boundary.outside())));
+    stack[0] = board.connect(Layout.BEYOND_HEAD, outside, 0, 0, 0);
     for (int row = 0; row < shape.rows(); row++) {
-      Surroundings<V> at = lastFirst.removeLast();
-      Circuit<V> before = stack.get(depths[row]);
-      totals.set(
-          row, total(wiring.connect(FROM_START, List.of(at.row, before, at.next, at.child))));
-      if (at.next != deadEnd) {
-        stack.set(depths[row], wiring.connect(FROM_NEXT, List.of(at.row, before, at.child)));
+      int depth = depths[row];
+      long own = rows[row];
+      long before = stack[depth];
+      board.forgetAfter(before);
+      long targets = board.connect(Layout.FROM_START, own, before, next[row], child[row]);
+      valid[row >>> 6] |= board.values(targets) << row;
+      rows[row] = board.total(targets, 0);
+      if (next[row] != nowhere) {
+        stack[depth] = board.connect(Layout.FROM_NEXT, own, before, child[row], 0);
       }
-      if (at.child != deadEnd) {
-        stack.set(depths[row] + 1, wiring.connect(FROM_CHILD, List.of(at.row, before, at.next)));
+      if (child[row] != nowhere) {
+        stack[depth + 1] = board.connect(Layout.FROM_CHILD, own, before, next[row], 0);
       }
     }
-    return totals.build();
+    return rows;
   }
 
-  /** Seen from a row's start, the pins of a share are the operands that reach its rows. */
-  private @Nullable V total(Circuit<V> fromStart) {
-    V total = null;
-    for (Share<V> share : fromStart.shares()) {
-      if ((walker.accepted() >>> share.entries().toLongArray()[0] & 1) != 0) {
-        total = combiner.merge(total, share.total());
-      }
-    }
-    return total;
+  private Circuit<V> connect(Layout layout, Circuit<V> first, Circuit<V> second) {
+    return onBoard(
+        new Ledger.Listed<>(combiner, Cells.none()),
+        board -> board.get(board.connect(layout, board.put(first), board.put(second), 0, 0)));
   }
 
   @Override
@@ -205,14 +232,14 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
   public Circuit<V> beside(Circuit<V> left, Circuit<V> right) {
     return left == empty || right == empty
         ? left == empty ? right : left
-        : new Wiring<>(signals, combiner).connect(BESIDE, List.of(left, right));
+        : connect(Layout.BESIDE, left, right);
   }
 
   @Override
   public Circuit<V> nest(Circuit<V> outer, Circuit<V> inner) {
     return outer == hole || inner == hole
         ? outer == hole ? inner : outer
-        : new Wiring<>(signals, combiner).connect(NEST, List.of(outer, inner));
+        : connect(Layout.NEST, outer, inner);
   }
 
   @Override

@@ -52,4 +52,9 @@ public record Walker(List<Edge> edges, List<Operand> operands, long accepted) {
   public List<Edge> moves() {
     return edges.stream().filter(edge -> edge.motion != Motion.STAY).toList();
   }
+
+  /** How many signals a port has: one for each move, and at a row's start for each operand. */
+  int signals() {
+    return Math.max(moves().size(), operands.size());
+  }
 }

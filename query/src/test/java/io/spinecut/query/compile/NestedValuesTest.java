@@ -6,6 +6,12 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.Answer;
+import io.spinecut.query.LocalExecutor;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +53,49 @@ class NestedValuesTest {
     assertThat(Answers.of("count(//a[count(.//a) < 500][replace(., 'x', 'y') = 'yy'])", document))
         .isEqualTo("1");
     assertThat(Answers.of("//a/string()", document)).startsWith("x".repeat(DEPTH) + "; ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 1_000})
+  void aLetterMayChangeItsLengthWithItsCase(int chunkBytes) {
+    LocalDocument document =
+        LocalIngest.inMemory(
+            "<a>Ⱥ<b>\u212aÉ</b><c>İ</c>X</a>",
+            IngestOptions.of(Format.XML).withChunkBytes(chunkBytes));
+    assertThat(Answers.of("//*[contains(lower-case(.), 'ké')]", document)).isEqualTo("a#1; b#3");
+    assertThat(Answers.of("//*[matches(lower-case(.), '^ⱥ.*x$')]", document)).isEqualTo("a#1");
+  }
+
+  /** Only the tiles near a page are read, and the text of its nodes may be far down or far up. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_995, 2_001, 3_950, 3_995})
+  void aListedNodeShowsTheStartOfItsValue(int offset) {
+    int depth = 4_000;
+    List<String> before = new ArrayList<>();
+    List<String> after = new ArrayList<>();
+    StringBuilder xml = new StringBuilder();
+    for (int level = 0; level < depth; level++) {
+      before.add(level < depth / 2 && level % 3 == 0 ? "" + level % 10 : "");
+      after.add("" + (char) ('a' + level % 26));
+      xml.append("<a>").append(before.getLast());
+    }
+    after.reversed().forEach(text -> xml.append(text).append("</a>"));
+    LocalDocument document =
+        LocalIngest.inMemory(
+            xml.toString(), IngestOptions.of(Format.XML).withChunkBytes(3_000).withTileRows(40));
+    Answer.Table page =
+        (Answer.Table)
+            Query.parse("//a")
+                .run(document.manifest(), new Page(offset, 5), new LocalExecutor(document.chunks()))
+                .answer();
+    assertThat(page.rows()).hasSize(5);
+    for (int at = 0; at < 5; at++) {
+      String value =
+          String.join("", before.subList(offset + at, depth))
+              + String.join("", after.subList(offset + at, depth).reversed());
+      assertThat(((Answer.Node) page.rows().get(at).getFirst()).text())
+          .isEqualTo(value.substring(0, Math.min(value.length(), 200)));
+    }
   }
 
   @ParameterizedTest

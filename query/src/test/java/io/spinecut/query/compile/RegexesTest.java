@@ -101,9 +101,7 @@ class RegexesTest {
   private static void checkParts(Regex regex, List<String> parts) {
     Searcher searcher = regex.searcher();
     List<Effect> effects =
-        parts.stream()
-            .map(part -> searcher.runs().effectOf(List.of(Slice.of(part)).iterator()))
-            .toList();
+        parts.stream().map(part -> searcher.runs().effectOf(Slice.of(part))).toList();
     Runs runs = searcher.runs();
     Runs.Run outer = runs.start();
     runs.read(Slice.of(parts.get(0)));

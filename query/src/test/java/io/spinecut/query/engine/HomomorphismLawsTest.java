@@ -38,6 +38,8 @@ class HomomorphismLawsTest {
           "sum((//a)[3]/@w)",
           "sum((//a)[last() - 2]/@w)",
           "max(//*/count(.//a//b))",
+          "count(//*[preceding::a[@w > 8]][following::a[@w > 8]])",
+          "count(//*[ancestor::a[1]/@w > 0])",
           "max(//*/sum(following::a/preceding-sibling::b/@w))",
           "count(//*[@w = preceding::a[2]/@w][../* except .//b/ancestor::*])",
           "count(//*[@w = ancestor::*/@w][max(.//*/name()) = 'b'])",

@@ -133,7 +133,8 @@ final class AxisCounts {
     return bs - before;
   }
 
-  private static Family family(IntFunction<String> path, IntToLongFunction count) {
+  /** Counts of a path, each with its own threshold. */
+  static Family family(IntFunction<String> path, IntToLongFunction count) {
     return Family.of(
         VARIANTS,
         variant -> "count(" + path.apply(threshold(variant)) + ")",

@@ -17,6 +17,7 @@ final class FurtherPass implements ItemVisitor {
   private final long topDepth;
   private final SpillingStack levels;
   private final AxisCounts axes;
+  private final GeneralCounts general;
   private final ShippedFolds folds;
   private final Listings listings;
   private final TextCounts texts;
@@ -33,6 +34,7 @@ final class FurtherPass implements ItemVisitor {
     topDepth = document.shape().isList() ? 1 : 0;
     realistic = document.shape().isRealistic();
     axes = new AxisCounts(dialect, ancestors);
+    general = new GeneralCounts(dialect, ancestors);
     folds = new ShippedFolds(dialect);
     listings = new Listings(dialect);
     texts = new TextCounts(dialect, fields);
@@ -44,6 +46,7 @@ final class FurtherPass implements ItemVisitor {
       FurtherPass pass = new FurtherPass(document, levels, ancestors);
       document.walk(pass);
       Map<QueryClass, Family> families = new EnumMap<>(pass.axes.families());
+      families.putAll(pass.general.families());
       families.putAll(pass.folds.families());
       families.putAll(pass.listings.families());
       families.putAll(pass.texts.families());
@@ -55,6 +58,7 @@ final class FurtherPass implements ItemVisitor {
   public void open(long id, long parent, long depth, boolean first, boolean leaf) {
     if (depth >= topDepth) {
       axes.open(fields.name(id), fields.weight(id), depth > topDepth ? fields.name(parent) : -1);
+      general.open(fields.name(id), fields.weight(id));
       listings.add(fields.name(id), fields.weight(id));
     }
   }
@@ -77,6 +81,8 @@ final class FurtherPass implements ItemVisitor {
     }
     Children.Item item =
         children.parent(fields.name(id), fields.weight(id), realistic ? texts.read(id) : 0);
+    // The two share a stack, and so close in the opposite order.
+    general.close(item.name(), item.weight());
     axes.close(item, children, depth > topDepth ? finished : NO_CHILDREN);
     folds.add(item, depth == topDepth);
     texts.add(item);

@@ -49,6 +49,10 @@ public enum QueryClass {
   TOP_K,
   /** Counts and sums by a number. */
   NUMERIC_GROUP,
+  /** A filter on the second nearest preceding item with some name, which takes a walk. */
+  SECOND_PRECEDING,
+  /** Items that weigh as much as one of their ancestors, which takes a set of values for each. */
+  ANCESTOR_VALUES,
   // With Q6, the folds of the documentation.
   HEIGHT,
   HEAVIEST_PATH,

@@ -1,0 +1,32 @@
+package io.spinecut.query.compile;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.ValueSet;
+import io.spinecut.query.plan.Operator;
+
+/** The distinct values of each row's own sequence, where their order doesn't matter. */
+record ValueSets(Operator<Cells<ValueSet>> cells) {
+  static ValueSets of(Context context, Value atoms) {
+    return new ValueSets(
+        ItemSets.gather(context, atoms, ValueSet.Union.UNION, ValueSet::singletons));
+  }
+
+  Mask present() {
+    return Mask.of(Carrying.valid(cells));
+  }
+
+  /** Fails the query on the live rows whose set is past the limits. */
+  ValueSets checked(Context context, String use, String advice) {
+    ItemSets.refuse(context, Carrying.test("too many", cells, ValueSet::tooLarge), use, advice);
+    return this;
+  }
+
+  Amounts size() {
+    return Amounts.of(Carrying.counts("size", cells, ValueSet::size)).orZero();
+  }
+
+  Mask meets(ValueSets other) {
+    return Mask.of(ValueSet.meet(cells, other.cells));
+  }
+}
