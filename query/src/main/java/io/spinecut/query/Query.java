@@ -34,6 +34,10 @@ public final class Query {
     return text;
   }
 
+  public boolean searchesText() {
+    return compiler.searchesText();
+  }
+
   /** The most that the query takes, on any document. */
   public String explain() {
     return Explanation.of(new Plan(compiler.forAnyDocument(), Page.FIRST));

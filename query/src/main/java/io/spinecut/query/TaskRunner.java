@@ -101,7 +101,8 @@ public final class TaskRunner {
     }
   }
 
-  private void forget() {
+  /** Drops all that it keeps. */
+  public void forget() {
     sweeps.invalidateAll();
     plans.invalidateAll();
     idleScratch.clear();

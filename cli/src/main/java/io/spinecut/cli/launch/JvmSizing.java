@@ -62,14 +62,14 @@ public record JvmSizing(
     List<String> flags = new ArrayList<>(COMMON);
     if (role == Role.WORKER) {
       long heap = workerHeapMegabytes(workers);
-      flags.add("-Xms" + Math.min(heap, workers > 100 ? 8 : 64) + "m");
+      // An idle worker shrinks to this.
+      flags.addAll(workers > 100 ? List.of("-Xms8m") : List.of("-Xms24m", "-XX:NewSize=16m"));
       flags.add("-Xmx" + heap + "m");
       flags.add("-XX:ActiveProcessorCount=" + threadsPerWorker(workers));
     } else {
       flags.add("-Xms64m");
-      // Five of these compile the same plumbing, which must not take cores from queries.
-      flags.add("-XX:ThreadPriorityPolicy=1");
-      flags.add("-XX:CompilerThreadPriority=10");
+      // One of each kind, so that the node can lower the priority of all that optimize.
+      flags.add("-XX:CICompilerCount=2");
       flags.add("-Xmx" + Math.clamp(memoryBytes / 16 >> 20, 512, 2048) + "m");
       flags.add("-XX:ActiveProcessorCount=" + Math.min(cores, 8));
     }

@@ -111,12 +111,14 @@ public final class NodeGroup {
     int workers = nodes(Role.WORKER).size();
     List<String> archive = ClassArchive.flags(nodes.size());
     List<NodeProcess> started = new ArrayList<>();
-    for (NodeProcess node : nodes) {
-      if (!node.isRunning()) {
-        List<String> flags = new ArrayList<>(archive);
-        flags.addAll(sizing.flags(node.role(), workers));
-        node.start(flags, detached);
-        started.add(node);
+    try (Session session = detached ? new Session() : null) {
+      for (NodeProcess node : nodes) {
+        if (!node.isRunning()) {
+          List<String> flags = new ArrayList<>(archive);
+          flags.addAll(sizing.flags(node.role(), workers));
+          node.start(flags, session);
+          started.add(node);
+        }
       }
     }
     return started;

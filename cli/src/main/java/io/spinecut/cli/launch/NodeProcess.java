@@ -13,11 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link NodeGroup}, whether or not it runs, and whoever started it. */
 public final class NodeProcess {
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
-
   private final NodeConfig config;
   private final Path configFile;
   private final Path pidFile;
@@ -73,35 +72,43 @@ public final class NodeProcess {
     return "-Dspinecut.node=" + id() + "-" + Integer.toHexString(configFile.toString().hashCode());
   }
 
-  /** A detached node has a session of its own, so it outlives the terminal that started it. */
-  void start(List<String> flags, boolean detached) throws IOException, InterruptedException {
+  /** Without a session the node is this process's child. */
+  void start(List<String> flags, @Nullable Session session)
+      throws IOException, InterruptedException {
     Optional<ProcessHandle> dying = ProcessHandle.of(pid()).filter(NodeProcess::isExiting);
     if (dying.isPresent()) {
       awaitExit(dying.get(), Duration.ofSeconds(5));
     }
     List<String> command = new ArrayList<>();
-    if (detached) {
-      command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
-    }
     command.add(java());
     command.add(mark());
     command.addAll(flags);
     command.addAll(List.of("-cp", classPath(), Main.class.getName()));
     command.addAll(List.of("node", "--config", configFile.toString()));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(log.resolveSibling("").toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(log.toFile()));
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-    builder.environment().remove("SPINECUT_TOKEN");
-    Process process = builder.start();
-    Files.writeString(pidFile, process.pid() + "\n");
+    long pid = session == null ? startChild(command) : session.start(command, log);
+    Files.writeString(pidFile, pid + "\n");
     // The command line reads as empty for a moment while one program replaces another.
-    while (process.isAlive() && !isJava(process.toHandle())) {
+    while (ProcessHandle.of(pid).filter(each -> !isZombie(each) && !isJava(each)).isPresent()) {
       Thread.sleep(1);
     }
+  }
+
+  private long startChild(List<String> command) throws IOException {
+    return forNodes(command)
+        .directory(log.resolveSibling("").toFile())
+        .redirectInput(new File("/dev/null"))
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(log.toFile()))
+        .start()
+        .pid();
+  }
+
+  /** The command, with the environment that a node should have. */
+  static ProcessBuilder forNodes(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    builder.environment().remove("SPINECUT_TOKEN");
+    return builder;
   }
 
   private boolean isJava(ProcessHandle process) {

@@ -12,6 +12,7 @@ import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
+import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.net.URI;
@@ -41,6 +42,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
   private @Nullable ApiServer api;
+  private @Nullable TaskRunner runner;
 
   private Node() {}
 
@@ -82,7 +84,14 @@ public final class Node implements AutoCloseable {
 
   /** Runs a node until the process is told to stop. It throws if the node can't go on. */
   public static void run(NodeConfig config) {
+    Jvm.spareCompiler();
+    if (config.role() != NodeConfig.Role.WORKER) {
+      Jvm.lowerOptimizerPriority();
+    }
     Node node = start(config);
+    if (node.runner != null) {
+      node.parts.add(IdleMemory.start(node.runner::forget));
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     throw SpinecutException.unavailable("NODE_STOPPED", node.failure.join());
   }
@@ -107,7 +116,7 @@ public final class Node implements AutoCloseable {
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
     if (config.role() == NodeConfig.Role.WORKER) {
-      Worker.start(config, identity, catalog, faults, parts);
+      runner = Worker.start(config, identity, catalog, faults, parts);
     }
     if (config.servesApi()) {
       api = Coordinator.start(config, identity, catalog, parts);

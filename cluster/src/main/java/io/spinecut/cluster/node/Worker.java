@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 final class Worker {
   private Worker() {}
 
-  static void start(
+  static TaskRunner start(
       NodeConfig config,
       NodeIdentity identity,
       Catalog catalog,
@@ -52,17 +52,19 @@ final class Worker {
                     .setFreeBytes(store.freeBytes())
                     .setCorruptCopies(store.corruptCopies())
                     .build());
+    TaskRunner runner = new TaskRunner();
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(presence);
     services.add(
         parts.add(
-            new TaskService(faults.apply(engine(store)), config.workerThreads(), rightOfWay)));
+            new TaskService(
+                faults.apply(engine(store, runner)), config.workerThreads(), rightOfWay)));
     RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
     parts.add(presence.announce(catalog, server.address()));
+    return runner;
   }
 
-  private static TaskService.Engine engine(WorkerStore store) {
-    TaskRunner runner = new TaskRunner();
+  private static TaskService.Engine engine(WorkerStore store, TaskRunner runner) {
     return (upload, task, shared, cancelled) -> {
       try (OpenChunk copy = open(store, upload, task)) {
         return WorkerStore.readMapping(

@@ -9,6 +9,7 @@ import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes one page of one query on one version. It knows nothing of the ledger. */
 final class Evaluation {
+  /** A search reads all of a document's text, where other queries read a column or two. */
+  private static final Duration SEARCH_SETBACK = Duration.ofSeconds(1);
+
   private final String label;
   private final Query query;
   private final Page page;
@@ -77,6 +81,9 @@ final class Evaluation {
     try {
       Evaluator.Opened opened = evaluator.open(label, version);
       executor = opened.executor();
+      if (query.searchesText()) {
+        opened.executor().yieldFor(SEARCH_SETBACK);
+      }
       if (!outcome.isDone()) {
         outcome.complete(evaluate(opened));
       }

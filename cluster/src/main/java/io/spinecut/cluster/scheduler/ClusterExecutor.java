@@ -5,6 +5,7 @@ import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor;
 import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,6 +97,11 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
         current = null;
       });
     }
+  }
+
+  /** Lets the queries that start within this time after it go first. */
+  public void yieldFor(Duration setback) {
+    job.setbackNanos = setback.toNanos();
   }
 
   /** Makes the running superstep, and any later one, throw {@code reason}. */

@@ -226,7 +226,7 @@ public final class Dispatcher implements AutoCloseable {
               .setShared(UnsafeByteOperations.unsafeWrap(call.superstep().shared()))
               .setSender(sender)
               .setBatchNanos(call.batchNanos())
-              .setAgeNanos(System.nanoTime() - job.startNanos());
+              .setAgeNanos(System.nanoTime() - job.startNanos() - job.setbackNanos);
       for (Slot slot : call.slots) {
         call.run.bundles.addTo(request, slot.index);
       }

@@ -9,6 +9,9 @@ public final class Job {
   private final Locations locations;
   private final long startNanos;
 
+  /** On the workers it takes the place in line of a query that started this much later. */
+  volatile long setbackNanos;
+
   private @Nullable WorkerState[] lastWorkers = {};
 
   public Job(String queryId, Locations locations, long startNanos) {

@@ -2,6 +2,8 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.operator.Grouping;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.syntax.Exprs;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.query.syntax.Program;
 import io.spinecut.tree.LabelTest;
@@ -52,6 +54,13 @@ public final class Compiler {
   /** The operators for a document about which nothing is known: the most that the query needs. */
   public Output forAnyDocument() {
     return general;
+  }
+
+  /** Whether it looks for something inside strings. */
+  public boolean searchesText() {
+    return Exprs.contains(
+        program.body(),
+        expr -> expr instanceof Expr.Call call && call.name().matches("contains|matches|replace"));
   }
 
   public boolean givesScalar() {
