@@ -25,6 +25,9 @@ final class Receiver {
   /** Slices in flight for each worker core: one arriving, one being tokenized, one being copied. */
   private static final int SLICES_PER_CORE = 3;
 
+  /** A slice takes a worker about half this many times as long as it takes to read and cut. */
+  private static final int MOST_IN_FLIGHT = 24;
+
   /** Finished slices cost no memory, so this many may wait for a slow one before them. */
   private static final int MAX_WAITING = 4_096;
 
@@ -47,8 +50,8 @@ final class Receiver {
     this.dealer = new Dealer(upload.id(), workers);
     this.sizes =
         SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
-    this.maxInFlight =
-        SLICES_PER_CORE * workers.stream().mapToLong(w -> Math.max(1, w.getCores())).sum();
+    long cores = workers.stream().mapToLong(w -> Math.max(1, w.getCores())).sum();
+    this.maxInFlight = Math.min(MOST_IN_FLIGHT, SLICES_PER_CORE * cores);
   }
 
   SliceSizes sizes() {

@@ -1,16 +1,20 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
- * The heap that a coordinator's uploads share. A slice is held until its draft is on three
+ * The memory that a coordinator's uploads share. A slice is held until its draft is on three
  * machines, so that a worker's death costs no resending. When the budget is spent, uploads stop
  * reading their sockets: that is all the back-pressure there is.
+ *
+ * <p>Slices lie outside the heap, in pages that are kept for later ones. The collector would stop
+ * the process, with its queries and its vote, to copy them.
  */
 final class SliceMemory {
   /** A page is one message to a worker: small enough to stay in a core's cache on its way. */
@@ -19,6 +23,7 @@ final class SliceMemory {
   private final Concurrency concurrency;
   private final long sliceBudget;
   private final long requestBudget;
+  private final Deque<ByteBuffer> idlePages = new ConcurrentLinkedDeque<>();
   private long sliceBytes;
   private long requestBytes;
 
@@ -56,17 +61,24 @@ final class SliceMemory {
     List<ByteBuffer> copy = new ArrayList<>();
     while (source.hasRemaining()) {
       int length = Math.min(PAGE_BYTES, source.remaining());
-      byte[] page = Buffers.SHARED.takeExactly(length);
-      source.get(page, 0, length);
-      copy.add(ByteBuffer.wrap(page));
+      copy.add(page(length).put(0, source, source.position(), length));
+      source.position(source.position() + length);
     }
     return new Payload(
         copy,
         () -> {
-          copy.forEach(Buffers.SHARED::give);
+          copy.stream().filter(ByteBuffer::isDirect).forEach(idlePages::addFirst);
           copy.clear();
           release(0, bytes);
         });
+  }
+
+  private ByteBuffer page(int length) {
+    if (length < PAGE_BYTES) {
+      return ByteBuffer.allocate(length);
+    }
+    ByteBuffer idle = idlePages.pollFirst();
+    return idle != null ? idle : ByteBuffer.allocateDirect(PAGE_BYTES);
   }
 
   private synchronized boolean tryReserve(long bytes) {
