@@ -1,8 +1,7 @@
 package io.spinecut.bench.scale;
 
+import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.UsageException;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,135 +9,128 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
- * The wait for one query on an idle cluster: a fixed time for its class, an overhead in each pass
- * for the workers and the chunks, and then the work, shared among the cores and the disks. The more
- * workers there are, the later the last of them is.
+ * The wait for one query on an idle cluster: a fixed time for its class, the coordinator's time for
+ * each call and each chunk, and then the time of the worker that ends last.
+ *
+ * <p>Workers that outnumber their cores share them with as many compilers, so such a cluster has
+ * its own fixed times and rates. They come from a few hosts that are as crowded.
  */
 final class CostModel {
-  private final double chunkMillis;
-  private final double workerMillis;
-  private final double lagExponent;
-  private final double diskMillisPerMegabyte;
-  private final double openingMillis;
-  private final Map<String, Double> fixedMillisByQuery = new HashMap<>();
-  private final Map<String, Double> coreMillisPerGigabyte = new HashMap<>();
+  /** A coordinator's time in each pass. These are measured apart, and not fitted. */
+  record Coordinator(double callMillis, double chunkMillis) {}
 
-  /**
-   * Fits the model to the runs that aren't kept for checking it.
-   *
-   * @param chunkMillis the coordinator's time for a chunk in a pass, from {@code bench full-size}
-   */
-  CostModel(List<Run> runs, double chunkMillis) {
-    this.chunkMillis = chunkMillis;
-    Map<String, List<Run>> tiny =
-        Run.usedFor(Run.Use.OVERHEAD, runs).stream().collect(Collectors.groupingBy(Run::query));
-    workerMillis =
-        slope(
-            tiny.values(),
-            Run::calls,
-            run -> run.millis() - chunkMillis * run.passes() * run.chunks());
-    if (Double.isNaN(workerMillis)) {
-      throw new UsageException("the model needs OVERHEAD runs on two sizes of cluster");
+  private record Floor(boolean crowded, String query) {
+    static Floor of(Run run) {
+      return new Floor(run.isCrowded(), run.query());
     }
-    tiny.forEach((query, same) ->
-        fixedMillisByQuery.put(query, mean(same, run -> run.millis() - passesMillis(run))));
-    Map<String, List<Run>> large =
-        Run.usedFor(Run.Use.WORK, runs).stream().collect(Collectors.groupingBy(CostModel::kind));
-    double lag =
-        slope(large.values(), run -> Math.log(run.workers()), run -> Math.log(seenRate(run)));
-    lagExponent = Double.isNaN(lag) ? 0 : lag;
-    large.forEach((kind, same) ->
-        coreMillisPerGigabyte.put(kind, mean(same, run -> seenRate(run) / lag(run))));
+  }
+
+  private final Coordinator coordinator;
+  private final Map<Floor, Double> fixedMillis = new HashMap<>();
+  private final Map<String, Double> coreMillisPerGigabyte = new HashMap<>();
+  private final double spread;
+  private final double diskMillisPerMegabyte;
+
+  /** Fits the model to the runs that aren't kept for checking it. */
+  CostModel(List<Run> runs, Coordinator coordinator) {
+    this.coordinator = coordinator;
+    Run.usedFor(Run.Use.OVERHEAD, runs).stream()
+        .collect(Collectors.groupingBy(Floor::of))
+        .forEach((floor, same) ->
+            fixedMillis.put(
+                floor, sum(same, run -> run.millis() - passesMillis(run)) / same.size()));
+    List<Run> large = Run.usedFor(Run.Use.WORK, runs);
+    // A crowded worker's tasks take their time waiting for a core, too.
+    spread =
+        new Waits(large.stream().filter(run -> !run.isCrowded()).mapToDouble(this::seenSpread))
+            .median();
+    if (!Double.isFinite(spread)) {
+      throw new UsageException("the model needs WORK runs on several workers, each with a core");
+    }
+    large.stream()
+        .collect(Collectors.groupingBy(Run::kind))
+        .forEach((kind, same) ->
+            coreMillisPerGigabyte.put(
+                kind, sum(same, this::seenCoreMillis) / sum(same, Run::gigabytes)));
     List<Run> cold = Run.usedFor(Run.Use.DISK, runs);
     diskMillisPerMegabyte =
-        slope(
-            List.of(cold),
-            run -> run.coldMegabytes() / run.workers(),
-            run -> run.millis() - warmMillis(run));
-    openingMillis = mean(cold, run -> run.millis() - warmMillis(run) - diskMillis(run));
+        sum(cold, run -> run.millis() - warmMillis(run)) / sum(cold, Run::coldMegabytesEach);
   }
 
-  /** Least squares, with an intercept for each group. NaN unless x varies within one. */
-  private static double slope(
-      Collection<List<Run>> groups, ToDoubleFunction<Run> x, ToDoubleFunction<Run> y) {
-    double covariance = 0;
-    double variance = 0;
-    for (List<Run> group : groups) {
-      double usual = mean(group, x);
-      for (Run run : group) {
-        double offset = x.applyAsDouble(run) - usual;
-        covariance += offset * y.applyAsDouble(run);
-        variance += offset * offset;
-      }
-    }
-    return variance == 0 ? Double.NaN : covariance / variance;
+  private double seenSpread(Run run) {
+    double lag = (run.millis() - overheadMillis(run)) / (run.taskMillis() / run.cores());
+    return (lag - 1 - run.lastTaskShare()) / Math.log(run.workers());
   }
 
-  /** Core milliseconds a gigabyte, counting those in which cores waited for the last worker. */
-  private double seenRate(Run run) {
-    return Math.max(1, run.millis() - overheadMillis(run)) * run.cores() / run.gigabytes();
+  private double seenCoreMillis(Run run) {
+    return Math.max(1, run.millis() - overheadMillis(run)) / lag(run) * run.cores();
   }
 
-  /** The last worker's time over the mean worker's. */
+  /**
+   * The last worker's time over the mean worker's. The longest of many delays grows with the
+   * logarithm of their number, and a last task runs while other cores are idle.
+   */
   private double lag(Run run) {
-    return Math.pow(run.workers(), lagExponent);
+    return 1 + spread * Math.log(run.workers()) + run.lastTaskShare();
   }
 
-  double lagExponent() {
-    return lagExponent;
+  double spread() {
+    return spread;
   }
 
-  double workerMillis() {
-    return workerMillis;
-  }
-
-  /** NaN without DISK runs of two sizes. */
+  /** NaN without DISK runs. */
   double diskMegabytesPerSecond() {
     return 1e3 / diskMillisPerMegabyte;
   }
 
-  /** A class that no tiny document answered is taken to be as quick as the quickest. */
-  double fixedMillis(String query) {
-    return fixedMillisByQuery.getOrDefault(query, Collections.min(fixedMillisByQuery.values()));
+  /** A class that no tiny document answered is taken to be as quick as Q1. */
+  private double fixedMillis(Run run) {
+    Double fixed =
+        fixedMillis.getOrDefault(Floor.of(run), fixedMillis.get(new Floor(run.isCrowded(), "Q1")));
+    if (fixed == null) {
+      throw new UsageException("no OVERHEAD run of Q1 is as crowded as " + run.setting());
+    }
+    return fixed;
   }
 
   double overheadMillis(Run run) {
-    return fixedMillis(run.query()) + passesMillis(run);
+    return fixedMillis(run) + passesMillis(run);
   }
 
   private double passesMillis(Run run) {
-    return workerMillis * run.calls() + chunkMillis * run.passes() * run.chunks();
+    return run.passes()
+        * (coordinator.callMillis * run.workers() + coordinator.chunkMillis * run.chunks());
+  }
+
+  /** The tasks' time for a gigabyte. */
+  double coreMillisPerGigabyte(Run run) {
+    Double rate = coreMillisPerGigabyte.get(run.kind());
+    if (rate == null) {
+      throw new UsageException("no WORK run has " + run.kind());
+    }
+    return rate;
   }
 
   /** How long the query keeps all the cores busy. */
   double workMillis(Run run) {
-    Double rate = coreMillisPerGigabyte.get(kind(run));
-    if (rate == null) {
-      throw new UsageException("no WORK run has " + kind(run));
-    }
-    return rate * run.gigabytes() / run.cores();
+    return coreMillisPerGigabyte(run) * run.gigabytes() / run.cores();
+  }
+
+  double lastWorkerMillis(Run run) {
+    return workMillis(run) * lag(run);
   }
 
   double warmMillis(Run run) {
-    return overheadMillis(run) + workMillis(run) * lag(run);
+    return overheadMillis(run) + lastWorkerMillis(run);
   }
 
   /** A task that waits for the disk holds its thread, so the two times add up. */
   double millis(Run run) {
-    return run.coldMegabytes() == 0
-        ? warmMillis(run)
-        : warmMillis(run) + openingMillis + diskMillis(run);
+    return warmMillis(run)
+        + (run.coldMegabytes() == 0 ? 0 : diskMillisPerMegabyte * run.coldMegabytesEach());
   }
 
-  private double diskMillis(Run run) {
-    return diskMillisPerMegabyte * run.coldMegabytes() / run.workers();
-  }
-
-  static String kind(Run run) {
-    return run.query() + " on " + run.shape();
-  }
-
-  private static double mean(List<Run> runs, ToDoubleFunction<Run> value) {
-    return runs.stream().mapToDouble(value).average().orElse(Double.NaN);
+  private static double sum(List<Run> runs, ToDoubleFunction<Run> value) {
+    return runs.stream().mapToDouble(value).sum();
   }
 }

@@ -17,6 +17,7 @@ record Deployment(int machines, int coresEach) {
         measured.query(),
         measured.supersteps(),
         gigabytes * 1e3 * coldShare,
+        Double.NaN,
         Double.NaN);
   }
 }

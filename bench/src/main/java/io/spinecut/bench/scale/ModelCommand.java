@@ -11,15 +11,11 @@ import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.output.TextTable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,12 +24,19 @@ import picocli.CommandLine.Parameters;
 /** {@code spinecut bench model}. */
 @Command(
     description = "Fit a model of the wait to measured runs, check it on others, and extrapolate.",
-    footer = "  spinecut bench model docs/scaling/runs.csv --plots docs/scaling")
+    footer =
+        "  spinecut bench model docs/scaling/runs.csv --hours docs/scaling/hours.csv --plots docs/scaling")
 public final class ModelCommand extends BaseCommand {
   private static final List<String> PLOTTED = List.of("Q1", "Q3", "Q6");
 
   @Parameters(paramLabel = "FILE", description = "The measured runs.")
   private Path file = Path.of("");
+
+  @Option(
+      names = "--hours",
+      paramLabel = "FILE",
+      description = "The queries of measured busy hours.")
+  private @Nullable Path hoursFile;
 
   @Option(names = "--plots", paramLabel = "DIR", description = "Write SVG plots there.")
   private @Nullable Path plots;
@@ -57,8 +60,11 @@ public final class ModelCommand extends BaseCommand {
   @Option(
       names = "--chunk-micros",
       paramLabel = "N",
-      description = "A coordinator's time for a chunk in a pass. Default: 3.")
-  private double chunkMicros = 3;
+      description = "A coordinator's time for a chunk in a pass. Default: 1.5.")
+  private double chunkMicros = 1.5;
+
+  @Option(names = "--call-micros", paramLabel = "N", description = "And for a worker. Default: 33.")
+  private double callMicros = 33;
 
   @Option(
       names = "--stored-share",
@@ -76,78 +82,49 @@ public final class ModelCommand extends BaseCommand {
       throw new UsageException("--machines, --cores, --documents and --size must be positive");
     }
     List<Run> runs = Run.read(file);
-    CostModel model = new CostModel(runs, chunkMicros / 1e3);
+    List<Hour> hours = hoursFile == null ? List.of() : Hour.read(hoursFile);
+    CostModel model =
+        new CostModel(runs, new CostModel.Coordinator(callMicros / 1e3, chunkMicros / 1e3));
+    QueueModel queue = QueueModel.fit(model, hours);
     terminal.println(
         String.format(
             Locale.ROOT,
-            """
-            Q1 costs %.1f ms, and a pass %.3f ms for each worker. The last worker takes
-            workers^%.2f times the mean one's time. A cold disk gives %.0f MB/s.
-            """,
-            model.fixedMillis("Q1"),
-            model.workerMillis(),
-            model.lagExponent(),
+            "The spread is %.3f alone and %.3f in a line. A cold disk gives %.0f MB/s.%n",
+            model.spread(),
+            queue.spread(),
             model.diskMegabytesPerSecond()));
-    var checks = groups(Run.usedFor(Run.Use.CHECK, runs), ModelCommand::setting);
-    check(model, checks);
+    List<Run> checks = Run.usedFor(Run.Use.CHECK, runs);
+    new ModelCheck(terminal).loneQueries(model, checks);
+    new ModelCheck(terminal).busyHours(queue, hours);
     List<Run> kinds =
-        groups(Run.usedFor(Run.Use.WORK, runs), CostModel::kind).values().stream()
+        Run.grouped(Run.usedFor(Run.Use.WORK, runs), Run::kind).values().stream()
             .map(List::getFirst)
+            .filter(run -> !run.isCrowded())
             .toList();
     Deployment cluster = new Deployment(machines, cores);
     extrapolate(model, kinds, cluster);
-    busyHour(new QueueModel(model, kinds, cluster, documents, bytes / 1e9));
+    busyHour(queue, kinds, cluster);
     if (plots != null) {
       plotSpeedUp(runs, plots.resolve("speed-up.svg"));
-      plotCheck(model, checks, plots.resolve("model.svg"));
+      plotCheck(model, Run.grouped(checks, Run::setting), plots.resolve("model.svg"));
     }
-  }
-
-  private static String setting(Run run) {
-    return "%d workers, %d cores%s"
-        .formatted(run.workers(), run.cores(), run.coldMegabytes() > 0 ? ", cold" : "");
-  }
-
-  private static Map<String, List<Run>> groups(List<Run> runs, Function<Run, String> key) {
-    return runs.stream()
-        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()));
-  }
-
-  private void check(CostModel model, Map<String, List<Run>> checks) throws IOException {
-    var table =
-        new TextTable("not fitted to", "runs", "within 25%", "median error %", "worst error %");
-    checks.forEach((setting, runs) -> {
-      double[] errors =
-          runs.stream()
-              .mapToDouble(run -> 100 * (model.millis(run) / run.millis() - 1))
-              .sorted()
-              .toArray();
-      double least = errors[0];
-      double most = errors[errors.length - 1];
-      table.row(
-          setting,
-          errors.length,
-          Arrays.stream(errors).filter(error -> Math.abs(error) <= 25).count(),
-          Math.round(errors[errors.length / 2]),
-          Math.round(-least > most ? least : most));
-    });
-    table.print(terminal);
   }
 
   /** The largest document, in the shapes of the busy hour's two most popular. */
   private void extrapolate(CostModel model, List<Run> kinds, Deployment cluster)
       throws IOException {
     var table =
-        new TextTable("modelled", "shape", "k", "overhead ms", "work ms", "warm ms", "cold ms");
+        new TextTable(
+            "modelled", "shape", "k", "overhead ms", "last worker ms", "warm ms", "cold ms");
     for (String shape : BusyHour.labels().subList(0, 2)) {
       for (Run kind : kinds.stream().filter(run -> run.shape().equals(shape)).toList()) {
         Run run = cluster.scale(kind, bytes / 1e9, storedShare);
         table.row(
             run.query(),
             run.shape(),
-            Math.round(model.workMillis(run) * run.cores() / run.gigabytes()),
+            Math.round(model.coreMillisPerGigabyte(run)),
             Math.round(model.overheadMillis(run)),
-            Math.round(model.workMillis(run)),
+            Math.round(model.lastWorkerMillis(run)),
             Math.round(model.warmMillis(run)),
             Waits.format(model.millis(run)));
       }
@@ -156,10 +133,11 @@ public final class ModelCommand extends BaseCommand {
     table.print(terminal);
   }
 
-  private void busyHour(QueueModel queue) throws IOException {
-    var table = new TextTable("modelled, queries/s", "workers busy %", "p50 ms", "p99 ms");
+  private void busyHour(QueueModel queue, List<Run> kinds, Deployment cluster) throws IOException {
+    var table = new TextTable("modelled, queries/s", "busy %", "p50 ms", "p99 ms");
     for (double rate : List.of(1.0, 2.0, 4.0, 10.0, 20.0)) {
-      QueueModel.Hour hour = queue.play(rate);
+      QueueModel.Replay hour =
+          queue.replay(Hour.imagine(kinds, cluster, documents, bytes / 1e9, rate));
       boolean stable = hour.busyShare() < 1;
       table.row(
           rate,
@@ -176,12 +154,12 @@ public final class ModelCommand extends BaseCommand {
     List<Run> chains =
         runs.stream()
             .filter(run -> run.shape().equals("chain.xml") && run.coldMegabytes() == 0)
-            .filter(run -> PLOTTED.contains(run.query()))
+            .filter(run -> !run.isCrowded() && PLOTTED.contains(run.query()))
             .sorted(Comparator.comparingInt(Run::cores))
             .toList();
     Plot plot = new Plot();
     List<Point> ideal = List.of();
-    for (var line : groups(chains, run -> run.query() + ", " + size(run)).entrySet()) {
+    for (var line : Run.grouped(chains, run -> run.query() + ", " + size(run)).entrySet()) {
       Run base = line.getValue().getFirst();
       if (line.getValue().size() > 2) {
         plot.add(

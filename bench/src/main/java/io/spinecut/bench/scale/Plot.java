@@ -16,7 +16,7 @@ final class Plot {
   private static final int TOP = 40;
   private static final int BOTTOM = 360;
   private static final List<String> COLOURS =
-      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9");
+      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#000000");
 
   record Point(double x, double y) {}
 

@@ -1,65 +1,103 @@
 package io.spinecut.bench.scale;
 
-import io.spinecut.bench.load.BusyHour;
-import io.spinecut.bench.load.Schedule;
 import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.UsageException;
-import io.spinecut.reference.workload.QueryClass;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 
 /**
- * The waits of {@code bench busy-hour}'s mix, with warm disks, no ingest and enough coordinators.
- * Every query uses all the workers, so they are one queue, served in order of arrival.
+ * The waits in a busy hour, with warm disks, no ingest and enough coordinators. Each worker serves
+ * its equal share of the queries in order of arrival, at a speed that changes about once a second,
+ * and a query waits for the last of them.
+ *
+ * @param spread as in the {@link CostModel}, but larger, since no worker is idle to help another
  */
-final class QueueModel {
-  private static final int QUERIES = 200_000;
+record QueueModel(CostModel costs, double spread) {
+  /** A worker's time on a call, beside its tasks. */
+  static final double CALL_MILLIS = 2;
 
-  /** The waits leave out text searches, and have no bound unless {@code busyShare} is below 1. */
-  record Hour(double busyShare, Waits waits) {}
+  private static final double STEADY_MILLIS = 1_000;
+  private static final double PRECISION = 0.001;
 
-  private final CostModel costs;
-  private final List<List<Run>> queriesByPopularity = new ArrayList<>();
+  /** An hour is replayed until it has given this many waits. */
+  private static final int SAMPLE = 5_000;
 
-  /** The documents take the busy hour's shapes in turn, and fall to a quarter of the largest. */
-  QueueModel(
-      CostModel costs, List<Run> kinds, Deployment cluster, int documents, double gigabytes) {
-    this.costs = costs;
-    List<String> shapes = BusyHour.labels();
-    for (int rank = 0; rank < documents; rank++) {
-      String shape = shapes.get(rank % shapes.size());
-      double size = gigabytes * Math.pow(0.25, rank / Math.max(1.0, documents - 1));
-      List<Run> queries =
-          kinds.stream()
-              .filter(kind -> kind.shape().equals(shape))
-              .map(kind -> cluster.scale(kind, size, 0))
-              .toList();
-      if (queries.isEmpty()) {
-        throw new UsageException("the busy hour needs WORK runs on " + shape);
-      }
-      queriesByPopularity.add(queries);
+  /** The waits have no bound in the long run unless {@code busyShare} is below 1. */
+  record Replay(double busyShare, Waits waits) {}
+
+  /**
+   * Finds the spread with which the QUEUE hours' medians are right on the whole. Without any, it is
+   * that of a lone query.
+   */
+  static QueueModel fit(CostModel costs, List<Hour> hours) {
+    List<Hour> fitted = hours.stream().filter(hour -> hour.use() == Run.Use.QUEUE).toList();
+    if (fitted.isEmpty()) {
+      return new QueueModel(costs, costs.spread());
     }
+    double least = 0;
+    double most = 1;
+    while (most - least > PRECISION) {
+      QueueModel trial = new QueueModel(costs, (least + most) / 2);
+      if (fitted.stream().mapToDouble(trial::logOfError).sum() < 0) {
+        least = trial.spread;
+      } else {
+        most = trial.spread;
+      }
+    }
+    return new QueueModel(costs, least);
   }
 
-  Hour play(double queriesPerSecond) {
-    Random random = new Random(0);
+  private double logOfError(Hour hour) {
+    return Math.log(replay(hour).waits().median() / hour.measured().median());
+  }
+
+  Replay replay(Hour hour) {
+    List<Hour.Arrival> arrivals = hour.arrivals();
+    SplittableRandom random = new SplittableRandom(0);
     DoubleStream.Builder waits = DoubleStream.builder();
-    double backlog = 0;
-    double allWork = 0;
-    for (int count = 0; count < QUERIES; count++) {
-      List<Run> queries =
-          queriesByPopularity.get(Schedule.zipfRank(random, queriesByPopularity.size()));
-      Run query = queries.get(random.nextInt(queries.size()));
-      double work = costs.workMillis(query);
-      backlog = Math.max(0, backlog - random.nextExponential() * 1e3 / queriesPerSecond);
-      if (!query.query().equals(QueryClass.CONTAINS.name())) {
-        waits.add(backlog + costs.warmMillis(query));
+    for (int played = 0; played < SAMPLE; played += arrivals.size()) {
+      Lines lines = new Lines(arrivals.getFirst().query().workers(), random);
+      for (Hour.Arrival arrival : arrivals) {
+        double wait = lines.serve(arrival.query(), arrival.second() * 1e3);
+        if (arrival.isCounted()) {
+          waits.add(wait);
+        }
       }
-      backlog += work;
-      allWork += work;
     }
-    return new Hour(allWork / QUERIES * queriesPerSecond / 1e3, new Waits(waits.build()));
+    double busy = arrivals.stream().mapToDouble(each -> costs.workMillis(each.query())).sum();
+    return new Replay(busy / 1e3 / arrivals.getLast().second(), new Waits(waits.build()));
+  }
+
+  /** Each worker's line and speed. */
+  private final class Lines {
+    private final SplittableRandom random;
+    private final double[] freeAt;
+    private final double[] slowness;
+    private final double[] steadyUntil;
+
+    Lines(int workers, SplittableRandom random) {
+      this.random = random;
+      freeAt = new double[workers];
+      slowness = new double[workers];
+      steadyUntil = new double[workers];
+    }
+
+    /** Returns the query's wait. */
+    double serve(Run query, double now) {
+      double work = costs.workMillis(query);
+      double calls = query.passes() * CALL_MILLIS;
+      double end = now;
+      for (int worker = 0; worker < freeAt.length; worker++) {
+        if (now >= steadyUntil[worker]) {
+          // The greatest of n exponential draws is about ln n plus a half.
+          slowness[worker] = 1 + spread * (random.nextExponential() - 0.5);
+          steadyUntil[worker] = now + STEADY_MILLIS * random.nextExponential();
+        }
+        freeAt[worker] = Math.max(freeAt[worker], now) + calls + work * slowness[worker];
+        end = Math.max(end, freeAt[worker]);
+      }
+      // The fixed time has the calls in it already.
+      return end - now - calls + costs.overheadMillis(query) + work * query.lastTaskShare();
+    }
   }
 }

@@ -4,76 +4,93 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.spinecut.bench.load.BusyHour;
+import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.UsageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CostModelTest {
+  private static final CostModel.Coordinator COORDINATOR = new CostModel.Coordinator(0.1, 0.01);
+  private static final String SHAPE = "caterpillar.xml";
+
   /**
    * A query costs 20 ms, and each of its two passes 0.1 ms a worker and 0.01 ms a chunk. A gigabyte
-   * costs a core 200 ms, and a disk reads 500 MB a second.
+   * costs a core 200 ms, the spread is 0.1, and a disk reads 500 MB a second. On crowded hosts the
+   * query and the gigabyte cost three times as much.
    */
   private static Run run(
-      Run.Use use, String shape, int workers, double gigabytes, int chunks, double cold) {
+      Run.Use use, int workers, int cores, double gigabytes, int chunks, double cold) {
+    int crowding = workers > cores ? 3 : 1;
+    double work = crowding * 200 * gigabytes;
+    double lag = 1 + 0.1 * Math.log(workers) + (double) cores / chunks;
     double millis =
-        20 + 2 * (0.1 * workers + 0.01 * chunks) + (200 * gigabytes + 2 * cold) / workers;
-    return new Run(use, workers, workers, shape, gigabytes, chunks, "Q5", 4, cold, millis);
+        crowding * 20
+            + 2 * (0.1 * workers + 0.01 * chunks)
+            + work / cores * lag
+            + 2 * cold / workers;
+    double taskMillis = work * Math.ceilDiv(workers, cores);
+    return new Run(
+        use, workers, cores, SHAPE, gigabytes, chunks, "Q1", 4, cold, taskMillis, millis);
   }
 
   private static List<Run> measured() {
-    List<Run> runs = new ArrayList<>();
-    runs.add(run(Run.Use.OVERHEAD, "chain.json", 4, 0, 4, 0));
-    runs.add(run(Run.Use.OVERHEAD, "chain.json", 16, 0, 16, 0));
-    runs.add(run(Run.Use.DISK, "chain.json", 4, 5, 300, 700));
-    runs.add(run(Run.Use.DISK, "chain.json", 16, 5, 300, 700));
-    BusyHour.labels().forEach(shape -> runs.add(run(Run.Use.WORK, shape, 4, 5, 300, 0)));
-    return runs;
+    return new ArrayList<>(
+        List.of(
+            run(Run.Use.WORK, 16, 16, 5, 300, 0),
+            run(Run.Use.OVERHEAD, 16, 16, 0, 16, 0),
+            run(Run.Use.DISK, 16, 16, 5, 300, 700),
+            run(Run.Use.WORK, 100, 25, 5, 300, 0),
+            run(Run.Use.OVERHEAD, 100, 25, 0, 100, 0)));
   }
 
   @Test
   void recoversTheCostsAndIgnoresTheRunsKeptForChecking() {
     List<Run> runs = measured();
-    runs.add(new Run(Run.Use.CHECK, 9, 9, "chain.json", 1, 9, "Q5", 4, 0, 1e6));
-    CostModel model = new CostModel(runs, 0.01);
-    for (double cold : List.of(0.0, 600_000.0)) {
-      Run large = run(Run.Use.CHECK, "chain.json", 500, 4_000, 60_000, cold);
+    runs.add(new Run(Run.Use.CHECK, 9, 9, SHAPE, 1, 9, "Q1", 4, 0, 1, 1e6));
+    CostModel model = new CostModel(runs, COORDINATOR);
+    for (Run large :
+        List.of(
+            run(Run.Use.CHECK, 500, 8_000, 4_000, 60_000, 0),
+            run(Run.Use.CHECK, 500, 8_000, 4_000, 60_000, 600_000),
+            run(Run.Use.CHECK, 1_000, 256, 100, 9_000, 0))) {
       assertThat(model.millis(large)).isCloseTo(large.millis(), within(1e-6));
     }
   }
 
   @Test
-  void learnsTheLastWorkersLagFromTwoSizesOfCluster() {
-    List<Run> runs = measured();
-    // Four times the workers have a quarter of the work each, but the last takes half the time.
-    runs.add(new Run(Run.Use.WORK, 16, 16, "chain.json", 5, 300, "Q5", 4, 0, 29.2 + 125));
-    Run large = run(Run.Use.CHECK, "chain.json", 64, 5, 300, 0);
-    assertThat(new CostModel(runs, 0.01).millis(large)).isCloseTo(38.8 + 62.5, within(1e-6));
-  }
-
-  @Test
   void queuesAsTheoryPredictsForEqualQueries() {
-    List<Run> runs = measured();
-    var queue =
-        new QueueModel(
-            new CostModel(runs, 0.01),
-            Run.usedFor(Run.Use.WORK, runs),
-            new Deployment(10, 1),
-            1,
-            5);
-    QueueModel.Hour hour = queue.play(4);
-    // At 40% busy, most queries find no queue: 100 ms of work, and 25.2 ms of overhead.
-    assertThat(hour.busyShare()).isCloseTo(0.4, within(1e-6));
-    assertThat(hour.waits().median()).isCloseTo(125.2, within(1e-6));
+    CostModel costs = new CostModel(measured(), COORDINATOR);
+    Deployment cluster = new Deployment(10, 1);
+    Run query = cluster.scale(measured().getFirst(), 5, 0);
+    double service = costs.workMillis(query) + 2 * QueueModel.CALL_MILLIS;
+    double alone =
+        costs.overheadMillis(query) + costs.workMillis(query) * (1 + query.lastTaskShare());
+    Waits waits =
+        new QueueModel(costs, 0)
+            .replay(Hour.imagine(List.of(query), cluster, 1, 5, 400 / service))
+            .waits();
+    // At 40% busy, most queries find no queue.
+    assertThat(waits.median()).isCloseTo(alone, within(1e-6));
     // Erlang's formula for M/D/1 has 10.5% of queries queue for longer than one service time.
-    assertThat(hour.waits().percentile(89)).isLessThan(225.2);
-    assertThat(hour.waits().percentile(90)).isGreaterThan(225.2);
+    assertThat(waits.percentile(89)).isLessThan(alone + service);
+    assertThat(waits.percentile(90)).isGreaterThan(alone + service);
   }
 
   @Test
-  void refusesToFitTheOverheadToOneSizeOfCluster() {
-    List<Run> one = measured().subList(0, 1);
-    assertThatThrownBy(() -> new CostModel(one, 0)).isInstanceOf(UsageException.class);
+  void learnsTheSameSpreadFromAnHourOfLoneQueries() {
+    Run query = run(Run.Use.QUEUE, 16, 16, 5, 300, 0);
+    Hour quiet =
+        new Hour(
+            IntStream.range(1, 9).mapToObj(at -> new Hour.Arrival(0.1, 10 * at, query)).toList());
+    assertThat(QueueModel.fit(new CostModel(measured(), COORDINATOR), List.of(quiet)).spread())
+        .isCloseTo(0.1, within(0.01));
+  }
+
+  @Test
+  void refusesToGuessAtCrowdedHosts() {
+    CostModel model = new CostModel(measured().subList(0, 3), COORDINATOR);
+    assertThatThrownBy(() -> model.millis(measured().getLast())).isInstanceOf(UsageException.class);
   }
 }
