@@ -121,14 +121,52 @@ took the runs in [runs.csv](../docs/scaling/runs.csv) on other machines.
 suspect that it took in the JIT compiler's share, as the 33 GB chain ran first on new JVMs: on 64 machines a repeat was 7 to 29% quicker. The model was then
 too slow on 1,000 workers, and its queue too short, with a p99 of 1.1 s for an hour that had 3.6. So the rehearsal's close fit of the queue was luck. We left the fit as it was.
 
-## Where it is now
+## After the first check
 
 Neither the coordinator nor the catalog limited any measured cluster. A lone query is limited by the floor and the last worker, and 1,000 workers by their compilers:
 with a quarter of the chunks, new kernels and 256 cores in place of 176, Q3 on 100 GB still took 514 ms against 535. We did not profile that last run.
 
-Not tried, in the order we would:
+The coordinator's time for each chunk came next, and has [its own page](bundles.md).
 
-- **Let idle workers take a late one's tasks sooner** when nothing else runs. The last worker takes about 1.6 times the median one's time.
-- **Keep compiled code between starts**, or share it among a host's workers.
-- **Find out why Q3 on deep JSON** takes 1.3 to 1.4 times the balanced time on 64 machines. It did in both runs.
-- **Schedule several chunks as one task** at full size, where a coordinator spends 2 µs or more on each in every pass.
+## A second rehearsal
+
+Commit 7fabff5 with the first step of that page, on 4, 16 and 32 one-core machines and 8 of 8 cores. Idle workers now [take over](hedging.md) a late one's tasks,
+and a superstep reports its tasks' own time, so a wait can be taken apart. Q1 on a 12 GB chain and 32 machines, median ms:
+
+| Wait | Outside the superstep | Mean worker's tasks | Median worker ends | Superstep ends |
+|---|---|---|---|---|
+| 71 | 16 | 32 | 40 | 55 |
+
+**A wrong guess about the last worker.** A piped upload's chunks grow as it goes, and the balancer sheds the early, small ones. So a slow
+machine was left with 10 large tasks beside another's 80, and ended on the largest. We tried starting the dearest first. Simulated on 64 unequal workers, it
+took 38.6 ms against 39.0, and 99.4 against 100.6, so we dropped it.
+
+**Many workers to a host.** With 250 workers on 8 hosts and 25 GB, the first Q1 took 13 s and the first Q3 21 s. After 200 queries the optimizing compilers
+still had 31% of the hosts' cores, and the tasks 39%. Much of the tasks' time was in vector loops that had not been compiled yet. Q1 then took 231 ms, and 136 two minutes later.
+
+## The second model
+
+The first model's `workers^e` was a curve with no mechanism, and took in whatever else differed between two clusters. Each failure got a term or a change of method:
+
+| Failure | Cause | Now |
+|---|---|---|
+| `e` was unsteady | probably, one cluster's compilers were colder than the other's | Clusters are warmed first. The lag is the superstep's time over its tasks' own, on one cluster, and grows with ln(workers) |
+| 1,000 workers | their compilers share the cores | Crowded hosts have their own rates, from four such hosts that get the same work for each worker |
+| cold disks | two terms from single queries, and dropping the page cache leaves a worker's mapped chunks in memory | Mapped pages are evicted too, a cell is the median of three, and there is one term |
+| the queue | too little work, and one line for all | A line for each worker, replaying the arrivals that were measured |
+
+We tried the queue's forms on the rehearsal. These are p50 and p99 in ms, with the work fitted to lone queries on the 16 machines:
+
+| | 16 machines, 3 a second | 6 a second | 32 machines, 6 a second | 12 a second |
+|---|---|---|---|---|
+| measured | 246, 1,011 | 567, 1,719 | 186, 692 | 1,369, 4,636 |
+| one line, held for the mean worker's time | 204, 689 | 319, 888 | 125, 366 | 187, 641 |
+| one line, held for the last worker's | 228, 865 | 637, 1,503 | 147, 478 | 506, 1,369 |
+| a line each, new speeds for each query (spread 0.15) | 249, 880 | 479, 1,203 | 159, 478 | 307, 867 |
+| a line each, speeds that last a second (0.09) | 232, 891 | 476, 1,336 | 149, 484 | 399, 1,917 |
+| the same (0.15) | 279, 1,102 | 740, 1,967 | 180, 623 | 659, 3,352 |
+
+The second form fits about as well as the last two, but at 500 machines it has every query hold all of them for the slowest one's time, which no worker does. We took the last form,
+with its spread fitted to the 16 machines. None has the last column, in which tasks took 22% longer than alone and 12,681 were hedged: the model has no such feedback.
+
+The form, the fitted clusters and the two constants were committed in 9e309d0, before the runs that check them.
