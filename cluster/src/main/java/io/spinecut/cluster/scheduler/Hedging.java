@@ -7,7 +7,7 @@ final class Hedging {
   /** With this many calls open, slowness is queueing, and hedges would only add to it. */
   private static final long BACKLOG_BATCH_NANOS = 4_000 * Scheduler.NANOS_PER_BATCH;
 
-  /** Tasks that take this many times the median worker's time are not just sharing their cores. */
+  /** Tasks that take this many times their worker's usual time are not just sharing their cores. */
   private static final double SICK_FACTOR = 3;
 
   private static final int LEAST_SAMPLE = 3;
@@ -57,7 +57,7 @@ final class Hedging {
     double late = policy.slowFactor() * median.callNanos() + policy.slowMargin().toNanos();
     boolean sick =
         call.share.measuredTasks >= LEAST_SAMPLE
-            && call.share.nanosPerCost() > SICK_FACTOR * median.taskNanosPerCost();
+            && call.share.nanosPerCostAtMedianSpeed() > SICK_FACTOR * median.taskNanosPerCost();
     return (stalled || sick) && projected > late ? Lateness.SLOW : Lateness.ON_TIME;
   }
 

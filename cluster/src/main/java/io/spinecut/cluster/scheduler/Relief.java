@@ -4,9 +4,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Judges which of a late worker's tasks an idle one should take over, so that a superstep doesn't
- * wait for the machine that happens to be slowest this time. In a line of queries workers are
- * always somewhat apart, and then only one that is far behind is helped.
+ * Judges which of a late worker's tasks others should take over, so that a superstep doesn't wait
+ * for the machine that happens to be slowest this time. Idle workers help a lone query at once. In
+ * a line of queries workers are always somewhat apart, and only one that lags is helped, but then
+ * by any that has done its own part: the older query's tasks go first there too.
  */
 final class Relief {
   /** What it takes to reach a helper, have it prepare the plan, and hear back. */
@@ -18,8 +19,10 @@ final class Relief {
    */
   private static final double SHARE_OF_TIME_LEFT = 0.6;
 
-  /** A call is far behind once it has been open for this many times the median call's time. */
-  private static final double FAR_BEHIND_FACTOR = 2;
+  /**
+   * A call lags once it has been open for this many times the median call's time, and two batches.
+   */
+  private static final double LAG_FACTOR = 1.25;
 
   private final HedgeBudget budget;
 
@@ -38,12 +41,11 @@ final class Relief {
       return List.of();
     }
     run.relievedNanos = now;
-    if (run.shares.values().stream().noneMatch(share -> share.worker.isIdle())) {
-      return List.of();
-    }
+    boolean idleHands =
+        alone && run.shares.values().stream().anyMatch(each -> each.worker.isIdle());
     return run.open.stream()
         .filter(call -> call.first && call.doneCost > 0)
-        .filter(call -> (alone && !call.share.worker.busy) || isFarBehind(call, now))
+        .filter(call -> (idleHands && !call.share.worker.busy) || lags(call, now))
         .filter(call -> nanosToDo(call, call.awaitedCost, now) > handover)
         .sorted(Comparator.comparingDouble(call -> -nanosToDo(call, call.awaitedCost, now)))
         .toList();
@@ -59,7 +61,8 @@ final class Relief {
     double soonest = SHARE_OF_TIME_LEFT * (nanosToDo(call, ownCost, now) - handoverNanos(call.run));
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Share share = slot.copies[copy];
-      if (slot.attempts[copy] == null && share.worker.isIdle()) {
+      boolean free = lags(call, now) ? share.isDone() : share.worker.isIdle();
+      if (free && slot.attempts[copy] == null) {
         Share sample = share.measuredTasks > 0 ? share : call.share;
         double nanos = share.costUntilEndOf(slot) * sample.meanNanosPerCost();
         if (nanos < soonest) {
@@ -71,10 +74,10 @@ final class Relief {
     return best >= 0 && budget.spend(call.run.slots.length, false) ? best : -1;
   }
 
-  private static boolean isFarBehind(Call call, long now) {
+  private static boolean lags(Call call, long now) {
     SuperstepRun.Median median = call.run.median;
     return median != null
-        && now - call.sentNanos > FAR_BEHIND_FACTOR * median.callNanos() + call.batchNanos();
+        && now - call.sentNanos > LAG_FACTOR * median.callNanos() + 2 * call.batchNanos();
   }
 
   /** By its tasks' own times, since a wait in line says nothing about its speed. */

@@ -275,6 +275,7 @@ public final class Scheduler {
   private void close(Call call, long now) {
     call.share.stats.setNanos(now - call.run.startNanos);
     if (call.run.open.remove(call)) {
+      call.share.openCalls--;
       call.share.worker.openCalls--;
       if (call.reported < call.slots.size()) {
         // Others did its work before its silence could be judged. A ping soon clears a sound one.
@@ -315,7 +316,7 @@ public final class Scheduler {
     }
   }
 
-  /** Gives idle workers the last tasks of those that are still at it. */
+  /** Gives workers that are done the last tasks of those that are still at it. */
   private void relieve(SuperstepRun run, long now) {
     if (policy.reliefBudget() == 0 || run.result().isDone()) {
       return;
@@ -354,6 +355,7 @@ public final class Scheduler {
     } else {
       for (Call call : unsent.values()) {
         run.open.add(call);
+        call.share.openCalls++;
         call.share.worker.openCalls++;
         network.send(call);
       }

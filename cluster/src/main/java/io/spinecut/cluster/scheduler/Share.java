@@ -19,6 +19,7 @@ final class Share {
   /** The call with the tasks that it was assigned, if any. */
   @Nullable Call firstCall;
 
+  int openCalls;
   int measuredTasks;
   long measuredNanos;
   private long measuredCost;
@@ -30,6 +31,18 @@ final class Share {
     this.threads = Math.max(1, threads);
     this.pace = worker.slowness(now) / this.threads;
     stats.setId(worker.id);
+  }
+
+  /** Whether it is sound, and has nothing of this superstep left. */
+  boolean isDone() {
+    return openCalls == 0 && !worker.suspect;
+  }
+
+  /**
+   * {@link #nanosPerCost} for a worker of median speed, if this one is as slow as it usually is.
+   */
+  double nanosPerCostAtMedianSpeed() {
+    return nanosPerCost() / (pace * threads);
   }
 
   void measure(long cost, long nanos) {

@@ -29,7 +29,7 @@ public final class SuperstepRun {
   /** The times of the median first call. That of its tasks leaves out the wait for a thread. */
   record Median(long callNanos, double taskNanosPerCost) {
     static Median of(Call call, long now) {
-      return new Median(now - call.sentNanos, call.share.nanosPerCost());
+      return new Median(now - call.sentNanos, call.share.nanosPerCostAtMedianSpeed());
     }
   }
 

@@ -24,6 +24,7 @@ final class TaskQueue<C> {
   private static final long LITTLE_WORK_NANOS = 5_000_000;
   private static final long MUCH_WORK_NANOS = 1_000_000_000;
   private static final long MUCH_SPENT_NANOS = 500_000_000;
+  private static final long DEFERRAL_NANOS = 200_000_000;
   private static final int WEIGHT_OF_WORK = 10;
 
   /** One call's tasks, which start in order, the deferred ones last. */
@@ -169,6 +170,9 @@ final class TaskQueue<C> {
   }
 
   private double rank(Entry<C> entry, long now) {
+    if (entry.own.isEmpty()) {
+      return entry.sinceNanos - now + DEFERRAL_NANOS;
+    }
     double work = (double) entry.taskNanos(now) * (entry.tasks - entry.started) / threads;
     if (work <= LITTLE_WORK_NANOS) {
       return Double.NEGATIVE_INFINITY;

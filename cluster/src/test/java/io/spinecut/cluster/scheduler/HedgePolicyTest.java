@@ -50,10 +50,7 @@ class HedgePolicyTest {
     cluster.delayNanos = MILLIS;
     Document document = cluster.document(64 * 40, taskNanos);
     for (long time = 0; time < 40_000 * MILLIS; time += 1_000 * MILLIS) {
-      for (SimulatedCluster.Worker worker : cluster.workers.values()) {
-        double slowness = Math.exp(0.2 * cluster.random.nextGaussian());
-        cluster.at(time, () -> worker.slowness = slowness);
-      }
+      drawSpeeds(cluster, time, 0.2);
       cluster.submit(time, document, 1);
     }
     return play(cluster);
@@ -87,6 +84,28 @@ class HedgePolicyTest {
         }
       }
     };
+  }
+
+  /** Twice a second, every worker's speed changes. */
+  private static void wander(SimulatedCluster cluster) {
+    for (long time = 0; time < cluster.queries.getLast().submitted; time += 500 * MILLIS) {
+      drawSpeeds(cluster, time, 0.3);
+    }
+  }
+
+  private static void drawSpeeds(SimulatedCluster cluster, long time, double spread) {
+    for (SimulatedCluster.Worker worker : cluster.workers.values()) {
+      double slowness = Math.exp(spread * cluster.random.nextGaussian());
+      cluster.at(time, () -> worker.slowness = slowness);
+    }
+  }
+
+  @Test
+  void aWorkerThatLagsInALineOfQueriesIsHelped() {
+    Waits ours = busyHour(OURS, 600, 16, HedgePolicyTest::wander);
+    Waits without = busyHour(NO_RELIEF, 600, 16, HedgePolicyTest::wander);
+    assertThat(ours.p99()).isLessThan(0.8 * without.p99());
+    assertThat(ours.busySeconds()).isLessThan(1.03 * without.busySeconds());
   }
 
   @Test
@@ -139,6 +158,7 @@ class HedgePolicyTest {
     faults.put("one 2x slow", cluster -> cluster.worker(0).slowness = 2);
     faults.put("one 4x slow", cluster -> cluster.worker(0).slowness = 4);
     faults.put("10x slow spells", roaming(false));
+    faults.put("wandering speeds", HedgePolicyTest::wander);
     faults.put("pauses", roaming(true));
     for (long micros : new long[] {300, 1_200, 3_000}) {
       System.out.printf(
