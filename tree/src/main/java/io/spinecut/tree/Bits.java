@@ -102,6 +102,11 @@ public final class Bits {
     return count;
   }
 
+  /** How many rows before the given one are set. */
+  public static int rank(long[] mask, int row) {
+    return count(mask, row & -64) + Long.bitCount(mask[row >>> 6] & (1L << row) - 1);
+  }
+
   public static long[] and(long[] left, long[] right, long[] into, int rows) {
     for (int word = 0, words = words(rows); word < words; word++) {
       into[word] = left[word] & right[word];

@@ -18,8 +18,13 @@ interface PlaneKernels {
   /** Writes each value plus the base. */
   void unpack(Planes planes, long base, long[] into);
 
+  /** The same for values of at most 32 bits, modulo 2^32. */
+  void unpack(Planes planes, int base, int[] into, Scratch.Pool pool);
+
   /** Zeroes the values that aren't in a mask. */
   void keep(long[] mask, int words, long[] values);
+
+  void keep(long[] mask, int words, int[] values);
 
   /**
    * Gives the n-th row of a mask the n-th dense value, and other rows 0. The dense array needs room

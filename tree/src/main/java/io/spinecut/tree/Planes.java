@@ -78,23 +78,22 @@ record Planes(byte[] bytes, int offset, int count, int bits) {
     PlaneKernels.BEST.unpack(this, base, into);
   }
 
+  /** The same for values that fit in ints. */
+  void unpack(int base, int[] into, Scratch.Pool pool) {
+    PlaneKernels.BEST.unpack(this, base, into, pool);
+  }
+
   void unpack(int[] into, Scratch.Pool pool) {
-    int mark = pool.mark();
-    long[] wide = pool.longs(count);
-    unpack(0, wide);
-    for (int i = 0; i < count; i++) {
-      into[i] = (int) wide[i];
-    }
-    pool.release(mark);
+    unpack(0, into, pool);
   }
 
   private void lookUp(long[] passing, long[] into, Scratch.Pool pool) {
-    long[] codes = pool.longs(count);
-    unpack(0, codes);
+    int[] codes = pool.ints(count);
+    unpack(codes, pool);
     for (int word = 0; word < words(); word++) {
       long passes = 0;
       for (int i = 0; i < 64; i++) {
-        int code = (int) codes[64 * word + i];
+        int code = codes[64 * word + i];
         passes |= (passing[code >>> 6] >>> code & 1) << i;
       }
       into[word] = passes;

@@ -68,6 +68,26 @@ final class ScalarPlaneKernels implements PlaneKernels {
   }
 
   @Override
+  public void unpack(Planes planes, int base, int[] into, Scratch.Pool pool) {
+    int mark = pool.mark();
+    long[] wide = pool.longs(planes.count());
+    unpack(planes, base, wide);
+    for (int i = 0; i < 64 * planes.words(); i++) {
+      into[i] = (int) wide[i];
+    }
+    pool.release(mark);
+  }
+
+  @Override
+  public void keep(long[] mask, int words, int[] values) {
+    for (int word = 0; word < words; word++) {
+      for (long absent = ~mask[word]; absent != 0; absent &= absent - 1) {
+        values[word << 6 | Long.numberOfTrailingZeros(absent)] = 0;
+      }
+    }
+  }
+
+  @Override
   public void keep(long[] mask, int words, long[] values) {
     for (int word = 0; word < words; word++) {
       for (long absent = ~mask[word]; absent != 0; absent &= absent - 1) {

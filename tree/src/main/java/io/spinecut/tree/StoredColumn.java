@@ -157,6 +157,21 @@ final class StoredColumn implements ValueColumn {
   }
 
   @Override
+  public boolean unscaledPacked(int[] into, long[] present) {
+    if (slots < rows && header.numbers() < slots) {
+      return false;
+    }
+    numbers.unpack((int) minimum(), into, temporary);
+    if (slots < rows) {
+      present(present);
+    } else {
+      Bits.fill(present, rows);
+      PlaneKernels.BEST.keep(numericRows, Bits.words(rows), into);
+    }
+    return true;
+  }
+
+  @Override
   public long sum(long[] chosen) {
     int mark = temporary.mark();
     long[] byRow = temporary.mask(rows);

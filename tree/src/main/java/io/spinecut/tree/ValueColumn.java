@@ -45,6 +45,14 @@ public interface ValueColumn {
     return false;
   }
 
+  /**
+   * The same for a column whose range fits in ints, and the mask may be of every row. If that is no
+   * cheaper than longs, it writes nothing and returns false.
+   */
+  default boolean unscaledPacked(int[] into, long[] present) {
+    return false;
+  }
+
   /** The sum of the unscaled numbers on the given rows. The caller knows that it fits. */
   long sum(long[] rows);
 

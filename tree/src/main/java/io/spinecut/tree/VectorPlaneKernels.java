@@ -1,7 +1,7 @@
 package io.spinecut.tree;
 
-import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
@@ -20,6 +20,12 @@ final class VectorPlaneKernels implements PlaneKernels {
   private static final VectorSpecies<Byte> BYTES = VectorSpecies.of(byte.class, SHAPE);
   private static final VectorSpecies<Short> SHORTS = VectorSpecies.of(short.class, SHAPE);
   private static final VectorSpecies<Long> LONGS = VectorSpecies.of(long.class, SHAPE);
+
+  private static final VectorSpecies<Integer> INTS = VectorSpecies.of(int.class, SHAPE);
+
+  /** As many shorts as a vector has ints. */
+  private static final VectorSpecies<Short> HALF_SHORTS =
+      VectorSpecies.of(short.class, VectorShape.forBitSize(SHAPE.vectorBitSize() / 2));
 
   /** As many shorts as a vector has longs. */
   private static final VectorSpecies<Short> FEW_SHORTS =
@@ -78,28 +84,45 @@ final class VectorPlaneKernels implements PlaneKernels {
 
   @Override
   public void unpack(Planes planes, long base, long[] into) {
+    forEachStripe(
+        planes,
+        (stripe, values, bit, at) -> {
+          if (bit == 0) {
+            widen(stripe, values, base, into, at);
+          } else {
+            addShifted(stripe, values, bit, into, at);
+          }
+        });
+  }
+
+  @Override
+  public void unpack(Planes planes, int base, int[] into, Scratch.Pool pool) {
+    forEachStripe(
+        planes,
+        (stripe, values, bit, at) -> {
+          if (bit == 0) {
+            widen(stripe, values, base, into, at);
+          } else {
+            addShifted(stripe, values, bit, into, at);
+          }
+        });
+  }
+
+  private interface StripeReader {
+    /** Takes 16 bits, from the given one up, of so many values from {@code at} on. */
+    void read(short[] stripe, int values, int bit, int at);
+  }
+
+  private static void forEachStripe(Planes planes, StripeReader reader) {
     int words = planes.words();
-    if (planes.bits() == 0) {
-      Arrays.fill(into, 0, 64 * words, base);
-      return;
-    }
     short[] stripe = new short[64 * Math.min(STRIPE_WORDS, words)];
     for (int word = 0; word < words; word += STRIPE_WORDS) {
       int values = 64 * Math.min(STRIPE_WORDS, words - word);
-      for (int bit = 0; bit < planes.bits(); bit += Short.SIZE) {
+      for (int bit = 0; bit == 0 || bit < planes.bits(); bit += Short.SIZE) {
         int start = planes.offset() + 8 * (bit * words + word);
-        gather(
-            planes.bytes(),
-            start,
-            8 * words,
-            Math.min(Short.SIZE, planes.bits() - bit),
-            stripe,
-            values);
-        if (bit == 0) {
-          widen(stripe, values, base, into, 64 * word);
-        } else {
-          addShifted(stripe, values, bit, into, 64 * word);
-        }
+        int bits = Math.min(Short.SIZE, planes.bits() - bit);
+        gather(planes.bytes(), start, 8 * words, bits, stripe, values);
+        reader.read(stripe, values, bit, 64 * word);
       }
     }
   }
@@ -144,6 +167,27 @@ final class VectorPlaneKernels implements PlaneKernels {
     }
   }
 
+  private static void widen(short[] stripe, int values, int base, int[] into, int at) {
+    for (int i = 0; i < values; i += INTS.length()) {
+      asInts(stripe, i).add(base).intoArray(into, at + i);
+    }
+  }
+
+  private static void addShifted(short[] stripe, int values, int shift, int[] into, int at) {
+    for (int i = 0; i < values; i += INTS.length()) {
+      asInts(stripe, i)
+          .lanewise(VectorOperators.LSHL, shift)
+          .add(IntVector.fromArray(INTS, into, at + i))
+          .intoArray(into, at + i);
+    }
+  }
+
+  private static IntVector asInts(short[] stripe, int at) {
+    return (IntVector)
+        ShortVector.fromArray(HALF_SHORTS, stripe, at)
+            .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0);
+  }
+
   private static LongVector widened(short[] stripe, int at) {
     return (LongVector)
         ShortVector.fromArray(FEW_SHORTS, stripe, at)
@@ -155,6 +199,19 @@ final class VectorPlaneKernels implements PlaneKernels {
     for (int word = 0; word < words; word++) {
       if (mask[word] != -1L) {
         keepWord(mask[word], values, 64 * word);
+      }
+    }
+  }
+
+  @Override
+  public void keep(long[] mask, int words, int[] values) {
+    for (int word = 0; word < words; word++) {
+      for (int i = 0; mask[word] != -1L && i < 64; i += INTS.length()) {
+        IntVector.zero(INTS)
+            .blend(
+                IntVector.fromArray(INTS, values, 64 * word + i),
+                VectorMask.fromLong(INTS, mask[word] >>> i))
+            .intoArray(values, 64 * word + i);
       }
     }
   }

@@ -60,6 +60,16 @@ class PlaneKernelsTest {
     long[] rows = Arrays.copyOf(values, count + 128);
     kernels.keep(chosen, planes.words(), rows);
     assertThat(Arrays.copyOf(rows, count)).isEqualTo(kept);
+    if (bits <= Integer.SIZE) {
+      int[] ints = new int[count + 128];
+      kernels.unpack(planes, (int) base, ints, new Scratch.Pool());
+      kernels.keep(chosen, planes.words(), ints);
+      assertThat(Arrays.copyOf(ints, count))
+          .isEqualTo(
+              IntStream.range(0, count)
+                  .map(row -> Bits.get(chosen, row) ? (int) (values[row] + base) : 0)
+                  .toArray());
+    }
     long[] dense =
         IntStream.range(0, count)
             .filter(row -> Bits.get(chosen, row))

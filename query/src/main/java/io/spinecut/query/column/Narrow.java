@@ -1,6 +1,6 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.kernel.Lanes;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Bits;
@@ -25,7 +25,7 @@ public final class Narrow extends Numbers {
   private final Store store;
   private long bound;
 
-  private long @Nullable [] byRow;
+  private @Nullable Integers byRow;
 
   Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
     super(scratch, valid);
@@ -36,6 +36,10 @@ public final class Narrow extends Numbers {
 
   /** Wraps an array whose valid rows have a magnitude of at most {@code bound}. */
   public static Narrow of(Scratch scratch, long[] valid, long[] values, int scale, long bound) {
+    return of(scratch, valid, Integers.of(scratch, values, scratch.rows()), scale, bound);
+  }
+
+  public static Narrow of(Scratch scratch, long[] valid, Integers values, int scale, long bound) {
     return new Narrow(scratch, valid, scale, bound, Store.byRow(scratch, values));
   }
 
@@ -46,7 +50,7 @@ public final class Narrow extends Numbers {
       long bound,
       Narrow left,
       Narrow right,
-      Function<Selection, long[]> source) {
+      Function<Selection, Integers> source) {
     Scratch scratch = left.scratch;
     Store store = Store.deferred(scratch, () -> scratch.or(left.needed(), right.needed()), source);
     return new Narrow(scratch, valid, scale, bound, store);
@@ -56,6 +60,7 @@ public final class Narrow extends Numbers {
   Narrow orZero() {
     Store padded = Store.deferred(scratch, this::needed, rows -> filled(rows, 0, scratch.all()));
     padded.zeroOutside(this::nonZero);
+    padded.mass = store.mass;
     padded.summer = rows -> where(rows).sum();
     return new Narrow(scratch, scratch.all(), scale, bound, padded);
   }
@@ -81,13 +86,9 @@ public final class Narrow extends Numbers {
 
   /** {@code this + sign * other}, valid where this is. The caller knows that it fits. */
   Narrow plus(int sign, Narrow other) {
+    long most = bound + other.bound;
     return derived(
-        valid,
-        scale,
-        bound + other.bound,
-        this,
-        other,
-        rows -> Lanes.add(values(rows), sign, other.values(rows), scratch.longs(), rows.count()));
+        valid, scale, most, this, other, rows -> values(rows).plus(sign, other.values(rows), most));
   }
 
   static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
@@ -97,7 +98,7 @@ public final class Narrow extends Numbers {
   static Narrow stored(Scratch scratch, long[] numeric, ValueColumn column) {
     long bound = Math.max(Math.abs(column.minimum()), Math.abs(column.maximum()));
     return new Narrow(
-        scratch, numeric, column.scale(), bound, Store.stored(scratch, column, numeric));
+        scratch, numeric, column.scale(), bound, Store.stored(scratch, column, numeric, bound));
   }
 
   /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
@@ -124,6 +125,11 @@ public final class Narrow extends Numbers {
     return bound;
   }
 
+  /** The magnitudes of the valid unscaled numbers add up to no more than this. */
+  long mass() {
+    return Math.min(store.mass, times(bound, scratch.count(valid)));
+  }
+
   /** Whether every valid row is known to have {@link #constantValue}. */
   @Override
   public boolean isConstant() {
@@ -139,8 +145,14 @@ public final class Narrow extends Numbers {
     return BigDecimal.valueOf(unscaled(row), scale);
   }
 
+  @Override
+  public BigDecimal getOne(int row) {
+    Selection rows = store.selectionFor(scratch.only(row));
+    return BigDecimal.valueOf(values(rows).get(rows.rank(row)), scale);
+  }
+
   long unscaled(int row) {
-    return store.isConstant ? store.constant : values()[row];
+    return store.isConstant ? store.constant : byRow().get(row);
   }
 
   @Override
@@ -150,6 +162,10 @@ public final class Narrow extends Numbers {
 
   /** The unscaled numbers. Rows that aren't valid hold anything. */
   public long[] values() {
+    return byRow().longs();
+  }
+
+  private Integers byRow() {
     if (byRow == null) {
       Selection rows = selection();
       byRow = rows.isEveryRow() ? values(rows) : store.spread(rows);
@@ -168,20 +184,20 @@ public final class Narrow extends Numbers {
   }
 
   /** The unscaled numbers, packed. Rows that aren't valid hold anything. */
-  public long[] values(Selection rows) {
+  public Integers values(Selection rows) {
     return store.values(rows);
   }
 
   /** The same with {@code filler} on the rows that aren't valid, of those in {@code real}. */
-  public long[] filled(Selection rows, long filler, long[] real) {
+  public Integers filled(Selection rows, long filler, long[] real) {
     if (store.isConstant) {
-      return Lanes.choose(rows.pack(valid), store.constant, filler, scratch.longs(), rows.count());
+      return Integers.either(scratch, rows.pack(valid), store.constant, filler, rows.count());
     }
     long[] nonZero = filler == 0 ? store.nonZero() : null;
     long[] suspect = scratch.and(nonZero != null ? nonZero : real, rows.mask());
     return scratch.isWithin(suspect, valid)
         ? values(rows)
-        : Lanes.choose(rows.pack(valid), values(rows), filler, scratch.longs(), rows.count());
+        : values(rows).where(rows.pack(valid), filler);
   }
 
   /**
@@ -216,13 +232,9 @@ public final class Narrow extends Numbers {
     if (factor == 1 && offset == 0) {
       return new Narrow(scratch, valid, newScale, bound, store);
     }
+    long most = bound * Math.abs(factor) + Math.abs(offset);
     return derived(
-        valid,
-        newScale,
-        bound * Math.abs(factor) + Math.abs(offset),
-        this,
-        this,
-        rows -> Lanes.affine(values(rows), factor, offset, scratch.longs(), rows.count()));
+        valid, newScale, most, this, this, rows -> values(rows).affine(factor, offset, most));
   }
 
   /** The valid rows whose unscaled number lies in the closed range. */
@@ -236,8 +248,9 @@ public final class Narrow extends Numbers {
     if (low <= -bound && bound <= high) {
       return valid;
     }
-    long[] into = scratch.mask();
+    long[] into;
     if (store.column != null) {
+      into = scratch.mask();
       store.column.between(low, high, into);
       if (low <= 0 && 0 <= high) {
         // The column knows nothing of the rows that were made valid with the number 0.
@@ -245,7 +258,7 @@ public final class Narrow extends Numbers {
       }
     } else {
       Selection rows = selection();
-      into = rows.unpack(Lanes.between(values(rows), low, high, into, rows.count()));
+      into = rows.unpack(values(rows).between(low, high));
     }
     return Bits.and(into, valid, into, scratch.rows());
   }
@@ -253,7 +266,7 @@ public final class Narrow extends Numbers {
   /** The valid rows whose number is less than the other's, which is valid on the same rows. */
   long[] less(Narrow other) {
     Selection rows = scratch.atLeast(scratch.or(valid, scratch.or(needed(), other.needed())));
-    return rows.unpack(Lanes.less(values(rows), other.values(rows), scratch.mask(), rows.count()));
+    return rows.unpack(values(rows).less(other.values(rows)));
   }
 
   /** The sum of the valid unscaled numbers. The caller knows that it fits. */
@@ -265,20 +278,16 @@ public final class Narrow extends Numbers {
       return store.summer.applyAsLong(valid);
     }
     Selection rows = selection();
-    return Lanes.sum(values(rows), rows.pack(valid), rows.count());
+    return values(rows).sum(rows.pack(valid), mass());
   }
 
   long maximum() {
     Selection rows = selection();
-    return store.isConstant
-        ? store.constant
-        : Lanes.maximum(values(rows), rows.pack(valid), rows.count());
+    return store.isConstant ? store.constant : values(rows).maximum(rows.pack(valid));
   }
 
   long minimum() {
     Selection rows = selection();
-    return store.isConstant
-        ? store.constant
-        : Lanes.minimum(values(rows), rows.pack(valid), rows.count());
+    return store.isConstant ? store.constant : values(rows).minimum(rows.pack(valid));
   }
 }

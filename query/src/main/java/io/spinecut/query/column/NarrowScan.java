@@ -1,13 +1,14 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.LongScans;
+import io.spinecut.query.kernel.Integers;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.SoleChildren;
 import io.spinecut.tree.Bits;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * A sum or else a maximum over an axis whose totals fit in longs. It runs on first use, and only on
@@ -22,9 +23,15 @@ final class NarrowScan {
   private final long outside;
   private final long inside;
   private final long identity;
-  private @Nullable SoleChildren members;
+  private final long bound;
+  private final Lazy<Optional<SoleChildren>> members = new Lazy<>(this::findMembers);
+  private final Lazy<Optional<SoleChildren.Lift>> lift =
+      new Lazy<>(() -> members.get().map(SoleChildren::lift));
 
-  NarrowScan(Shape shape, Axis axis, boolean sum, Narrow numbers, long outside, long inside) {
+  /** The bound is on the totals. */
+  NarrowScan(
+      Shape shape, Axis axis, boolean sum, Narrow numbers, long outside, long inside, long bound) {
+    this.bound = bound;
     this.shape = shape;
     this.scratch = shape.scratch();
     this.axis = axis;
@@ -35,17 +42,20 @@ final class NarrowScan {
     this.identity = sum ? 0 : Long.MIN_VALUE;
   }
 
-  Store store() {
+  /** The maxima, which are valid on the rows that see a number. */
+  Narrow maxima(long[] valid) {
+    return new Narrow(scratch, valid, numbers.scale(), bound, store());
+  }
+
+  private Store store() {
     return Store.deferred(scratch, this::needed, this::run);
   }
 
-  /** The sums, given a bound on them. */
-  Narrow sums(long bound) {
-    if (numbers.isConstant() && findMembers() instanceof SoleChildren single) {
+  Narrow sums() {
+    if (numbers.isConstant() && members.get().orElse(null) instanceof SoleChildren single) {
       long[] seeHole = shape.seeingBeyond(axis, false, inside != 0);
       long each = numbers.constantValue();
-      if (inside == 0
-          || inside == each && scratch.isEmpty(scratch.and(seeHole, single.parents()))) {
+      if (inside == 0 || inside == each && !scratch.overlap(seeHole, single.parents())) {
         return Narrow.constant(
                 scratch, scratch.or(single.parents(), seeHole), each, numbers.scale())
             .orZero();
@@ -58,13 +68,13 @@ final class NarrowScan {
     }
     if (axis == Axis.CHILD) {
       store.summer = this::sumOfChildren;
+      store.mass = bound;
     }
     return new Narrow(scratch, scratch.all(), numbers.scale(), bound, store);
   }
 
   private long sumOfChildren(long[] parents) {
-    boolean seesHole =
-        inside != 0 && !scratch.isEmpty(scratch.and(parents, shape.seenFromHole(Axis.PARENT)));
+    boolean seesHole = inside != 0 && scratch.overlap(parents, shape.seenFromHole(Axis.PARENT));
     return numbers.where(shape.seeing(Axis.PARENT, parents)).sum() + (seesHole ? inside : 0);
   }
 
@@ -72,37 +82,38 @@ final class NarrowScan {
     return sum ? numbers.nonZero() : numbers.valid();
   }
 
-  private @Nullable SoleChildren findMembers() {
-    return axis == Axis.CHILD ? SoleChildren.of(shape, given(), inside != identity) : null;
+  private Optional<SoleChildren> findMembers() {
+    return Optional.ofNullable(
+        axis == Axis.CHILD ? SoleChildren.of(shape, given(), inside != identity) : null);
   }
 
   private long[] needed() {
-    if (findMembers() instanceof SoleChildren found && found.isOrdered()) {
-      members = found;
-      return found.holders().mask();
-    }
-    return shape.needed(axis, given());
+    return lift.get().isPresent()
+        ? members.get().orElseThrow().holders().mask()
+        : shape.needed(axis, given());
   }
 
-  private long[] run(Selection rows) {
-    if (members != null) {
-      return fromMembers(members, rows);
+  private Integers run(Selection rows) {
+    if (lift.get().isPresent()) {
+      SoleChildren single = members.get().orElseThrow();
+      Integers totals =
+          lift.get().orElseThrow().toParents(numbers.values(single.selection()), rows);
+      return withHole(totals, single, rows);
     }
-    long[] values = numbers.filled(rows, identity, shape.real());
-    return LongScans.scan(scratch, shape.forest(rows), axis, sum, values, outside, inside);
+    Integers values = numbers.filled(rows, identity, shape.real());
+    return sum
+        ? values.sums(shape.forest(rows), axis, outside, inside, bound)
+        : values.maxima(shape.forest(rows), axis, outside, inside);
   }
 
-  private long[] fromMembers(SoleChildren single, Selection rows) {
-    long[] totals = single.toParents(numbers.values(single.selection()), rows);
+  /** Gives the hole's parent what is in the hole, too. */
+  private Integers withHole(Integers totals, SoleChildren single, Selection rows) {
     int parent = inside == identity ? -1 : scratch.next(shape.seenFromHole(Axis.PARENT), 0);
     if (parent < 0) {
       return totals;
     }
-    long[] changed = scratch.longs();
-    System.arraycopy(totals, 0, changed, 0, rows.count());
     int place = rows.rank(parent);
-    long own = Bits.get(single.parents(), parent) ? totals[place] : identity;
-    changed[place] = sum ? own + inside : Math.max(own, inside);
-    return changed;
+    long own = Bits.get(single.parents(), parent) ? totals.get(place) : identity;
+    return totals.with(place, sum ? own + inside : Math.max(own, inside));
   }
 }

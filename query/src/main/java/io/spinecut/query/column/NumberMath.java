@@ -1,6 +1,6 @@
 package io.spinecut.query.column;
 
-import io.spinecut.query.kernel.Lanes;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
@@ -58,12 +58,7 @@ public final class NumberMath {
         return b.where(valid).affine(a.constantValue(), 0, scale);
       }
       return Narrow.derived(
-          valid,
-          scale,
-          a.bound() * b.bound(),
-          a,
-          b,
-          rows -> Lanes.multiply(a.values(rows), b.values(rows), scratch.longs(), rows.count()));
+          valid, scale, a.bound() * b.bound(), a, b, rows -> a.values(rows).times(b.values(rows)));
     }
     return Wide.of(left, right, valid, (a, b) -> limited(a.multiply(b)));
   }
@@ -143,11 +138,10 @@ public final class NumberMath {
     return new Wide(scratch, valid, row -> (Bits.get(mask, row) ? chosen : others).get(row));
   }
 
-  private static long[] choose(long[] places, Narrow chosen, Narrow others, Selection rows) {
-    long[] into = chosen.scratch.longs();
+  private static Integers choose(long[] places, Narrow chosen, Narrow others, Selection rows) {
     return others.isConstant()
-        ? Lanes.choose(places, chosen.values(rows), others.constantValue(), into, rows.count())
-        : Lanes.choose(places, chosen.values(rows), others.values(rows), into, rows.count());
+        ? chosen.values(rows).where(places, others.constantValue())
+        : chosen.values(rows).where(places, others.values(rows));
   }
 
   /** Clears from the mask each row where an operand isn't valid or the relation doesn't hold. */

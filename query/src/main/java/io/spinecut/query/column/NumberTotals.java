@@ -75,8 +75,9 @@ public final class NumberTotals {
                 true,
                 scaled,
                 Narrow.unscale(outside, scale),
-                Narrow.unscale(inside, scale))
-            .sums(scaled.bound() * terms + around);
+                Narrow.unscale(inside, scale),
+                (axis == Axis.PARENT ? scaled.bound() : scaled.mass()) + around)
+            .sums();
       }
     }
     Limbs limbs = split(numbers);
@@ -145,16 +146,15 @@ public final class NumberTotals {
       long around = Narrow.unscale(widest, scale);
       Narrow scaled = narrow.atScale(scale);
       if (scaled != null && around != Narrow.TOO_LARGE) {
-        Store store =
-            new NarrowScan(
-                    shape,
-                    axis,
-                    false,
-                    scaled,
-                    outside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
-                    inside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE))
-                .store();
-        return new Narrow(scratch, valid, scale, Math.max(scaled.bound(), around), store);
+        return new NarrowScan(
+                shape,
+                axis,
+                false,
+                scaled,
+                outside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
+                inside.map(value -> Narrow.unscale(value, scale)).orElse(Long.MIN_VALUE),
+                Math.max(scaled.bound(), around))
+            .maxima(valid);
       }
     }
     BigDecimal[] byRow = new BigDecimal[shape.rows()];
@@ -236,7 +236,7 @@ public final class NumberTotals {
     Scratch scratch = numbers.scratch;
     int rows = scratch.rows();
     if (numbers instanceof Narrow narrow) {
-      long[] values = narrow.filled(scratch.everyRow(), 0, scratch.all());
+      long[] values = narrow.filled(scratch.everyRow(), 0, scratch.all()).longs();
       long[] high = scratch.longs();
       long[] low = scratch.longs();
       for (int row = 0; row < rows; row++) {

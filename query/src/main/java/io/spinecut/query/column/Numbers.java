@@ -41,6 +41,11 @@ public abstract sealed class Numbers permits Narrow, Wide {
   /** The number on a valid row. */
   public abstract BigDecimal get(int row);
 
+  /** The same, for a caller that wants no other row's. */
+  public BigDecimal getOne(int row) {
+    return get(row);
+  }
+
   /** The same numbers, valid only on those rows that are also in the mask. */
   public abstract Numbers where(long[] rows);
 

@@ -1,10 +1,11 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.Integers;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.ValueColumn;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * it. Nothing is computed until it is asked for, and then only for a selection of rows.
  */
 final class Store {
-  private record Packed(Selection rows, long[] values) {}
+  private record Packed(Selection rows, Integers values) {}
 
   /** Past this many selections, every row is computed once and for all. */
   private static final int MAX_SELECTIONS = 3;
@@ -28,11 +29,14 @@ final class Store {
   /** If not null, sums the numbers on some rows without computing each. */
   @Nullable ToLongFunction<long[]> summer;
 
+  /** The magnitudes of the valid numbers add up to no more than this. */
+  long mass = Narrow.LIMIT;
+
   private final Scratch scratch;
-  private final Function<Selection, long[]> source;
+  private final Function<Selection, Integers> source;
   private final List<Packed> computed = new ArrayList<>(2);
-  private final Lazy needed;
-  private @Nullable Lazy nonZero;
+  private final Lazy<long[]> needed;
+  private @Nullable Lazy<long[]> nonZero;
   private @Nullable Packed spread;
 
   private Store(
@@ -40,22 +44,22 @@ final class Store {
       @Nullable ValueColumn column,
       @Nullable Long constant,
       Supplier<long[]> needed,
-      Function<Selection, long[]> source) {
+      Function<Selection, Integers> source) {
     this.scratch = scratch;
     this.column = column;
     this.isConstant = constant != null;
     this.constant = constant == null ? 0 : constant;
-    this.needed = new Lazy(needed);
+    this.needed = new Lazy<>(needed);
     this.source = source;
   }
 
   /** The source is only ever asked for a selection that covers the rows that it needs. */
   static Store deferred(
-      Scratch scratch, Supplier<long[]> needed, Function<Selection, long[]> source) {
+      Scratch scratch, Supplier<long[]> needed, Function<Selection, Integers> source) {
     return new Store(scratch, null, null, needed, source);
   }
 
-  static Store byRow(Scratch scratch, long[] values) {
+  static Store byRow(Scratch scratch, Integers values) {
     Store store = deferred(scratch, scratch::all, _ -> values);
     store.computed.add(new Packed(scratch.everyRow(), values));
     return store;
@@ -67,34 +71,36 @@ final class Store {
         null,
         constant,
         scratch::none,
-        rows -> {
-          long[] values = scratch.longs();
-          Arrays.fill(values, 0, rows.count(), constant);
-          return values;
-        });
+        rows -> Integers.constant(scratch, constant, rows.count()));
   }
 
-  static Store stored(Scratch scratch, ValueColumn column, long[] numeric) {
+  static Store stored(Scratch scratch, ValueColumn column, long[] numeric, long bound) {
     Store store =
         new Store(
-            scratch,
-            column,
-            null,
-            scratch::none,
-            rows -> {
-              long[] values = scratch.longs();
-              long[] present = scratch.mask();
-              boolean packed = column.unscaledPacked(values, present);
-              return rows.repack(values, packed ? scratch.exactly(present) : scratch.everyRow());
-            });
+            scratch, column, null, scratch::none, rows -> unpack(scratch, column, bound, rows));
     store.summer = column::sum;
     store.zeroOutside(() -> numeric);
     return store;
   }
 
+  private static Integers unpack(Scratch scratch, ValueColumn column, long bound, Selection rows) {
+    long[] written = scratch.mask();
+    if (Integers.isSmall(bound)) {
+      int[] values = scratch.ints();
+      if (column.unscaledPacked(values, written)) {
+        Selection from = scratch.exactly(written);
+        return rows.repack(Integers.of(scratch, values, from.count()), from);
+      }
+    }
+    long[] values = scratch.longs();
+    Selection from =
+        column.unscaledPacked(values, written) ? scratch.exactly(written) : scratch.everyRow();
+    return rows.repack(Integers.of(scratch, values, from.count()), from);
+  }
+
   /** Notes that the numbers are 0 on every row outside a mask. */
   void zeroOutside(Supplier<long[]> rows) {
-    nonZero = new Lazy(rows);
+    nonZero = new Lazy<>(rows);
   }
 
   /** The mask given to {@link #zeroOutside}, if any. */
@@ -122,8 +128,8 @@ final class Store {
     return best != null ? best : scratch.atLeast(scratch.or(rows, needed()));
   }
 
-  /** The numbers, packed. The caller must not change them. */
-  long[] values(Selection rows) {
+  /** The numbers, packed. */
+  Integers values(Selection rows) {
     for (Packed packed : computed) {
       if (packed.rows == rows) {
         return packed.values;
@@ -133,32 +139,16 @@ final class Store {
     if (!isConstant && (isComputed() || !rows.covers(needed()))) {
       from = from.isEveryRow() ? from : selectionFor(rows.mask());
     }
-    long[] values = from == rows ? source.apply(rows) : rows.repack(values(from), from);
+    Integers values = from == rows ? source.apply(rows) : rows.repack(values(from), from);
     computed.add(new Packed(rows, values));
     return values;
   }
 
   /** The numbers of a selection by row, with anything on other rows. */
-  long[] spread(Selection rows) {
+  Integers spread(Selection rows) {
     if (spread == null || spread.rows != rows) {
       spread = new Packed(rows, scratch.everyRow().repack(values(rows), rows));
     }
     return spread.values;
-  }
-
-  private static final class Lazy {
-    private final Supplier<long[]> supplier;
-    private long @Nullable [] mask;
-
-    Lazy(Supplier<long[]> supplier) {
-      this.supplier = supplier;
-    }
-
-    long[] get() {
-      if (mask == null) {
-        mask = supplier.get();
-      }
-      return mask;
-    }
   }
 }

@@ -158,7 +158,10 @@ final class Guesses {
         if (same != world) {
           outcomes[world][at][part] = outcomes[same][at][part];
         } else if (at < scans.length) {
-          outcomes[world][at][part] = graph.scan(id).summarize(frame);
+          outcomes[world][at][part] =
+              shifted.get(id)
+                  ? shifting(id).summarizeUnshifted(frame)
+                  : graph.scan(id).summarize(frame);
         } else {
           outcomes[world][at][part] = graph.collect(id, graph.sink(id).start(), frame);
         }

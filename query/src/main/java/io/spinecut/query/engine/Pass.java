@@ -1,5 +1,7 @@
 package io.spinecut.query.engine;
 
+import java.util.Arrays;
+
 /**
  * One sweep over the document and the driver's work after it: two supersteps. Numbers are those of
  * the {@link Graph}, ascending.
@@ -10,4 +12,11 @@ package io.spinecut.query.engine;
  * @param collected the sinks that it collects
  * @param guesses the scans and sinks that it settles without knowing their boundaries
  */
-record Pass(int[] known, int[] results, int[] summarized, int[] collected, Guesses guesses) {}
+record Pass(int[] known, int[] results, int[] summarized, int[] collected, Guesses guesses) {
+  /** Whether it needs only the topmost tiles of each piece. */
+  boolean looksOnlyAtRoots(Graph graph) {
+    return collected.length == 0
+        && guesses.isEmpty()
+        && Arrays.stream(summarized).allMatch(id -> graph.scan(id).looksOnlyAtRoots());
+  }
+}

@@ -18,10 +18,12 @@ final class Schedule {
   /** The first pass in which all of an operator's inputs can be evaluated. */
   private final int[] earliest;
 
-  private Schedule(Graph graph) {
+  /** The postponed scans and sinks are kept out of the first pass. */
+  private Schedule(Graph graph, IntPredicate postponed) {
     this.graph = graph;
     this.earliest = new int[graph.size()];
     for (int id = 0; id < earliest.length; id++) {
+      earliest[id] = takesPass(id) && postponed.test(id) ? 1 : 0;
       for (int input : graph.inputs(id)) {
         earliest[id] = Math.max(earliest[id], earliest[input] + (takesPass(input) ? 1 : 0));
       }
@@ -29,7 +31,18 @@ final class Schedule {
   }
 
   static List<Pass> of(Graph graph) {
-    return new Schedule(graph).passes();
+    List<Pass> passes = new Schedule(graph, _ -> false).passes();
+    if (passes.size() < 2
+        || passes.size() == MAX_PASSES
+        || passes.getFirst().looksOnlyAtRoots(graph)) {
+      return passes;
+    }
+    // A first pass that looks only at roots skips most tiles, so other work had better wait.
+    List<Pass> later =
+        new Schedule(graph, id -> !graph.isScan(id) || !graph.scan(id).looksOnlyAtRoots()).passes();
+    return later.size() == passes.size() && later.getFirst().summarized().length > 0
+        ? later
+        : passes;
   }
 
   private boolean takesPass(int id) {

@@ -18,32 +18,24 @@ final class Solver {
 
   /** The summary of the whole, which has a hole if the skeleton has. */
   static Object compose(Skeleton skeleton, Homomorphism<Object, ?> scan, Object[] summaries) {
-    Object[] fillings = empties(skeleton, scan);
+    Ascent ascent = new Ascent(skeleton, scan, scan.hole());
     for (int part = skeleton.size() - 1; part >= 0; part--) {
-      Object whole =
-          part == skeleton.hole() ? scan.hole() : scan.nest(summaries[part], fillings[part + 1]);
-      int level = skeleton.parent(part) + 1;
-      fillings[level] = scan.beside(whole, fillings[level]);
+      var _ = ascent.add(part, summaries);
     }
-    return fillings[0];
+    return ascent.inside(-1);
   }
 
   /** Each part's boundary, given the boundary of the whole. */
   static List<Boundary<Object>> solve(
       Skeleton skeleton, Homomorphism<Object, ?> scan, Object[] summaries, Boundary<Object> outer) {
     int size = skeleton.size();
-    Object[] fillings = empties(skeleton, scan);
+    Ascent ascent = new Ascent(skeleton, scan, outer.inside());
     Object[] wholes = empties(skeleton, scan);
     Object[] rights = empties(skeleton, scan);
     if (scan.looksInside()) {
       for (int part = size - 1; part >= 0; part--) {
-        wholes[part] =
-            part == skeleton.hole()
-                ? outer.inside()
-                : scan.nest(summaries[part], fillings[part + 1]);
-        int level = skeleton.parent(part) + 1;
-        rights[part] = fillings[level];
-        fillings[level] = scan.beside(wholes[part], fillings[level]);
+        rights[part] = ascent.inside(skeleton.parent(part));
+        wholes[part] = ascent.add(part, summaries);
       }
     }
     Object[] lefts = empties(skeleton, scan);
@@ -61,7 +53,7 @@ final class Solver {
           contexts[part + 1] = scan.nest(outside, summaries[part]);
         }
       }
-      boundaries.add(new Boundary<>(outside, fillings[part + 1]));
+      boundaries.add(new Boundary<>(outside, ascent.inside(part)));
     }
     return boundaries;
   }

@@ -12,9 +12,8 @@ import io.spinecut.tree.Extent;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Tile;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's frame, which visits the tiles of one piece. */
@@ -24,8 +23,7 @@ final class TileFrame extends MemoFrame {
   private final @Nullable Object[] results;
   private final Piece piece;
   private final Origin[] origins;
-  private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
-  private final Map<Integer, Supplier<List<Boundary<Object>>>> solvers = new HashMap<>();
+  private final Map<Integer, IntFunction<Boundary<Object>>> boundaries = new HashMap<>();
   private int part;
   private @Nullable Tile tile;
   private @Nullable Shape shape;
@@ -45,9 +43,9 @@ final class TileFrame extends MemoFrame {
     this.origins = Solver.origins(piece.skeleton(), origin);
   }
 
-  /** Supplies a scan's boundary for each tile, to be worked out if one asks for it. */
-  void learn(int scan, Supplier<List<Boundary<Object>>> solver) {
-    solvers.put(scan, solver);
+  /** Supplies a scan's boundary for each tile. */
+  void learn(int scan, IntFunction<Boundary<Object>> byPart) {
+    boundaries.put(scan, byPart);
   }
 
   void open(int part) {
@@ -94,7 +92,7 @@ final class TileFrame extends MemoFrame {
     return (Boundary<S>)
         (guesses.covers(id)
             ? guesses.boundary(id, world)
-            : boundaries.computeIfAbsent(id, _ -> requireNonNull(solvers.get(id)).get()).get(part));
+            : requireNonNull(boundaries.get(id)).apply(part));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.spinecut.query.fold;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The loop of a linear fold over some rows of a forest, in reverse preorder. */
@@ -29,8 +30,10 @@ interface FoldKernel {
    * @param kinds for each kind of row and each cell of its matrix, {@link #ZERO}, {@link #ONE}, or
    *     the first cell that has the same column
    * @param hasGaps whether a column may be zero on some of the rows that read it
+   * @param intCells the cells whose column is of ints, and not longs
    */
-  record Form(Matrices matrices, List<List<Integer>> kinds, boolean hasGaps) {
+  record Form(
+      Matrices matrices, List<List<Integer>> kinds, boolean hasGaps, Set<Integer> intCells) {
     /** A cell that is the semiring's zero on every row of a kind. */
     static final int ZERO = -1;
 
@@ -79,7 +82,7 @@ interface FoldKernel {
       int from,
       int to,
       int spineDepth,
-      long[][] cells,
+      Object[] cells,
       long[][] kinds,
       long[] stack,
       long[][] totals,

@@ -1,6 +1,7 @@
 package io.spinecut.query.fold;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -23,7 +24,7 @@ import java.util.function.IntConsumer;
  * and ones left out, and the spine's matrix in local variables.
  */
 final class FoldKernels {
-  private record Key(FoldKernel.Form form, int spineColumns) {}
+  private record Key(FoldKernel.Form form, int spineColumns, boolean onlyLeaves) {}
 
   private static final LoadingCache<Key, FoldKernel> KERNELS =
       Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(FoldKernels::define);
@@ -43,6 +44,7 @@ final class FoldKernels {
   private final int spineColumns;
   private final int firstColumn;
   private final boolean summarizing;
+  private final boolean onlyLeaves;
   private final CodeBuilder code;
   private final int totals;
   private final int width;
@@ -67,6 +69,7 @@ final class FoldKernels {
     this.spineColumns = key.spineColumns;
     this.firstColumn = form.isHomogeneous() ? 1 : 0;
     this.summarizing = spineColumns > 0;
+    this.onlyLeaves = key.onlyLeaves;
     this.code = code;
     this.totals = form.matrices().totals();
     this.width = totals + 1;
@@ -84,9 +87,12 @@ final class FoldKernels {
 
   /**
    * A kernel that summarizes, carrying the first so many columns up the spine, or with 0 applies.
+   *
+   * @param onlyLeaves whether every row off the spine is a leaf. Those then take nothing from the
+   *     stack, so that no row waits for the last one's stores
    */
-  static FoldKernel get(FoldKernel.Form form, int spineColumns) {
-    return KERNELS.get(new Key(form, spineColumns));
+  static FoldKernel get(FoldKernel.Form form, int spineColumns, boolean onlyLeaves) {
+    return KERNELS.get(new Key(form, spineColumns, onlyLeaves));
   }
 
   private static FoldKernel define(Key key) throws ReflectiveOperationException {
@@ -125,7 +131,12 @@ final class FoldKernels {
   }
 
   private void method() {
-    forEachColumn(cell -> code.aload(CELLS).loadConstant(cell).aaload().astore(columns[cell]));
+    forEachColumn(cell ->
+        code.aload(CELLS)
+            .loadConstant(cell)
+            .aaload()
+            .checkcast((form.intCells().contains(cell) ? CD_int : CD_long).arrayType())
+            .astore(columns[cell]));
     for (int kind = 0; kind < masks.length; kind++) {
       code.aload(KINDS).loadConstant(kind).aaload().astore(masks[kind]);
     }
@@ -159,6 +170,10 @@ final class FoldKernels {
     code.aload(DEPTHS).iload(ROW).caload().dup().istore(depth);
     code.loadConstant(totals).imul().istore(level);
     for (int total = totals - 1; total >= 0; total--) {
+      if (onlyLeaves) {
+        code.loadConstant(form.identity(total)).lstore(seen[total]);
+        continue;
+      }
       stackSlot(totals + total).dup2().laload().lstore(seen[total]);
       code.loadConstant(form.identity(total)).lastore();
       if (!summarizing) {
@@ -176,6 +191,9 @@ final class FoldKernels {
       Label offSpine = code.newLabel();
       code.iload(depth).iload(SPINE_DEPTH).if_icmpge(offSpine);
       code.iload(depth).istore(SPINE_DEPTH);
+      for (int total = totals - 1; total >= 0 && onlyLeaves; total--) {
+        stackSlot(totals + total).laload().lstore(seen[total]);
+      }
       climbSpine();
       code.goto_(next).labelBinding(offSpine);
     }
@@ -242,12 +260,17 @@ final class FoldKernels {
         code.lload(operand);
       }
     } else if (operand < 0) {
-      code.aload(columns[source]).iload(ROW).laload();
+      coefficient(source);
     } else if (form.isMaxPlus()) {
-      code.aload(columns[source]).iload(ROW).laload().lload(operand).ladd();
+      coefficient(source).lload(operand).ladd();
     } else {
-      code.aload(columns[source]).iload(ROW).laload().lload(operand).lmul();
+      coefficient(source).lload(operand).lmul();
     }
+  }
+
+  private CodeBuilder coefficient(int source) {
+    code.aload(columns[source]).iload(ROW);
+    return form.intCells().contains(source) ? code.iaload().i2l() : code.laload();
   }
 
   private void combine(boolean add) {

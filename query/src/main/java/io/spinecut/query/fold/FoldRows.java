@@ -1,17 +1,21 @@
 package io.spinecut.query.fold;
 
 import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * The rows of a tile as a fold's kernel takes them. Leaves that add nothing are left out. The rest
- * may be sorted into <i>kinds</i> by which cells of their matrix are zero: a path of two steps, as
- * every recursion in JSON has, makes two kinds that each use half of the totals.
+ * The rows of a tile as a fold's kernel takes them. Subtrees that add nothing are left out. The
+ * rest may be sorted into <i>kinds</i> by which cells of their matrix are zero: a path of two
+ * steps, as every recursion in JSON has, makes two kinds that each use half of the totals.
  */
 final class FoldRows {
   private static final int MAX_KINDS = 4;
@@ -19,11 +23,14 @@ final class FoldRows {
   /** With no more totals than this, one kind is quicker than a branch that may be mispredicted. */
   private static final int FEW_TOTALS = 2;
 
+  /** Up to one row in this many isn't worth a scan to leave out. */
+  private static final int FEW_ROWS = 32;
+
   private final Matrices matrices;
   private final Scratch scratch;
   private final Selection selection;
   private final FoldKernel.Form form;
-  private final long[][] cells;
+  private final Object[] cells;
   private final long[][] kinds;
 
   /** The columns are at the fold's scale, and one that stands twice is the same object. */
@@ -31,29 +38,36 @@ final class FoldRows {
     scratch = shape.scratch();
     List<List<Integer>> sources = new ArrayList<>();
     this.matrices = matrices;
-    long[] needed = shape.needed(Axis.PARENT, contributing(columns));
+    long[] needed = needed(shape, contributing(columns), omitted);
     selection =
         scratch.isEmpty(omitted)
             ? scratch.atLeast(needed)
             : scratch.exactly(scratch.andNot(needed, omitted));
     long[] real = scratch.and(selection.mask(), shape.real());
     List<long[]> masks = matrices.totals() > FEW_TOTALS ? split(real, columns) : List.of(real);
-    cells = new long[columns.size()][];
+    cells = new Object[columns.size()];
     for (long[] mask : masks) {
       sources.add(columns.stream().map(column -> source(column, columns, mask)).toList());
     }
     boolean hasGaps = false;
+    Set<Integer> intCells = new HashSet<>();
     for (int cell = 0; cell < cells.length; cell++) {
       long[] readers = scratch.none();
       for (int kind = 0; kind < masks.size(); kind++) {
         readers = sources.get(kind).contains(cell) ? scratch.or(readers, masks.get(kind)) : readers;
       }
       if (!scratch.isEmpty(readers)) {
-        cells[cell] = columns.get(cell).filled(selection, FoldKernel.zero(matrices), readers);
+        Integers values = columns.get(cell).filled(selection, FoldKernel.zero(matrices), readers);
+        if (values.ints() instanceof int[] ints) {
+          cells[cell] = ints;
+          intCells.add(cell);
+        } else {
+          cells[cell] = values.longs();
+        }
         hasGaps |= !scratch.isWithin(readers, columns.get(cell).valid());
       }
     }
-    form = new FoldKernel.Form(matrices, sources, hasGaps);
+    form = new FoldKernel.Form(matrices, sources, hasGaps, intCells);
     kinds = masks.stream().limit(masks.size() - 1L).map(selection::pack).toArray(long[][]::new);
   }
 
@@ -65,7 +79,7 @@ final class FoldRows {
     return form;
   }
 
-  long[][] cells() {
+  Object[] cells() {
     return cells;
   }
 
@@ -73,15 +87,38 @@ final class FoldRows {
     return kinds;
   }
 
+  /** The rows that would change a total if they were leaves. */
   private long[] contributing(List<Narrow> columns) {
-    int width = matrices.width();
     long[] rows = scratch.none();
     for (int cell = 0; cell < columns.size(); cell++) {
-      Narrow column = columns.get(cell);
-      boolean addsConstant = cell % width == 0 && FoldKernel.adds(matrices, cell / width);
-      rows = scratch.or(rows, addsConstant ? column.nonZero() : column.valid());
+      rows = scratch.or(rows, changing(matrices, cell / matrices.width(), columns.get(cell)));
     }
     return rows;
+  }
+
+  /** The rows on which a cell of a total, taken alone, may change that total. */
+  static long[] changing(Matrices matrices, int total, Numbers cell) {
+    return cell instanceof Narrow narrow && FoldKernel.adds(matrices, total)
+        ? narrow.nonZero()
+        : cell.valid();
+  }
+
+  /** Whether a cell is the semiring's one wherever it is valid. */
+  static boolean isOne(Matrices matrices, Numbers cell) {
+    return cell instanceof Narrow narrow
+        && narrow.isConstant()
+        && narrow.get(0).compareTo(matrices.semiring().one()) == 0;
+  }
+
+  /** Some rows, the hole and their ancestors. It keeps other parents, if they are few. */
+  private long[] needed(Shape shape, long[] contributing, long[] omitted) {
+    long[] withParents = shape.needed(Axis.PARENT, contributing);
+    int doubtful = scratch.count(scratch.andNot(withParents, scratch.or(contributing, omitted)));
+    if (doubtful <= scratch.rows() / FEW_ROWS) {
+      return withParents;
+    }
+    long[] given = shape.needed(Axis.DESCENDANT, contributing);
+    return scratch.or(given, shape.seeing(Axis.DESCENDANT, given));
   }
 
   /** Splits the rows by where each column is valid, for as long as that makes few kinds. */
@@ -101,13 +138,11 @@ final class FoldRows {
   }
 
   private int source(Narrow column, List<Narrow> columns, long[] rows) {
-    if (scratch.isEmpty(scratch.and(rows, column.valid()))) {
+    if (!scratch.overlap(rows, column.valid())) {
       return FoldKernel.Form.ZERO;
     }
-    boolean isOne =
-        column.isConstant()
-            && column.constantValue() == matrices.semiring().one().longValue()
-            && scratch.isWithin(rows, column.valid());
-    return isOne ? FoldKernel.Form.ONE : columns.indexOf(column);
+    return isOne(matrices, column) && scratch.isWithin(rows, column.valid())
+        ? FoldKernel.Form.ONE
+        : columns.indexOf(column);
   }
 }

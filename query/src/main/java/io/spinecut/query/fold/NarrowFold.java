@@ -4,7 +4,7 @@ import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
 import io.spinecut.query.kernel.Forest;
-import io.spinecut.query.kernel.Lanes;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import java.math.BigDecimal;
@@ -131,7 +131,7 @@ final class NarrowFold {
 
   private int run(
       int spineColumns, int from, int to, int spineDepth, long[][] totals, long[] spine) {
-    return FoldKernels.get(form, spineColumns)
+    return FoldKernels.get(form, spineColumns, spineColumns > 0 && forest.hasOnlyLeavesOffSpine())
         .run(
             forest.depths(),
             from,
@@ -182,18 +182,13 @@ final class NarrowFold {
       if (hole >= 0) {
         totals[total][hole] = form.identity(total);
       }
+      Integers packed = Integers.of(scratch, totals[total], forest.rows());
       long[] valid =
           form.adds(total)
               ? scratch.all()
               : rows.selection()
-                  .unpack(
-                      Lanes.between(
-                          totals[total],
-                          FoldKernel.MINUS_INFINITY / 2,
-                          Narrow.LIMIT,
-                          scratch.mask(),
-                          forest.rows()));
-      long[] byRow = scratch.everyRow().repack(totals[total], rows.selection());
+                  .unpack(packed.between(FoldKernel.MINUS_INFINITY / 2, Narrow.LIMIT));
+      Integers byRow = scratch.everyRow().repack(packed, rows.selection());
       columns.add(Narrow.of(scratch, valid, byRow, scale, bound));
     }
     return columns;

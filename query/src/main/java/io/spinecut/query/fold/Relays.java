@@ -1,6 +1,5 @@
 package io.spinecut.query.fold;
 
-import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
 import io.spinecut.query.kernel.Axis;
@@ -78,7 +77,9 @@ final class Relays {
     for (int read = 0; read < matrices.totals(); read++) {
       long[] rows = reading(total, read);
       if (!scratch.isEmpty(rows)) {
-        if (from >= 0 || !isOne(cell(total, read + 1)) || !scratch.isSame(rows, relays)) {
+        if (from >= 0
+            || !FoldRows.isOne(matrices, cell(total, read + 1))
+            || !scratch.isSame(rows, relays)) {
           return -1;
         }
         from = read;
@@ -89,7 +90,7 @@ final class Relays {
     return from >= 0
             && isProduct == matrices.products().get(from)
             && scratch.isEmpty(adding(total))
-            && !(isProduct && overlap(cell(total, 0).valid(), relays))
+            && !(isProduct && scratch.overlap(cell(total, 0).valid(), relays))
         ? from
         : -1;
   }
@@ -117,21 +118,22 @@ final class Relays {
 
   /** Whether no row would be heard, without the relays, by one that doesn't hear it with them. */
   private boolean alternate(long[] readers, long[] items) {
-    if (overlap(items, relays) || overlap(shape.roots(), relays) && overlap(shape.roots(), items)) {
+    if (scratch.overlap(items, relays)
+        || scratch.overlap(shape.roots(), relays) && scratch.overlap(shape.roots(), items)) {
       return false;
     }
     long[] inRelays = shape.seeing(Axis.PARENT, relays);
-    return !overlap(inRelays, relays)
+    return !scratch.overlap(inRelays, relays)
         && (scratch.isWithin(items, scratch.or(inRelays, shape.roots()))
-            || !overlap(shape.seeing(Axis.PARENT, readers), items));
+            || !scratch.overlap(shape.seeing(Axis.PARENT, readers), items));
   }
 
   /**
    * The rows at the top say which totals the tile adds to, and the hole's parent which it reads.
    */
   private Matrix widen(Matrix halved) {
-    List<Integer> written = overlap(shape.roots(), relays) ? outer : inner;
-    List<Integer> read = overlap(shape.seenFromHole(Axis.PARENT), relays) ? inner : outer;
+    List<Integer> written = scratch.overlap(shape.roots(), relays) ? outer : inner;
+    List<Integer> read = scratch.overlap(shape.seenFromHole(Axis.PARENT), relays) ? inner : outer;
     var cells = matrices.empty().cells();
     for (int row = 0; row < written.size(); row++) {
       int from = row * (read.size() + 1);
@@ -156,20 +158,6 @@ final class Relays {
 
   /** The rows whose constant may change a total. */
   private long[] adding(int total) {
-    return scratch.and(
-        cell(total, 0) instanceof Narrow narrow && FoldKernel.adds(matrices, total)
-            ? narrow.nonZero()
-            : cell(total, 0).valid(),
-        shape.real());
-  }
-
-  private boolean isOne(Numbers column) {
-    return column instanceof Narrow narrow
-        && narrow.isConstant()
-        && narrow.get(0).compareTo(matrices.semiring().one()) == 0;
-  }
-
-  private boolean overlap(long[] left, long[] right) {
-    return !scratch.isEmpty(scratch.and(left, right));
+    return scratch.and(FoldRows.changing(matrices, total, cell(total, 0)), shape.real());
   }
 }

@@ -29,12 +29,12 @@ final class Depths {
 
   /**
    * Writes each row's depth, which is twice its number less the place of its open, and returns a
-   * bound on them.
+   * bound on them. It starts at a word of parentheses, whose first open is that of a given row.
    */
-  static int decode(long[] parentheses, int rows, char[] depths) {
-    int row = 0;
+  static int decode(long[] parentheses, int firstWord, int firstRow, int rows, char[] depths) {
+    int row = firstRow;
     int height = 0;
-    for (int word = 0, words = Bits.words(2 * rows); word < words; word++) {
+    for (int word = firstWord, words = Bits.words(2 * rows); word < words; word++) {
       long bits = parentheses[word];
       height = Math.max(height, 2 * row - 64 * word + 64);
       if (Processor.COMPRESSES_SHORTS) {

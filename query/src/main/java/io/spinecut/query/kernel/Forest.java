@@ -1,21 +1,118 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Bits;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The forest that a {@link Selection} of a tile's rows make, in which a row's parent is its nearest
- * selected ancestor. Rows are numbered as in a packed column.
- *
- * @param depths each row's, 0 for a root, and then 0 on 128 more rows
- * @param height more than any depth, and at most the number of rows
- * @param hole its row, or -1
+ * selected ancestor. Rows are numbered as in a packed column. Each form is derived on first use.
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record Forest(int rows, char[] depths, int height, int hole) {
-  static Forest of(long[] parentheses, int rows, int hole, Scratch scratch) {
-    char[] depths = scratch.chars();
-    int height = Depths.decode(parentheses, rows, depths);
-    Arrays.fill(depths, rows, rows + 128, (char) 0);
-    return new Forest(rows, depths, height, hole);
+public final class Forest {
+  private final long[] parentheses;
+  private final int rows;
+  private final int hole;
+  private final Scratch scratch;
+  private long @Nullable [] parents;
+  private char @Nullable [] depths;
+  private boolean hasAllDepths;
+  private int height;
+  private int parentCount;
+
+  Forest(long[] parentheses, int rows, int hole, Scratch scratch) {
+    this.parentheses = parentheses;
+    this.rows = rows;
+    this.hole = hole;
+    this.scratch = scratch;
+    parentheses[Bits.words(2 * rows)] = 0;
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  /** The hole's row, or -1. */
+  public int hole() {
+    return hole;
+  }
+
+  long[] parentheses() {
+    return parentheses;
+  }
+
+  /** Each row's depth, 0 for a root, and then 0 on 128 more rows. */
+  public char[] depths() {
+    if (depths == null || !hasAllDepths) {
+      depths = scratch.chars();
+      hasAllDepths = true;
+      height = Depths.decode(parentheses, 0, 0, rows, depths);
+      Arrays.fill(depths, rows, rows + 128, (char) 0);
+    }
+    return depths;
+  }
+
+  /** More than any depth, and at most the number of rows. */
+  public int height() {
+    var _ = depths();
+    return height;
+  }
+
+  /** The rows that have a child row, if only the hole. */
+  long[] parents() {
+    if (parents == null) {
+      long[] next = scratch.parentheses();
+      for (int word = 0, words = Bits.words(2 * rows); word < words; word++) {
+        next[word] = parentheses[word] >>> 1 | parentheses[word + 1] << 63;
+      }
+      parents = scratch.mask();
+      Bits.extract(next, parentheses, 2 * rows, parents);
+      parentCount = Bits.count(parents, rows);
+    }
+    return parents;
+  }
+
+  /**
+   * Whether the rows with children lie on one path, as the records of a version chain do. Sums
+   * along that path need no stack.
+   */
+  boolean isCaterpillar() {
+    return Bits.rank(parentheses, bottomOpen()) == bottom();
+  }
+
+  /** Whether there is a hole, and every row with children is above it. */
+  public boolean hasOnlyLeavesOffSpine() {
+    return hole >= 0 && hole >= bottom() && isCaterpillar() && isBesideBottom(hole);
+  }
+
+  int parentCount() {
+    var _ = parents();
+    return parentCount;
+  }
+
+  /** The row after the last that has children. */
+  int bottom() {
+    return Bits.last(parents(), rows) + 1;
+  }
+
+  /** The depths of a caterpillar's rows from its {@link #bottom} on. */
+  char[] lowerDepths() {
+    if (depths == null) {
+      int open = bottomOpen();
+      int row = Bits.rank(parentheses, open & -64);
+      depths = scratch.chars();
+      var _ = Depths.decode(parentheses, open >>> 6, row, rows, depths);
+    }
+    return depths;
+  }
+
+  /** Whether only leaves open and close between a caterpillar's bottom row and a later one. */
+  private boolean isBesideBottom(int row) {
+    int open = bottomOpen() + 2 * (row - bottom());
+    return Bits.rank(parentheses, open + 1) == row + 1;
+  }
+
+  /** The place of the bottom row's open, if only leaves close before it. */
+  private int bottomOpen() {
+    return 2 * bottom() - parentCount();
   }
 }

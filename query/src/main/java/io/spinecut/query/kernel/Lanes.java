@@ -159,17 +159,8 @@ public final class Lanes {
     return sum.reduceLanes(VectorOperators.ADD);
   }
 
-  /** The largest value on the rows of the mask, or {@link Long#MIN_VALUE}. */
-  public static long maximum(long[] values, long[] mask, int rows) {
-    return maximum(values, 0, mask, rows);
-  }
-
-  /** The smallest value on the rows of the mask, or {@link Long#MAX_VALUE}. */
-  public static long minimum(long[] values, long[] mask, int rows) {
-    return ~maximum(values, -1, mask, rows);
-  }
-
-  private static long maximum(long[] values, long flip, long[] mask, int rows) {
+  /** The largest of the masked values, each with the bits of {@code flip} inverted. */
+  static long maximum(long[] values, long flip, long[] mask, int rows) {
     LongVector none = LongVector.broadcast(LONGS, Long.MIN_VALUE);
     LongVector best = none;
     for (int at = 0; at < rows; at += STEP) {

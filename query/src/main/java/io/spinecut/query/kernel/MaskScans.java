@@ -66,7 +66,7 @@ final class MaskScans {
       return parentsOfAll(marks);
     }
     // Only leaves are at all likely to be leading, and only they are worth finding out about.
-    if (leading == null && scratch.isEmpty(scratch.and(marks, shape.parents()))) {
+    if (leading == null && !scratch.overlap(marks, shape.parents())) {
       leading = new Leading(shape);
     }
     return leading != null && leading.covers(marks)

@@ -26,6 +26,7 @@ public final class Scratch {
   private final List<Shelf<?>> shelves = List.of(masks, longs, ints, chars, bytes, parentheses);
   private final List<Selection> selections = new ArrayList<>();
   private long[] stack = {};
+  private int[] intStack = {};
   private long[] temporary = {};
   private int capacity;
   private int rows;
@@ -37,6 +38,7 @@ public final class Scratch {
     boolean outgrown = rows + SPARE_ROWS > capacity;
     if (outgrown) {
       capacity = rows + rows / 4 + SPARE_ROWS;
+      intStack = new int[capacity];
       temporary = new long[capacity / 64 + 2];
     }
     for (Shelf<?> shelf : shelves) {
@@ -101,6 +103,11 @@ public final class Scratch {
     return stack;
   }
 
+  /** The same, with room for a level a row. */
+  int[] intStack() {
+    return intStack;
+  }
+
   public long[] all() {
     if (all == null) {
       all = range(0, rows);
@@ -157,6 +164,12 @@ public final class Scratch {
   public boolean isSame(long[] left, long[] right) {
     int words = Bits.words(rows);
     return left == right || Arrays.equals(left, 0, words, right, 0, words);
+  }
+
+  public boolean overlap(long[] left, long[] right) {
+    return left != none
+        && right != none
+        && !Bits.isEmpty(Bits.and(left, right, temporary, rows), rows);
   }
 
   /** Whether every row of the first mask is in the second. */

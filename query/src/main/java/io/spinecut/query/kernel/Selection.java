@@ -37,7 +37,7 @@ public final class Selection {
 
   /** How many selected rows come before a row. */
   public int rank(int row) {
-    return Bits.count(mask, row & -64) + Long.bitCount(mask[row >>> 6] & (1L << row) - 1);
+    return Bits.rank(mask, row);
   }
 
   /** A mask of rows as a mask of places in a packed column. */
@@ -62,23 +62,14 @@ public final class Selection {
 
   /**
    * Packs for this selection a column that is packed for another, with 0 on the rows that the other
-   * lacks. It may return the same array.
+   * lacks.
    */
-  public long[] repack(long[] values, Selection from) {
+  public Integers repack(Integers values, Selection from) {
     if (from == this) {
       return values;
     }
     int shared = scratch.count(scratch.and(from.mask, mask));
-    long[] result = values;
-    if (shared < from.count) {
-      result = scratch.longs();
-      Bits.gather(values, from.pack(mask), from.count, result);
-    }
-    if (shared < count) {
-      long[] dense = result;
-      result = scratch.longs();
-      Bits.spread(dense, pack(from.mask), count, result);
-    }
-    return result;
+    Integers dense = shared < from.count ? values.gather(from.pack(mask), shared) : values;
+    return shared < count ? dense.spread(pack(from.mask), count) : dense;
   }
 }

@@ -13,11 +13,9 @@ public final class Shape {
   private final int rows;
   private final int hole;
   private final MaskScans scans;
-  private long @Nullable [] parentheses;
   private @Nullable Forest whole;
   private @Nullable Map<Selection, Forest> forests;
   private long @Nullable [] real;
-  private long @Nullable [] parents;
   private long @Nullable [] roots;
   private long @Nullable [] spine;
   private int @Nullable [] ends;
@@ -45,11 +43,7 @@ public final class Shape {
   }
 
   long[] parentheses() {
-    if (parentheses == null) {
-      parentheses = scratch.parentheses();
-      tile.parentheses(parentheses);
-    }
-    return parentheses;
+    return whole().parentheses();
   }
 
   /** Each row's depth, 0 for a root, and then 0 on 128 more rows. */
@@ -64,7 +58,9 @@ public final class Shape {
 
   private Forest whole() {
     if (whole == null) {
-      whole = Forest.of(parentheses(), rows, hole, scratch);
+      long[] parentheses = scratch.parentheses();
+      tile.parentheses(parentheses);
+      whole = new Forest(parentheses, rows, hole, scratch);
     }
     return whole;
   }
@@ -80,7 +76,7 @@ public final class Shape {
     return forests.computeIfAbsent(
         selection,
         _ ->
-            Forest.of(
+            new Forest(
                 scans.parenthesesOf(selection),
                 selection.count(),
                 hole < 0 ? -1 : selection.rank(hole),
@@ -130,18 +126,7 @@ public final class Shape {
 
   /** The rows that have a child row, if only the hole. */
   public long[] parents() {
-    if (parents == null) {
-      long[] tokens = parentheses();
-      int words = Bits.words(2 * rows);
-      long[] next = scratch.parentheses();
-      tokens[words] = 0;
-      for (int word = 0; word < words; word++) {
-        next[word] = tokens[word] >>> 1 | tokens[word + 1] << 63;
-      }
-      parents = scratch.mask();
-      Bits.extract(next, tokens, 2 * rows, parents);
-    }
-    return parents;
+    return whole().parents();
   }
 
   /** The rows at the top, the hole included if it is there. */
@@ -155,7 +140,7 @@ public final class Shape {
   /** The hole's ancestors. */
   public long[] spine() {
     if (spine == null) {
-      spine = seeing(Axis.DESCENDANT, holeMask());
+      spine = whole().hasOnlyLeavesOffSpine() ? parents() : seeing(Axis.DESCENDANT, holeMask());
     }
     return spine;
   }

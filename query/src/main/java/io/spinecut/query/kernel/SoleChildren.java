@@ -16,9 +16,6 @@ public final class SoleChildren {
   private final long[] parents;
   private final long[] seeingHole;
 
-  /** If the members come last, which of the holders, in postorder, have one. */
-  private long @Nullable [] inPostorder;
-
   private SoleChildren(Shape shape, long[] members, long[] parents, long[] seeingHole) {
     this.shape = shape;
     this.scratch = shape.scratch();
@@ -43,35 +40,49 @@ public final class SoleChildren {
     return parents;
   }
 
-  /** Whether {@link #toParents} can be used. */
-  public boolean isOrdered() {
-    if (!scratch.isEmpty(scratch.and(members, parents))) {
-      return false;
+  /** Gives each parent its member's number, and other rows 0. */
+  public interface Lift {
+    /** The members' numbers are packed for {@link #selection}. */
+    Integers toParents(Integers values, Selection wanted);
+  }
+
+  /** Null unless the members are in the preorder or the postorder of their parents. */
+  public @Nullable Lift lift() {
+    if (scratch.overlap(members, parents)) {
+      return null;
     }
-    long[] following = following(parents, members, shape.rows(), scratch.mask());
+    long[] following = following(parents, members, shape.rows());
     if (scratch.isWithin(following, members)) {
-      return true;
+      return (values, wanted) -> wanted.repack(values, scratch.exactly(parents));
     }
     // A member that holds the hole is a holder itself, whose close would pass for its parent's.
-    if (!scratch.isEmpty(scratch.and(members, seeingHole))) {
-      return false;
-    }
+    return !scratch.overlap(members, seeingHole) ? liftFromPostorder() : null;
+  }
+
+  private @Nullable Lift liftFromPostorder() {
+    Selection holders = holders();
     int length = 2 * shape.rows();
     long[] tokens = shape.parentheses();
-    long[] held = shape.scans().tokensOf(holders());
+    long[] held = shape.scans().tokensOf(holders);
     long[] stops = Bits.and(held, held, scratch.parentheses(), length);
     if (shape.hole() >= 0) {
       Bits.clear(stops, shape.holeOpen());
       Bits.clear(stops, shape.holeOpen() + 1);
     }
-    long[] reached = following(shape.scans().toTokens(members), stops, length, stops);
+    long[] reached = following(shape.scans().toTokens(members), stops, length);
     if (!Bits.isEmpty(Bits.and(reached, tokens, scratch.parentheses(), length), length)) {
-      return false;
+      return null;
     }
-    inPostorder = scratch.mask();
-    Bits.extract(
-        reached, Bits.andNot(held, tokens, scratch.parentheses(), length), length, inPostorder);
-    return true;
+    return (values, wanted) -> {
+      Integers padded = values;
+      if (holders.count() > scratch.count(parents)) {
+        long[] having = scratch.mask();
+        Bits.extract(
+            reached, Bits.andNot(held, tokens, scratch.parentheses(), length), length, having);
+        padded = values.spread(having, holders.count());
+      }
+      return wanted.repack(padded.toPreorder(shape.forest(holders)), holders);
+    };
   }
 
   /**
@@ -82,34 +93,15 @@ public final class SoleChildren {
     return scratch.exactly(shape.withHole(scratch.or(parents, seeingHole)));
   }
 
-  /** The rows for which {@link #toParents} wants the numbers packed. */
+  /** The rows for which a {@link Lift} wants the numbers packed. */
   public Selection selection() {
     return scratch.exactly(members);
   }
 
-  /** Gives each parent its member's number, and other rows 0. It may return the same array. */
-  public long[] toParents(long[] values, Selection wanted) {
-    if (inPostorder == null) {
-      return wanted.repack(values, scratch.exactly(parents));
-    }
-    Selection holders = holders();
-    long[] padded = values;
-    if (holders.count() > scratch.count(parents)) {
-      padded = scratch.longs();
-      Bits.spread(values, inPostorder, holders.count(), padded);
-    }
-    return wanted.repack(LongScans.toPreorder(scratch, shape.forest(holders), padded), holders);
-  }
-
   /** Marks, after each bit of the first mask, the next bit that is in either. */
-  private static long[] following(long[] from, long[] others, int length, long[] into) {
-    long carry = 0;
-    for (int word = 0, words = Bits.words(length); word < words; word++) {
-      long between = ~(from[word] | others[word]);
-      long moved = (from[word] << 1 | carry) + between;
-      carry = (from[word] | between & ~moved) >>> 63;
-      into[word] = moved & ~between;
-    }
-    return into;
+  private long[] following(long[] from, long[] others, int length) {
+    long[] stops = Bits.or(from, others, scratch.parentheses(), length);
+    return Bits.and(
+        Ripples.forward(from, stops, scratch.parentheses(), length), stops, stops, length);
   }
 }

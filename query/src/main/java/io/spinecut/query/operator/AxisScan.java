@@ -131,6 +131,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   }
 
   @Override
+  public boolean looksOnlyAtRoots() {
+    return axis == Axis.CHILD;
+  }
+
+  @Override
   public void write(Summary<V> summary, DataOutput out) throws IOException {
     out.writeByte(summary.hole.ordinal());
     if (axis.looksInside()) {

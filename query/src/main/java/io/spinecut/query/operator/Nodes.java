@@ -4,12 +4,14 @@ import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
@@ -25,9 +27,29 @@ public final class Nodes {
   static final Operator<long[]> PARENTS =
       stored("has child rows", List.of(), frame -> frame.shape().parents());
 
+  static final Operator<long[]> DOCUMENT = selecting(LabelTest.of(NodeKind.DOCUMENT));
+
+  /** The document node's children, which a tile knows by its depth. */
+  static final Operator<long[]> TOP_LEVEL =
+      Operator.cheap(
+          Operator.Scope.DOCUMENT,
+          "child of the document",
+          List.of(),
+          List.of(DOCUMENT),
+          frame -> {
+            long depth = frame.origin().depth();
+            return depth == 0
+                ? frame.shape().seeing(Axis.PARENT, frame.get(DOCUMENT))
+                : frame.shape().seeingBeyond(Axis.PARENT, depth == 1, false);
+          });
+
   private Nodes() {}
 
   public static Operator<long[]> labelled(LabelTest test) {
+    return test.equals(LabelTest.of(NodeKind.DOCUMENT)) ? DOCUMENT : selecting(test);
+  }
+
+  private static Operator<long[]> selecting(LabelTest test) {
     return Operator.cheap(
         Operator.Scope.DOCUMENT,
         "label",

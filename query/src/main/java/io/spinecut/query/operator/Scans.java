@@ -21,6 +21,9 @@ public final class Scans {
 
   /** The rows that see a marked row: on {@code PARENT}, the children of the marked rows. */
   public static Operator<long[]> any(Axis axis, Operator<long[]> marks) {
+    if (axis == Axis.PARENT && marks == Nodes.DOCUMENT) {
+      return Nodes.TOP_LEVEL;
+    }
     return marks == Logic.FALSE
         ? marks
         : Logic.or(new AnyMonoid.Scan(axis, marks), AnyMonoid.withinTile(axis, marks));

@@ -59,5 +59,13 @@ enum SumMonoid implements Monoid<Numbers, BigDecimal> {
     public BigDecimal shift(Summary<BigDecimal> outside) {
       return outside.inward();
     }
+
+    @Override
+    public Summary<BigDecimal> summarizeUnshifted(Frame frame) {
+      int hole = frame.shape().hole();
+      return hole < 0
+          ? empty()
+          : new Summary<>(Hole.AT_TOP, BigDecimal.ZERO, frame.get(this).getOne(hole));
+    }
   }
 }

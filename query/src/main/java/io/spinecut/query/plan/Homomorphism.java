@@ -47,6 +47,14 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
    */
   public abstract boolean looksInside();
 
+  /**
+   * Whether it doesn't look outside, and a forest whose hole lies below a root has the same summary
+   * whatever nodes fill it. A piece's summary then needs only its topmost tiles.
+   */
+  public boolean looksOnlyAtRoots() {
+    return false;
+  }
+
   /** Implemented by a homomorphism for which each side of a boundary comes down to one bit. */
   public interface TwoValued<S> {
     boolean outsideBit(S outside);
@@ -60,5 +68,8 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
   /** Implemented by a homomorphism whose boundary may only add one number to every row. */
   public interface Shifting<S> {
     BigDecimal shift(S outside);
+
+    /** A tile's summary, from the column that it has when nothing is around it. */
+    S summarizeUnshifted(Frame frame);
   }
 }

@@ -132,8 +132,8 @@ class HomomorphismLawsTest {
         }
         frame.learn(
             id,
-            () ->
-                Solver.solve(skeleton, scan, summaries, new Boundary<>(scan.hole(), scan.empty())));
+            Solver.solve(skeleton, scan, summaries, new Boundary<>(scan.hole(), scan.empty()))
+                ::get);
         for (int trial = 0; trial < 100; trial++) {
           checkLaws(query, scan, forests, contexts);
         }

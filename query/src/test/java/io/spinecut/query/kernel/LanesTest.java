@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,8 +62,96 @@ class LanesTest {
             .mapToLong(row -> left[row])
             .summaryStatistics();
     assertThat(Lanes.sum(left, mask, rows)).isEqualTo(marked.getSum());
-    assertThat(Lanes.maximum(left, mask, rows)).isEqualTo(marked.getMax());
-    assertThat(Lanes.minimum(left, mask, rows)).isEqualTo(marked.getMin());
+    assertThat(Lanes.maximum(left, 0, mask, rows)).isEqualTo(marked.getMax());
+    assertThat(~Lanes.maximum(left, -1, mask, rows)).isEqualTo(marked.getMin());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 15, 16, 17, 63, 64, 65, 1000})
+  void intsActAsLongs(int rows) {
+    Scratch scratch = new Scratch();
+    scratch.reset(rows);
+    long[] mask = scratch.range(0, rows);
+    scratch.retain(mask, row -> row == 0 || random.nextBoolean());
+    for (int most : new int[] {3, Integer.MAX_VALUE / 2, Integer.MAX_VALUE}) {
+      int[] left = extremes(rows, most);
+      int[] right = extremes(rows, most);
+      assertThat(
+              results(
+                  Integers.of(scratch, left, rows),
+                  Integers.of(scratch, right, rows),
+                  most,
+                  mask,
+                  scratch))
+          .isEqualTo(results(asLongs(scratch, left), asLongs(scratch, right), most, mask, scratch));
+    }
+  }
+
+  private int[] extremes(int rows, int most) {
+    return random.ints(rows + 128, -2, 3).map(it -> it / 2 * most + it % 2).toArray();
+  }
+
+  private static Integers asLongs(Scratch scratch, int[] values) {
+    return Integers.of(scratch, IntStream.of(values).asLongStream().toArray(), scratch.rows());
+  }
+
+  private static List<Object> results(
+      Integers left, Integers right, long most, long[] mask, Scratch scratch) {
+    int rows = scratch.rows();
+    List<Object> results = new ArrayList<>();
+    for (Integers column :
+        List.of(
+            left.plus(-1, right, 2 * most),
+            left.affine(-2, 1, 2 * most + 1),
+            left.where(mask, right),
+            left.where(mask, -most),
+            left.with(0, 2 * most),
+            left.gather(mask, scratch.count(mask)).spread(mask, rows))) {
+      results.add(IntStream.range(0, rows).mapToObj(column::get).toList());
+    }
+    for (long[] found :
+        List.of(left.less(right), left.between(1, most), left.between(most + 1, Long.MAX_VALUE))) {
+      results.add(bits(found, rows));
+    }
+    results.add(List.of(left.sum(mask, most * rows), left.maximum(mask), left.minimum(mask)));
+    return results;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64, 65, 511, 512, 513, 3000})
+  void ripplesReachTheNextStop(int rows) {
+    Scratch scratch = new Scratch();
+    for (int trial = 0; trial < 200; trial++) {
+      scratch.reset(rows);
+      long[] starts = sparse(scratch);
+      long[] stops = sparse(scratch);
+      long[] forward = Ripples.forward(starts, stops, scratch.mask(), rows);
+      long[] backward = Ripples.backward(starts, stops, scratch.mask(), rows);
+      BitSet after = new BitSet();
+      BitSet before = new BitSet();
+      BitSet stopping = bits(stops, rows);
+      bits(starts, rows).stream()
+          .forEach(start -> {
+            int next = stopping.nextSetBit(start + 1);
+            after.set(start + 1, next < 0 ? rows : next + 1);
+            int last = stopping.previousSetBit(start - 1);
+            before.set(Math.max(last, 0), last + 1);
+          });
+      assertThat(bits(forward, rows)).isEqualTo(after);
+      assertThat(bits(backward, rows)).isEqualTo(before);
+    }
+  }
+
+  private long[] sparse(Scratch scratch) {
+    int gap = 1 << random.nextInt(12);
+    long[] mask = scratch.range(0, scratch.rows());
+    Arrays.fill(mask, Bits.words(scratch.rows()), mask.length, -1L);
+    scratch.retain(mask, _ -> random.nextInt(gap) == 0);
+    return mask;
+  }
+
+  private static BitSet bits(long[] mask, int rows) {
+    return BitSet.valueOf(Arrays.copyOf(mask, Bits.words(rows)));
   }
 
   @Test

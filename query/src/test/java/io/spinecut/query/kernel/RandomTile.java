@@ -20,6 +20,8 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
     int[] path = new int[rows + 1];
     double descent = 0.5;
     int hole = random.nextBoolean() ? random.nextInt(rows) : -1;
+    // One in three is a caterpillar, which goes down before this row and up after it.
+    int turn = random.nextInt(3) == 0 ? random.nextInt(rows) : -1;
     for (int row = 0, depth = 0; row < rows; row++) {
       if (random.nextInt(40) == 0) {
         descent = DESCENTS[random.nextInt(DESCENTS.length)];
@@ -27,8 +29,8 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
       depths[row] = depth;
       parents[row] = depth == 0 ? -1 : path[depth - 1];
       path[depth] = row;
-      depth += row == hole ? 0 : 1;
-      while (depth > 0 && random.nextDouble() >= descent) {
+      depth += row == hole || turn >= 0 && (row >= turn || random.nextDouble() >= descent) ? 0 : 1;
+      while (depth > 0 && row >= turn && random.nextDouble() >= descent) {
         depth--;
       }
     }

@@ -70,12 +70,19 @@ class ScanKernelsTest {
       int[] given = someRows(tile);
       int[] wanted = someRows(tile);
       boolean counting = random.nextInt(3) == 0;
-      long[] values =
-          random.longs(tile.rows() + 128, counting ? 1 : -1000, counting ? 2 : 1000).toArray();
+      // Sums of the larger ones lie on both sides of what an int holds.
+      int most =
+          random.nextBoolean() ? 1000 : Integer.MAX_VALUE / random.nextInt(1, 2 + given.length);
+      int[] values =
+          random.ints(tile.rows() + 128, counting ? 1 : -most / 8, counting ? 2 : most).toArray();
+      Integers column =
+          random.nextBoolean()
+              ? Integers.of(scratch, values, tile.rows())
+              : Integers.of(scratch, IntStream.of(values).asLongStream().toArray(), tile.rows());
       Numbers numbers =
           (counting
                   ? Numbers.constant(scratch, BigDecimal.ONE)
-                  : Narrow.of(scratch, scratch.all(), values, 0, 1000))
+                  : Narrow.of(scratch, scratch.all(), column, 0, most))
               .where(mask(shape, given));
       Optional<BigDecimal> outside = beyond(axis.looksOutside());
       Optional<BigDecimal> inside = beyond(axis.looksInside() && tile.hole() >= 0);
@@ -111,6 +118,7 @@ class ScanKernelsTest {
             .ifPresent(it -> builder.add(it.longValue()));
         var seen = builder.build().summaryStatistics();
         expectedTotal += seen.getSum();
+        assertThat(sums.getOne(row).longValue()).isEqualTo(seen.getSum());
         assertThat(sums.get(row).longValue()).isEqualTo(seen.getSum());
         assertThat(Bits.get(maxima.valid(), row) ? maxima.get(row).longValue() : Long.MIN_VALUE)
             .isEqualTo(seen.getMax());

@@ -1,0 +1,146 @@
+package io.spinecut.query.kernel;
+
+import io.spinecut.tree.Bits;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** {@link Lanes} for columns of ints, whose arithmetic wraps around. */
+final class IntLanes {
+  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+  static final int STEP = INTS.length();
+
+  /** Compressing and permuting ints takes vectors of 256 or 512 bits. */
+  static final boolean ARE_QUICK = STEP == 8 || STEP == 16;
+
+  private IntLanes() {}
+
+  static long[] widen(int[] values, long[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      into[row] = values[row];
+    }
+    return into;
+  }
+
+  static int[] add(int[] left, int sign, int[] right, int[] into, int rows) {
+    int flip = sign >> 1;
+    for (int row = 0; row < rows; row++) {
+      into[row] = left[row] + ((right[row] ^ flip) - flip);
+    }
+    return into;
+  }
+
+  static int[] affine(int[] values, int factor, int offset, int[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      into[row] = values[row] * factor + offset;
+    }
+    return into;
+  }
+
+  static long[] less(int[] left, int[] right, long[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = 0;
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        bits |= load(left, at).lt(load(right, at)).toLong() << lane;
+      }
+      into[word] = bits;
+    }
+    Bits.trim(into, rows);
+    return into;
+  }
+
+  static long[] between(int[] values, int low, int high, long[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = 0;
+      for (int lane = 0; lane < 64; lane += STEP) {
+        IntVector value = load(values, word * 64 + lane);
+        bits |= value.max(low).eq(value.min(high)).toLong() << lane;
+      }
+      into[word] = bits;
+    }
+    Bits.trim(into, rows);
+    return into;
+  }
+
+  static int[] choose(long[] mask, int[] chosen, int[] others, int[] into, int rows) {
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        load(others, at).blend(load(chosen, at), lanes(bits, lane)).intoArray(into, at);
+      }
+    }
+    return into;
+  }
+
+  static int[] choose(long[] mask, int[] chosen, int other, int[] into, int rows) {
+    IntVector others = IntVector.broadcast(INTS, other);
+    for (int word = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        int at = word * 64 + lane;
+        others.blend(load(chosen, at), lanes(bits, lane)).intoArray(into, at);
+      }
+    }
+    return into;
+  }
+
+  static int sum(int[] values, long[] mask, int rows) {
+    IntVector sum = IntVector.zero(INTS);
+    for (int at = 0; at < rows; at += STEP) {
+      sum = sum.add(load(values, at), lanes(mask[at >>> 6], at));
+    }
+    return sum.reduceLanes(VectorOperators.ADD);
+  }
+
+  /** The largest of the masked values, each with the bits of {@code flip} inverted. */
+  static int maximum(int[] values, int flip, long[] mask, int rows) {
+    IntVector none = IntVector.broadcast(INTS, Integer.MIN_VALUE);
+    IntVector best = none;
+    for (int at = 0; at < rows; at += STEP) {
+      IntVector value = load(values, at).lanewise(VectorOperators.XOR, flip);
+      best = best.max(none.blend(value, lanes(mask[at >>> 6], at)));
+    }
+    return best.reduceLanes(VectorOperators.MAX);
+  }
+
+  /** As {@link Bits#gather}. */
+  static int[] gather(int[] values, long[] mask, int[] into, int rows) {
+    for (int word = 0, next = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        load(values, word * 64 + lane).compress(lanes(bits, lane)).intoArray(into, next);
+        next += count(bits, lane);
+      }
+    }
+    return into;
+  }
+
+  /** As {@link Bits#spread}. */
+  static int[] spread(int[] dense, long[] mask, int[] into, int rows) {
+    for (int word = 0, next = 0, words = Bits.words(rows); word < words; word++) {
+      long bits = mask[word];
+      for (int lane = 0; lane < 64; lane += STEP) {
+        load(dense, next).expand(lanes(bits, lane)).intoArray(into, word * 64 + lane);
+        next += count(bits, lane);
+      }
+    }
+    return into;
+  }
+
+  static IntVector load(int[] values, int at) {
+    return IntVector.fromArray(INTS, values, at);
+  }
+
+  /** The mask of the vector that starts at a bit of a word. */
+  static VectorMask<Integer> lanes(long bits, int lane) {
+    return VectorMask.fromLong(INTS, bits >>> lane);
+  }
+
+  /** How many of those {@link #lanes} are set. */
+  static int count(long bits, int lane) {
+    return Long.bitCount(bits >>> lane & -1L >>> -STEP);
+  }
+}

@@ -1,0 +1,163 @@
+package io.spinecut.query.kernel;
+
+import static io.spinecut.query.kernel.IntLanes.INTS;
+import static io.spinecut.query.kernel.IntLanes.STEP;
+import static io.spinecut.query.kernel.IntLanes.count;
+import static io.spinecut.query.kernel.IntLanes.lanes;
+import static io.spinecut.query.kernel.IntLanes.load;
+
+import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShuffle;
+
+/**
+ * The commonest of the {@link LongScans}, for sums that fit in ints. On a {@linkplain
+ * Forest#isCaterpillar caterpillar} they are running sums, taken a vector at a time.
+ */
+final class IntScans {
+  private static final VectorShuffle<Integer> ONE_BACK = back(1);
+  private static final VectorShuffle<Integer> TWO_BACK = back(2);
+  private static final VectorShuffle<Integer> FOUR_BACK = back(4);
+  private static final VectorShuffle<Integer> EIGHT_BACK = back(8);
+  private static final VectorShuffle<Integer> LAST = VectorShuffle.fromOp(INTS, _ -> STEP - 1);
+  private static final VectorMask<Integer> FROM_ONE = lanes(-1L << 1, 0);
+  private static final VectorMask<Integer> FROM_TWO = lanes(-1L << 2, 0);
+  private static final VectorMask<Integer> FROM_FOUR = lanes(-1L << 4, 0);
+  private static final VectorMask<Integer> FROM_EIGHT = lanes(-1L << 8, 0);
+
+  private IntScans() {}
+
+  static int[] overAncestors(Scratch scratch, Forest forest, int[] values, int outside) {
+    int[] into = scratch.ints();
+    int[] stack = scratch.intStack();
+    stack[0] = outside;
+    if (forest.isCaterpillar()) {
+      descend(forest.parents(), values, stack, into, forest.bottom());
+      lookUp(forest.lowerDepths(), stack, into, forest.bottom(), forest.rows());
+    } else {
+      overAncestors(forest.depths(), values, stack, into, forest.rows());
+    }
+    return into;
+  }
+
+  private static void overAncestors(
+      char[] depths, int[] values, int[] stack, int[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      int depth = depths[row];
+      int seen = stack[depth];
+      stack[depth + 1] = seen + values[row];
+      into[row] = seen;
+    }
+  }
+
+  /** Sums down the path, and leaves on the stack what each depth sees. */
+  private static void descend(long[] parents, int[] values, int[] stack, int[] into, int rows) {
+    IntVector zero = IntVector.zero(INTS);
+    IntVector above = IntVector.broadcast(INTS, stack[0]);
+    for (int at = 0, depth = 1; at < rows; at += STEP) {
+      long bits = parents[at >>> 6];
+      VectorMask<Integer> path = lanes(bits, at);
+      IntVector own = zero.blend(load(values, at), path);
+      IntVector sums = running(own);
+      IntVector below = above.add(sums);
+      below.sub(own).intoArray(into, at);
+      below.compress(path).intoArray(stack, depth);
+      depth += count(bits, at);
+      above = above.add(sums.rearrange(LAST));
+    }
+  }
+
+  private static void lookUp(char[] depths, int[] stack, int[] into, int from, int to) {
+    for (int row = from; row < to; row++) {
+      into[row] = stack[depths[row]];
+    }
+  }
+
+  static int[] overDescendants(Scratch scratch, Forest forest, int[] values, int inside) {
+    int rows = forest.rows();
+    int hole = forest.hole() < 0 ? rows : forest.hole();
+    int[] into = scratch.ints();
+    int[] stack = scratch.intStack();
+    int displaced = values[hole];
+    values[hole] = inside;
+    if (forest.isCaterpillar()) {
+      int bottom = forest.bottom();
+      Arrays.fill(stack, 0, forest.parentCount() + 1, 0);
+      addUp(forest.lowerDepths(), values, stack, bottom, rows);
+      int total = IntLanes.sum(values, scratch.range(0, rows), rows);
+      subtract(forest.parents(), values, stack, total, into, bottom);
+      Arrays.fill(into, bottom, rows, 0);
+    } else {
+      Arrays.fill(stack, 0, forest.height() + 2, 0);
+      overDescendants(forest.depths(), values, stack, into, rows);
+    }
+    values[hole] = displaced;
+    return into;
+  }
+
+  private static void overDescendants(
+      char[] depths, int[] values, int[] stack, int[] into, int rows) {
+    for (int row = rows - 1; row >= 0; row--) {
+      int depth = depths[row];
+      int seen = stack[depth + 1];
+      stack[depth + 1] = 0;
+      stack[depth] += values[row] + seen;
+      into[row] = seen;
+    }
+  }
+
+  private static void addUp(char[] depths, int[] values, int[] byDepth, int from, int to) {
+    for (int row = from; row < to; row++) {
+      byDepth[depths[row]] += values[row];
+    }
+  }
+
+  /**
+   * Below a row of the path is the total, less the rows up to it and the later siblings of it and
+   * its ancestors.
+   */
+  private static void subtract(
+      long[] parents, int[] values, int[] laterSiblings, int total, int[] into, int rows) {
+    IntVector zero = IntVector.zero(INTS);
+    IntVector left = IntVector.broadcast(INTS, total);
+    for (int at = 0, depth = 0; at < rows; at += STEP) {
+      long bits = parents[at >>> 6];
+      VectorMask<Integer> path = lanes(bits, at);
+      IntVector passed = running(load(values, at).add(load(laterSiblings, depth).expand(path)));
+      zero.blend(left.sub(passed), path).intoArray(into, at);
+      depth += count(bits, at);
+      left = left.sub(passed.rearrange(LAST));
+    }
+  }
+
+  static int[] toPreorder(Scratch scratch, Forest forest, int[] values) {
+    int[] into = scratch.ints();
+    int[] sizes = scratch.intStack();
+    Arrays.fill(sizes, 0, forest.height() + 2, 0);
+    toPreorder(forest.depths(), values, sizes, into, forest.rows());
+    return into;
+  }
+
+  private static void toPreorder(char[] depths, int[] values, int[] sizes, int[] into, int rows) {
+    for (int row = rows - 1; row >= 0; row--) {
+      int depth = depths[row];
+      int below = sizes[depth + 1];
+      sizes[depth + 1] = 0;
+      sizes[depth] += below + 1;
+      into[row] = values[row + below - depth];
+    }
+  }
+
+  /** Each lane plus those before it, for a vector of 8 or 16. */
+  private static IntVector running(IntVector values) {
+    IntVector two = values.add(values.rearrange(ONE_BACK), FROM_ONE);
+    IntVector four = two.add(two.rearrange(TWO_BACK), FROM_TWO);
+    IntVector eight = four.add(four.rearrange(FOUR_BACK), FROM_FOUR);
+    return STEP > 8 ? eight.add(eight.rearrange(EIGHT_BACK), FROM_EIGHT) : eight;
+  }
+
+  private static VectorShuffle<Integer> back(int lanes) {
+    return VectorShuffle.fromOp(INTS, lane -> Math.max(lane - lanes, 0));
+  }
+}
