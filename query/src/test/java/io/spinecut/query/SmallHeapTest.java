@@ -34,6 +34,7 @@ public class SmallHeapTest {
     "strings, (QUERY_)?OUT_OF_MEMORY",
     "long-string, " + REFUSED,
     "digits, " + REFUSED,
+    "parts, " + REFUSED,
     "fits-alone, 400000"
   })
   void aQueryIsAnsweredOrRefusedAndTheNextOneRuns(String trial, String expected)
@@ -97,6 +98,12 @@ public class SmallHeapTest {
               "for $a in //a group by $w := number($a/@w) return [$w, "
                   + list(8, ", ", at -> "sum($a/(@w * " + "9".repeat(390) + at + "))")
                   + "]");
+      case "parts" ->
+          run(
+              source,
+              100,
+              _ -> "<g>" + "<a/>".repeat(1000) + "</g>",
+              "for $a in //a return $a/../a");
       default -> throw new IllegalArgumentException(arguments[0]);
     }
   }

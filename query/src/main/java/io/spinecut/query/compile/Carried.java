@@ -42,7 +42,8 @@ record Carried<V>(Combiner<V> combiner) implements Gather<Operator<Cells<V>>> {
   public Operator<Cells<V>> picked(Pick pick, Operator<Cells<V>> values) {
     Ordering order = new Ordering(List.of(new Ordering.Direction(pick.last(), false)));
     Field rank = Field.of(new Field.NumberCase(Logic.TRUE, Amounts.RANK.operator()));
-    return carried(new Link.Best(pick.among(), order, List.of(rank)), values);
+    return carried(
+        new Link.Ranked(pick.among(), order, List.of(rank), PositionRange.FIRST), values);
   }
 
   @Override

@@ -86,7 +86,7 @@ final class GroupMembers {
     }
     if (range.isSingle() && !Singles.isAtMostOne(kept)) {
       // Only one item of the group is left, so each member's first is all that it has.
-      kept = Predicates.select(all, kept, new PositionRange(false, 1, 1), false);
+      kept = Predicates.select(all, kept, PositionRange.FIRST, false);
     }
     return new Members(
         members.grouping(),

@@ -2,22 +2,26 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.operator.ItemSet;
+import io.spinecut.query.plan.Field;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Positions in classes of rows that don't overlap, such as groups, in any order. The keys of each
- * class's first few are gathered and handed back, and a row is among them if it finds its own.
+ * Positions in any order, by gathering the keys of the first few rows. In classes that don't
+ * overlap, such as groups, those are handed back, and a row is among them if it finds its own.
  */
 final class Leaders {
   /** The farthest position that can be taken from either end. */
   static final int MAX_POSITION = 1_000;
 
+  /** The same where starts share their targets, so that each needs its own list of the first. */
+  static final int MAX_SHARED_POSITION = 100;
+
   private Leaders() {}
 
   static boolean reach(PositionRange range) {
-    return (range.isBounded() ? range.high() : range.low() - 1) <= MAX_POSITION;
+    return range.depth() <= MAX_POSITION;
   }
 
   /**
@@ -33,17 +37,32 @@ final class Leaders {
     return upTo.and(leading(rows, fromEnd, range.low() - 1, share).not());
   }
 
-  /** The nodes in a range of positions, or null unless each has only one start. */
-  static @Nullable Nodes among(
+  /**
+   * A route's targets in a range of positions, in any order, or null if that is past the limits.
+   */
+  static @Nullable Route among(
       Context context, Nodes nodes, List<SortKey> order, PositionRange range) {
     Route route = nodes.route();
-    if (!reach(range) || !context.focus().leadsBack(route)) {
+    if (range.low() == 1 && !range.isBounded()) {
+      return route;
+    }
+    Context rows = context.enter(nodes);
+    if (range.high() > 1 && reach(range) && context.focus().leadsBack(route)) {
+      Route back = context.focus().back(context.wanted(), route);
+      return route.keep(inRange(rows, order, range, sets -> sets.along(route).along(back)));
+    }
+    Route open = route.from(route.functionalPrefix());
+    boolean oneStep = open.moves().size() == 1 && open.moves().getFirst() instanceof Link.Move;
+    Route plain = range.isBounded() || oneStep ? Walks.unpicked(open) : Walks.once(open);
+    if (plain == null || range.depth() > MAX_SHARED_POSITION) {
       return null;
     }
-    Route back = context.focus().back(context.wanted(), route);
-    return nodes.along(
-        route.keep(
-            inRange(context.enter(nodes), order, range, sets -> sets.along(route).along(back))));
+    List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;
+    List<Field> keys = fromEnd.stream().map(key -> Fields.key(rows, key.value())).toList();
+    return route
+        .upTo(route.functionalPrefix())
+        .then(new Link.Ranked(plain, SortKey.ordering(fromEnd), keys, range))
+        .keep(Mask.of(route.labelsFrom(Labels.ROWS)));
   }
 
   private static Mask leading(

@@ -2,13 +2,16 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.Carrying;
+import io.spinecut.query.operator.Claims;
 import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Ordering;
 import io.spinecut.query.operator.PartColumns;
+import io.spinecut.query.operator.Ranks;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.walk.WalkTotal;
 import io.spinecut.query.walk.Walker;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 
@@ -51,18 +54,38 @@ sealed interface Link {
     }
   }
 
-  /** To the target of another route, without picks, that comes first by keys in which none tie. */
-  record Best(Route among, Ordering order, List<Field> keys) implements Link, Carrier {
-    /** Only nodes can be picked: a fragment has the position of another row. */
-    Mask candidates() {
-      return Mask.of(among.labelsFrom(Labels.ROWS).and(Labels.NODES));
-    }
-
+  /**
+   * To the targets of another route, without picks, at some positions from the start of an order in
+   * which none tie. If the range has no end, that route has one way to each target.
+   */
+  record Ranked(Route among, Ordering order, List<Field> keys, PositionRange range)
+      implements Link, Carrier {
     @Override
     public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
-      var earliest = new Carried<>(new Combiner.Earliest<>(combiner, order, keys.size()));
-      return Carrying.unplaced(
-          among.backward(earliest, Carrying.placed(candidates().operator(), keys, values)));
+      return ranks()
+          .total(combiner, among.backward(new Carried<>(ranks().fronts(combiner)), own(values)));
+    }
+
+    Mask targets(Mask starts) {
+      var own = own(Carrying.<BigDecimal>none());
+      var fronts = among.backward(new Carried<>(ranks().fronts(Combiner.OfNumbers.MAX)), own);
+      Claims claims = new Claims(ranks());
+      var arrived =
+          among.spread(new Carried<>(claims), claims.of(Carrying.where(starts.operator(), fronts)));
+      return candidates().and(Mask.of(claims.cover(arrived, own)));
+    }
+
+    private Ranks ranks() {
+      return new Ranks(order, keys.size(), range.low(), range.high());
+    }
+
+    private <V> Operator<Cells<Ranks.Front<V>>> own(Operator<Cells<V>> values) {
+      return ranks().singletons(candidates().operator(), keys, values);
+    }
+
+    /** Only nodes have a rank: a fragment has the position of another row. */
+    private Mask candidates() {
+      return Mask.of(among.labelsFrom(Labels.ROWS).and(Labels.NODES));
     }
   }
 

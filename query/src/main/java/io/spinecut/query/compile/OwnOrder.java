@@ -4,7 +4,6 @@ import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
-import io.spinecut.query.plan.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -42,7 +41,7 @@ final class OwnOrder {
   }
 
   private static boolean isOnItsRow(Value item) {
-    return item instanceof Atom || Singles.isOwnNode(item);
+    return item instanceof Atom || (item instanceof Nodes node && node.route().isFunctional());
   }
 
   /** The items of a node's sorted sequence in a range of positions. */
@@ -54,26 +53,16 @@ final class OwnOrder {
     }
     Mask giving = Sequences.exists(all, each.body());
     Route among = each.over().route().keep(giving);
-    if (range.high() != 1) {
-      Nodes kept = Leaders.among(context, each.over().along(among), sorted.keys(), range);
-      if (kept == null) {
-        throw refusePosition();
-      }
-      return sorted.with(new Each(kept, each.body()));
+    Route kept = Leaders.among(context, each.over().along(among), sorted.keys(), range);
+    if (kept == null) {
+      throw Refusal.position();
     }
-    Route plain = Walks.unpicked(among);
-    if (plain == null) {
-      throw Refusal.ambiguousPath();
+    if (!kept.isFunctional()) {
+      return sorted.with(new Each(each.over().along(kept), each.body()));
     }
-    List<SortKey> order = range.fromEnd() ? SortKey.reversed(sorted.keys()) : sorted.keys();
-    List<Field> keys =
-        order.stream().map(key -> Fields.key(all.where(giving), key.value())).toList();
-    Route best = Route.SELF.then(new Link.Best(plain, SortKey.ordering(order), keys));
-    Mask labels = Mask.of(among.labelsFrom(Labels.ROWS));
-    Nodes first = each.over().along(best.keep(labels));
     return each.body() instanceof Nodes nodes
-        ? nodes.via(first.route())
-        : new Each(first, each.body());
+        ? nodes.via(kept)
+        : new Each(each.over().along(kept), each.body());
   }
 
   /** The same sequence, going through the children that its nodes give instead. */
@@ -81,19 +70,13 @@ final class OwnOrder {
     Each each = (Each) sorted.items();
     Value body = each.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : each.body();
     if (!(body instanceof Each(Nodes children, Value item)) || !children.route().isDownByLevels()) {
-      throw refusePosition();
+      throw Refusal.unsupported(
+          "a node's own sorted sequence takes positions if each node gives one item, or its children");
     }
     List<SortKey> keys = SortKey.adopted(rows.enter(children), sorted.keys(), rows.focus());
     return new Arranged(
         new Each(children.via(each.over().route()), item),
         Arranged.Kind.SORTED,
         SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
-  }
-
-  private static Refusal refusePosition() {
-    return Refusal.unsupported(
-        "a node's own sorted sequence takes [1] and [last()], if each node gives one item or its children. Along"
-            + " child steps, and below nodes of which none is inside another, it takes positions up to "
-            + Leaders.MAX_POSITION);
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PositionRange(boolean fromEnd, int low, int high) {
   static final int UNBOUNDED = Integer.MAX_VALUE;
+  static final PositionRange FIRST = new PositionRange(false, 1, 1);
   private static final int LARGEST_CONSTANT = 1_000_000;
 
   boolean isEmpty() {
@@ -24,6 +25,11 @@ record PositionRange(boolean fromEnd, int low, int high) {
   /** The same positions, counted from the other end. */
   PositionRange mirrored() {
     return new PositionRange(!fromEnd, low, high);
+  }
+
+  /** How many items from its end have to be told apart. */
+  int depth() {
+    return isBounded() ? high : low - 1;
   }
 
   boolean isSingle() {

@@ -180,7 +180,7 @@ final class Positions {
       return first;
     }
     boolean unbounded = !range.isBounded();
-    if ((unbounded ? range.low() - 1 : range.high()) > MAX_HOPS) {
+    if (range.depth() > MAX_HOPS) {
       return null;
     }
     if (reach == Reach.PRECEDING) {
@@ -190,7 +190,7 @@ final class Positions {
         Route.move(onward != null ? onward : fromLast ? Reach.BEFORE : Reach.AFTER).keep(kept);
     Link hop = new Pick(rest, fromLast);
     List<Route> hops = new ArrayList<>(List.of(first));
-    while (hops.size() < (unbounded ? range.low() - 1 : range.high())) {
+    while (hops.size() < range.depth()) {
       hops.add(hops.getLast().then(hop));
     }
     if (unbounded) {

@@ -30,7 +30,9 @@ final class Predicates {
     }
     if (items instanceof Nodes nodes) {
       Route selected =
-          Positions.dependOnStart(nodes.route()) ? byForm(nodes.route(), predicate, reverse) : null;
+          Positions.dependOnStart(nodes.route())
+              ? byForm(context, nodes, predicate, reverse)
+              : null;
       if (selected != null) {
         return nodes.along(selected);
       }
@@ -52,23 +54,35 @@ final class Predicates {
   }
 
   /** The targets that pass a test of position that is no range, or null if it has no known form. */
-  private static @Nullable Route byForm(Route route, Expr predicate, boolean reverse) {
+  private static @Nullable Route byForm(
+      Context context, Nodes nodes, Expr predicate, boolean reverse) {
     PeriodicPositions periodic = PeriodicPositions.of(predicate);
     if (periodic != null) {
-      return periodic.select(route, reverse);
+      return periodic.select(nodes.route(), reverse);
     }
     PositionRange unwanted = PositionRange.excludedBy(predicate);
     if (unwanted == null) {
       return null;
     }
     boolean fromLast = unwanted.fromEnd() ^ reverse;
-    Route near = Positions.select(route, new PositionRange(false, 1, unwanted.low() - 1), fromLast);
+    Route near = targets(context, nodes, new PositionRange(fromLast, 1, unwanted.low() - 1));
     Route far =
-        Positions.select(
-            route,
-            new PositionRange(false, unwanted.high() + 1, PositionRange.UNBOUNDED),
-            fromLast);
+        targets(
+            context,
+            nodes,
+            new PositionRange(fromLast, unwanted.high() + 1, PositionRange.UNBOUNDED));
     return near == null || far == null ? null : SetOperations.fork(List.of(near, far), true);
+  }
+
+  /**
+   * The nodes in a range of positions in document order, by scans if it can be. Null past the
+   * limits.
+   */
+  private static @Nullable Route targets(Context context, Nodes nodes, PositionRange range) {
+    Route route = Positions.select(nodes.route(), range, range.fromEnd());
+    return route != null
+        ? route
+        : Leaders.among(context, nodes, List.of(SortKey.DOCUMENT_ORDER), range);
   }
 
   /** The position of each of a route's targets, from the first or the last. */
@@ -84,19 +98,11 @@ final class Predicates {
     }
     return switch (value) {
       case Nodes nodes -> {
-        Route route = Positions.select(nodes.route(), range, range.fromEnd() ^ reverse);
-        Nodes kept =
-            route != null
-                ? nodes.along(route)
-                : Leaders.among(
-                    context,
-                    nodes,
-                    List.of(SortKey.DOCUMENT_ORDER),
-                    reverse ? range.mirrored() : range);
-        if (kept == null) {
+        Route route = targets(context, nodes, reverse ? range.mirrored() : range);
+        if (route == null) {
           throw Refusal.position();
         }
-        yield kept;
+        yield nodes.along(route);
       }
       case Each(Nodes over, Value body) when Singles.isAtMostOne(body) || range.high() == 1 -> {
         Nodes giving = over.along(over.route().keep(Sequences.exists(context.enter(over), body)));

@@ -34,10 +34,10 @@ final class Refusal extends RuntimeException {
     return join(
         "a position here depends on where the path starts, so it can't be had for all nodes at"
             + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
-            + " any position. Other steps take [last()] and constants up to "
-            + Positions.MAX_HOPS
-            + ", as in ancestor::a[2] or [position() < 4], and a path in brackets takes the first"
-            + " two and the last two");
+            + " any position. Other paths take constants up to "
+            + Leaders.MAX_SHARED_POSITION
+            + " from either end, as in ancestor::a[2] or [position() < 4], unless they go on from"
+            + " another position, 'intersect' or 'except'");
   }
 
   static Refusal unsupported(String message) {

@@ -6,8 +6,6 @@ import io.spinecut.query.compile.Link.Jump;
 import io.spinecut.query.compile.Link.Keep;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.ItemSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -124,8 +122,8 @@ record Route(List<Link> links) {
     for (Link link : links) {
       if (link instanceof Pick pick) {
         size += pick.among().size();
-      } else if (link instanceof Link.Best best) {
-        size += best.among().size();
+      } else if (link instanceof Link.Ranked ranked) {
+        size += ranked.among().size();
       } else if (link instanceof Fork fork) {
         size += fork.branches().stream().mapToInt(Route::size).sum();
       }
@@ -145,7 +143,8 @@ record Route(List<Link> links) {
 
   static boolean isFunctional(Link link) {
     return switch (link) {
-      case Keep _, Pick _, Link.Best _, Link.Owner _ -> true;
+      case Keep _, Pick _, Link.Owner _ -> true;
+      case Link.Ranked ranked -> ranked.range().isSingle();
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
       case Link.Walk walk -> walk.single();
@@ -159,14 +158,20 @@ record Route(List<Link> links) {
   }
 
   /**
-   * Whether it reads children of one node, as a record's field does, and so is apt to be single.
+   * Whether it reads children of a few nodes, as a record's field does, and so is apt to have few
+   * targets.
    */
   boolean isField() {
-    return moves().stream().allMatch(link -> isFunctional(link) || link.is(Reach.CHILD));
+    return !anyLink(link -> !(isFunctional(link) || link.is(Reach.CHILD) || isFew(link)));
+  }
+
+  private static boolean isFew(Link link) {
+    return (link instanceof Link.Ranked ranked && ranked.range().isBounded())
+        || (link instanceof Link.Walk walk && walk.course() instanceof Course.Preceding);
   }
 
   boolean hasPicks() {
-    return anyLink(link -> link instanceof Pick || link instanceof Link.Best);
+    return anyLink(link -> link instanceof Pick || link instanceof Link.Ranked);
   }
 
   /** Whether every target is the start or lies below it. */
@@ -177,7 +182,7 @@ record Route(List<Link> links) {
   private static boolean staysInside(Link link) {
     return link instanceof Pick pick
         ? pick.among().staysInside()
-        : (link instanceof Link.Best best && best.among().staysInside())
+        : (link instanceof Link.Ranked ranked && ranked.among().staysInside())
             || link instanceof Keep
             || link instanceof Descend
             || link.is(Reach.CHILD, Reach.DESCENDANT, Reach.DESCENDANT_OR_SELF);
@@ -206,7 +211,7 @@ record Route(List<Link> links) {
                 fork.branches().stream()
                     .map(branch -> branch.labelsFrom(before))
                     .reduce(Labels.NONE, Labels::or);
-            case Move _, Descend _, Link.Walk _, Link.Best _, Link.Owner _ -> Labels.ROWS;
+            case Move _, Descend _, Link.Walk _, Link.Ranked _, Link.Owner _ -> Labels.ROWS;
           };
     }
     return labels;
@@ -224,7 +229,7 @@ record Route(List<Link> links) {
   private static Mask forward(Link link, Mask starts) {
     return switch (link) {
       case Pick pick -> forward(pick, starts);
-      case Link.Best best -> forward(best, starts);
+      case Link.Ranked ranked -> ranked.targets(starts);
       case Fork fork ->
           fork.branches().stream()
               .map(branch -> branch.forward(starts))
@@ -243,17 +248,6 @@ record Route(List<Link> links) {
     Amounts picked = pick.among().backward(earliest, Amounts.RANK).where(starts);
     Amounts claimed = pick.among().spread(latest, picked);
     return Mask.of(pick.among().labelsFrom(starts.labels())).and(claimed.equalTo(Amounts.RANK));
-  }
-
-  /** As for a pick, with the keys in place of the position. */
-  private static Mask forward(Link.Best best, Mask starts) {
-    var earliest = new ItemSet.Union(best.order(), best.keys().size(), 1);
-    var latest = new ItemSet.Union(best.order().reversed(), best.keys().size(), 1);
-    var own = earliest.singletons(best.candidates().operator(), best.keys());
-    var picked =
-        Carrying.where(starts.operator(), best.among().backward(new Carried<>(earliest), own));
-    var claimed = best.among().spread(new Carried<>(latest), ItemSet.reordered(latest, picked));
-    return best.candidates().and(Mask.of(ItemSet.meet(claimed, own)));
   }
 
   /** Gives each target the total over the starts that reach it. It has no picks. */
@@ -277,7 +271,7 @@ record Route(List<Link> links) {
               .orElseThrow();
       case Link.Walk walk -> gather.carried(walk.reversed(), values);
       case Link.Owner owner -> gather.carried(owner.rows(), values);
-      case Pick _, Link.Best _, Descend _ ->
+      case Pick _, Link.Ranked _, Descend _ ->
           throw new IllegalStateException("can't spread over " + link);
     };
   }
@@ -301,7 +295,7 @@ record Route(List<Link> links) {
       case Jump jump -> gather.whole(gather.keep(jump.rows(), values));
       case Pick pick -> gather.picked(pick, values);
       case Link.Walk walk -> gather.carried(walk, values);
-      case Link.Best best -> gather.carried(best, values);
+      case Link.Ranked ranked -> gather.carried(ranked, values);
       case Link.Owner owner -> gather.carried(owner, values);
       case Descend(Mask barriers, boolean orSelf) ->
           orSelf

@@ -100,7 +100,7 @@ final class Singles {
   static Atom anyOne(Context context, Value atoms) {
     return switch (atoms) {
       case Atom atom -> atom;
-      case Words words -> words.at(context, new PositionRange(false, 1, 1));
+      case Words words -> words.at(context, PositionRange.FIRST);
       case Each(Nodes over, Value body) -> {
         Atom item = anyOne(context.enter(over), body);
         if (over.route().links().isEmpty()) {

@@ -54,7 +54,7 @@ final class WalkerBuilder {
   static boolean follows(Link link) {
     return switch (link) {
       case Keep _, Move _, Jump _ -> true;
-      case Descend _, Link.Best _, Link.Owner _ -> false;
+      case Descend _, Link.Ranked _, Link.Owner _ -> false;
       case Link.Walk walk -> !(walk.course() instanceof Course.Combined);
       case Fork fork ->
           fork.branches().stream()
@@ -115,7 +115,7 @@ final class WalkerBuilder {
       case Fork fork -> either(fork.branches().stream().map(this::leg).toArray(Leg[]::new));
       case Link.Walk walk -> leg(walk.course());
       case Pick pick -> pick(pick);
-      case Descend _, Link.Best _, Link.Owner _ ->
+      case Descend _, Link.Ranked _, Link.Owner _ ->
           throw new IllegalStateException("can't follow " + link);
     };
   }
@@ -146,7 +146,7 @@ final class WalkerBuilder {
     Reach reach = ((Move) pick.among().links().getFirst()).reach();
     Mask kept = pick.among().from(1).forward(Mask.ALL);
     if (reach == Reach.PRECEDING) {
-      return leg(new Course.Preceding(kept, new PositionRange(false, 1, 1), pick.last()));
+      return leg(new Course.Preceding(kept, PositionRange.FIRST, pick.last()));
     }
     Leg onward =
         switch (reach) {

@@ -222,35 +222,4 @@ public final class Carrying {
               : Texts.computed(frame.scratch(), text);
         });
   }
-
-  /** Each row of the mask with its keys, whether or not it has an object. */
-  public static <V> Operator<Cells<Combiner.Placed<V>>> placed(
-      Operator<long[]> mask, List<Field> keys, Operator<Cells<V>> input) {
-    List<Operator<?>> inputs = new ArrayList<>(List.of(mask, input));
-    inputs.addAll(FieldReader.inputs(keys));
-    return Operator.local(
-        "candidates",
-        FieldReader.forms(keys),
-        inputs,
-        frame -> {
-          Cells<V> cells = frame.get(input);
-          long[] rows = rows(frame, mask);
-          List<FieldReader> readers = FieldReader.all(frame, keys, rows);
-          return new Cells<>(
-              rows,
-              row -> new Combiner.Placed<>(FieldReader.readAll(readers, row), cells.get(row)));
-        });
-  }
-
-  public static <V> Operator<Cells<V>> unplaced(Operator<Cells<Combiner.Placed<V>>> input) {
-    return Operator.local(
-        "result",
-        List.of("cells of candidates"),
-        List.of(input),
-        frame -> {
-          Cells<Combiner.Placed<V>> cells = frame.get(input);
-          return Cells.<V>compute(
-              frame.scratch(), cells.valid(), row -> cells.values().apply(row).value());
-        });
-  }
 }

@@ -80,40 +80,6 @@ public interface Combiner<V> extends Codec<V> {
     }
   }
 
-  /** A node's sort keys, in which it ties with no other, and the value that it has, if any. */
-  record Placed<V>(List<Datum> keys, @Nullable V value) {}
-
-  /** Keeps the node that comes first by so many keys. */
-  record Earliest<V>(Combiner<V> values, Ordering order, int keys) implements Combiner<Placed<V>> {
-    @Override
-    public Placed<V> combine(Placed<V> left, Placed<V> right) {
-      return order.compare(left.keys(), right.keys()) <= 0 ? left : right;
-    }
-
-    @Override
-    public Placed<V> detach(Placed<V> placed) {
-      return placed.value() == null
-          ? placed
-          : new Placed<>(placed.keys(), values.detach(placed.value()));
-    }
-
-    @Override
-    public String title() {
-      return "first by " + order;
-    }
-
-    @Override
-    public void write(Placed<V> placed, DataOutput out) throws IOException {
-      Datum.writeAll(placed.keys(), out);
-      values.writeOptional(placed.value(), out);
-    }
-
-    @Override
-    public Placed<V> read(DataInput in) throws IOException {
-      return new Placed<>(Datum.readAll(keys, in), values.readOptional(in));
-    }
-  }
-
   default void writeOptional(@Nullable V value, DataOutput out) throws IOException {
     out.writeBoolean(value != null);
     if (value != null) {

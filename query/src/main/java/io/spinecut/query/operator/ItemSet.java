@@ -140,20 +140,6 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
     }
   }
 
-  /** Sets of one item each, for a union in another order. */
-  public static Operator<Cells<ItemSet>> reordered(Union union, Operator<Cells<ItemSet>> input) {
-    return Operator.local(
-        "result",
-        List.of(union),
-        List.of(input),
-        frame -> {
-          Cells<ItemSet> cells = frame.get(input);
-          ItemSet empty = union.empty();
-          return new Cells<>(
-              cells.valid(), row -> union.add(empty, cells.values().apply(row).items.first()));
-        });
-  }
-
   /** The rows on which two sets have an item in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ItemSet>> left, Operator<Cells<ItemSet>> right) {

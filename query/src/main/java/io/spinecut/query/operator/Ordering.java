@@ -26,13 +26,6 @@ public record Ordering(List<Direction> directions) implements Comparator<List<Da
         keys.stream().map(key -> new Direction(key.descending(), key.emptyGreatest())).toList());
   }
 
-  /** The opposite order, of lists that have a direction for every value. */
-  @Override
-  public Ordering reversed() {
-    return new Ordering(
-        directions.stream().map(it -> new Direction(!it.descending, it.emptyGreatest)).toList());
-  }
-
   @Override
   public int compare(List<Datum> left, List<Datum> right) {
     int sign = 0;

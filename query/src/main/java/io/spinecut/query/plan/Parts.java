@@ -14,6 +14,9 @@ import java.util.List;
 public final class Parts<V> extends Operator<Parts.Split<V>> {
   private static final int BYTES_PER_PART = 64;
 
+  /** What each part takes once more, as the list of them grows and as their owners are noted. */
+  private static final int BYTES_TO_COPY = 12;
+
   private final Operator<Cells<List<V>>> lists;
 
   /** The parts of one tile, in the order of the rows that own them. */
@@ -29,7 +32,7 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
       starts = new int[rows + 1];
       for (int row = 0; row < rows; row++) {
         if (Bits.get(owners.real(), row) && lists.get(row) instanceof List<V> list) {
-          Heap.expect((long) BYTES_PER_PART * list.size());
+          Heap.expect((long) BYTES_PER_PART * list.size(), (long) BYTES_TO_COPY * values.size());
           values.addAll(list);
         }
         starts[row + 1] = values.size();

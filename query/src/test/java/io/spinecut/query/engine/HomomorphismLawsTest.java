@@ -43,6 +43,7 @@ class HomomorphismLawsTest {
           "max(//*/sum(following::a/preceding-sibling::b/@w))",
           "count(//*[@w = preceding::a[2]/@w][../* except .//b/ancestor::*])",
           "count(//*[@w = ancestor::*/@w][max(.//*/name()) = 'b'])",
+          "sum(//*/sum((ancestor::*/*)[position() = 3 to 5]/@w))",
           "count(//*[contains(., 'xyx')])",
           "count(//*[starts-with(., 'xy')])",
           "count(//*[matches(., '^x.*y x|yx$')])",

@@ -30,6 +30,9 @@ class EvaluatorAgainstSaxonTest {
 
   private static final int MAX_DEPTH_FOR_TWO_CALLS = 14;
 
+  /** The standard leaves the order of groups and of distinct values open. */
+  private static final Pattern ANY_ORDER = Pattern.compile("group by|(^| in )distinct-values");
+
   /** Queries on which Saxon-HE 13.1 can't be the judge. */
   private static final Pattern LEFT_OUT =
       Pattern.compile(
@@ -115,8 +118,7 @@ class EvaluatorAgainstSaxonTest {
       if (theirs.isEmpty()) {
         return "only Saxon raises an error";
       }
-      // The standard leaves the order of groups and of distinct values open.
-      boolean ordered = !query.contains("group by") && !query.startsWith("distinct-values");
+      boolean ordered = !ANY_ORDER.matcher(query).find();
       Stream<List<String>> ours =
           ((Outcome.Rows) outcome)
               .rows().stream().map(row -> row.stream().map(Outcome.Rows::print).toList());
