@@ -137,30 +137,23 @@ final class VectorPlaneKernels implements PlaneKernels {
       for (int bit = bits - 1; bit >= 0; bit--) {
         int at = start + bit * stride + (i >>> 3);
         long plane = SHORTS.length() == 32 ? Bytes.getLong(bytes, at) : Bytes.getInt(bytes, at);
-        first = first.add(first).add(one, lanes(plane));
-        second = second.add(second).add(one, lanes(plane >>> SHORTS.length()));
+        first = first.add(first).add(one, Vectors.lanes(plane));
+        second = second.add(second).add(one, Vectors.lanes(plane >>> SHORTS.length()));
       }
       first.intoArray(into, i);
       second.intoArray(into, i + SHORTS.length());
     }
   }
 
-  /** Without mask registers, testing each lane's own bit is quicker than converting the word. */
-  private static VectorMask<Short> lanes(long bits) {
-    return SHORTS.length() == 32
-        ? VectorMask.fromLong(SHORTS, bits)
-        : ShortVector.broadcast(SHORTS, (short) bits).and(LANE_BITS).eq(LANE_BITS);
-  }
-
   private static void widen(short[] stripe, int values, long base, long[] into, int at) {
     for (int i = 0; i < values; i += LONGS.length()) {
-      widened(stripe, i).add(base).intoArray(into, at + i);
+      Vectors.widened(stripe, i).add(base).intoArray(into, at + i);
     }
   }
 
   private static void addShifted(short[] stripe, int values, int shift, long[] into, int at) {
     for (int i = 0; i < values; i += LONGS.length()) {
-      widened(stripe, i)
+      Vectors.widened(stripe, i)
           .lanewise(VectorOperators.LSHL, shift)
           .add(LongVector.fromArray(LONGS, into, at + i))
           .intoArray(into, at + i);
@@ -169,29 +162,17 @@ final class VectorPlaneKernels implements PlaneKernels {
 
   private static void widen(short[] stripe, int values, int base, int[] into, int at) {
     for (int i = 0; i < values; i += INTS.length()) {
-      asInts(stripe, i).add(base).intoArray(into, at + i);
+      Vectors.asInts(stripe, i).add(base).intoArray(into, at + i);
     }
   }
 
   private static void addShifted(short[] stripe, int values, int shift, int[] into, int at) {
     for (int i = 0; i < values; i += INTS.length()) {
-      asInts(stripe, i)
+      Vectors.asInts(stripe, i)
           .lanewise(VectorOperators.LSHL, shift)
           .add(IntVector.fromArray(INTS, into, at + i))
           .intoArray(into, at + i);
     }
-  }
-
-  private static IntVector asInts(short[] stripe, int at) {
-    return (IntVector)
-        ShortVector.fromArray(HALF_SHORTS, stripe, at)
-            .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0);
-  }
-
-  private static LongVector widened(short[] stripe, int at) {
-    return (LongVector)
-        ShortVector.fromArray(FEW_SHORTS, stripe, at)
-            .convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0);
   }
 
   @Override
@@ -246,6 +227,29 @@ final class VectorPlaneKernels implements PlaneKernels {
           .compress(VectorMask.fromLong(LONGS, bits))
           .intoArray(dense, next);
       next += Long.bitCount(bits);
+    }
+  }
+
+  /** The launcher has the JIT inline these, by the class's name. */
+  private static final class Vectors {
+
+    /** Without mask registers, testing each lane's own bit is quicker than converting the word. */
+    static VectorMask<Short> lanes(long bits) {
+      return SHORTS.length() == 32
+          ? VectorMask.fromLong(SHORTS, bits)
+          : ShortVector.broadcast(SHORTS, (short) bits).and(LANE_BITS).eq(LANE_BITS);
+    }
+
+    static IntVector asInts(short[] stripe, int at) {
+      return (IntVector)
+          ShortVector.fromArray(HALF_SHORTS, stripe, at)
+              .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0);
+    }
+
+    static LongVector widened(short[] stripe, int at) {
+      return (LongVector)
+          ShortVector.fromArray(FEW_SHORTS, stripe, at)
+              .convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0);
     }
   }
 }

@@ -25,6 +25,9 @@ public record JvmSizing(
           "--add-modules=jdk.incubator.vector",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
+          // A vector that crosses a call is allocated, and the JIT won't always inline by itself.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=inline,*Vectors::*",
           "-XX:+UseSerialGC",
           // A heap that grows only as far as it must has a full collection each second of an
           // ingest.

@@ -1,19 +1,17 @@
 package io.spinecut.query.kernel;
 
+import static io.spinecut.query.kernel.IntVectors.INTS;
+import static io.spinecut.query.kernel.IntVectors.STEP;
+import static io.spinecut.query.kernel.IntVectors.count;
+import static io.spinecut.query.kernel.IntVectors.lanes;
+import static io.spinecut.query.kernel.IntVectors.load;
+
 import io.spinecut.tree.Bits;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /** {@link Lanes} for columns of ints, whose arithmetic wraps around. */
 final class IntLanes {
-  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-  static final int STEP = INTS.length();
-
-  /** Compressing and permuting ints takes vectors of 256 or 512 bits. */
-  static final boolean ARE_QUICK = STEP == 8 || STEP == 16;
-
   private IntLanes() {}
 
   static long[] widen(int[] values, long[] into, int rows) {
@@ -128,19 +126,5 @@ final class IntLanes {
       }
     }
     return into;
-  }
-
-  static IntVector load(int[] values, int at) {
-    return IntVector.fromArray(INTS, values, at);
-  }
-
-  /** The mask of the vector that starts at a bit of a word. */
-  static VectorMask<Integer> lanes(long bits, int lane) {
-    return VectorMask.fromLong(INTS, bits >>> lane);
-  }
-
-  /** How many of those {@link #lanes} are set. */
-  static int count(long bits, int lane) {
-    return Long.bitCount(bits >>> lane & -1L >>> -STEP);
   }
 }

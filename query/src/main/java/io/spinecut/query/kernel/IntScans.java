@@ -1,31 +1,22 @@
 package io.spinecut.query.kernel;
 
-import static io.spinecut.query.kernel.IntLanes.INTS;
-import static io.spinecut.query.kernel.IntLanes.STEP;
-import static io.spinecut.query.kernel.IntLanes.count;
-import static io.spinecut.query.kernel.IntLanes.lanes;
-import static io.spinecut.query.kernel.IntLanes.load;
+import static io.spinecut.query.kernel.IntVectors.INTS;
+import static io.spinecut.query.kernel.IntVectors.STEP;
+import static io.spinecut.query.kernel.IntVectors.count;
+import static io.spinecut.query.kernel.IntVectors.lanes;
+import static io.spinecut.query.kernel.IntVectors.last;
+import static io.spinecut.query.kernel.IntVectors.load;
+import static io.spinecut.query.kernel.IntVectors.running;
 
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorShuffle;
 
 /**
  * The commonest of the {@link LongScans}, for sums that fit in ints. On a {@linkplain
  * Forest#isCaterpillar caterpillar} they are running sums, taken a vector at a time.
  */
 final class IntScans {
-  private static final VectorShuffle<Integer> ONE_BACK = back(1);
-  private static final VectorShuffle<Integer> TWO_BACK = back(2);
-  private static final VectorShuffle<Integer> FOUR_BACK = back(4);
-  private static final VectorShuffle<Integer> EIGHT_BACK = back(8);
-  private static final VectorShuffle<Integer> LAST = VectorShuffle.fromOp(INTS, _ -> STEP - 1);
-  private static final VectorMask<Integer> FROM_ONE = lanes(-1L << 1, 0);
-  private static final VectorMask<Integer> FROM_TWO = lanes(-1L << 2, 0);
-  private static final VectorMask<Integer> FROM_FOUR = lanes(-1L << 4, 0);
-  private static final VectorMask<Integer> FROM_EIGHT = lanes(-1L << 8, 0);
-
   private IntScans() {}
 
   static int[] overAncestors(Scratch scratch, Forest forest, int[] values, int outside) {
@@ -64,7 +55,7 @@ final class IntScans {
       below.sub(own).intoArray(into, at);
       below.compress(path).intoArray(stack, depth);
       depth += count(bits, at);
-      above = above.add(sums.rearrange(LAST));
+      above = above.add(last(sums));
     }
   }
 
@@ -127,7 +118,7 @@ final class IntScans {
       IntVector passed = running(load(values, at).add(load(laterSiblings, depth).expand(path)));
       zero.blend(left.sub(passed), path).intoArray(into, at);
       depth += count(bits, at);
-      left = left.sub(passed.rearrange(LAST));
+      left = left.sub(last(passed));
     }
   }
 
@@ -147,17 +138,5 @@ final class IntScans {
       sizes[depth] += below + 1;
       into[row] = values[row + below - depth];
     }
-  }
-
-  /** Each lane plus those before it, for a vector of 8 or 16. */
-  private static IntVector running(IntVector values) {
-    IntVector two = values.add(values.rearrange(ONE_BACK), FROM_ONE);
-    IntVector four = two.add(two.rearrange(TWO_BACK), FROM_TWO);
-    IntVector eight = four.add(four.rearrange(FOUR_BACK), FROM_FOUR);
-    return STEP > 8 ? eight.add(eight.rearrange(EIGHT_BACK), FROM_EIGHT) : eight;
-  }
-
-  private static VectorShuffle<Integer> back(int lanes) {
-    return VectorShuffle.fromOp(INTS, lane -> Math.max(lane - lanes, 0));
   }
 }

@@ -52,7 +52,7 @@ public final class Integers {
 
   /** Whether a value, or any within this bound, is held as an int. */
   public static boolean isSmall(long value) {
-    return IntLanes.ARE_QUICK && -Integer.MAX_VALUE <= value && value <= Integer.MAX_VALUE;
+    return IntVectors.ARE_QUICK && -Integer.MAX_VALUE <= value && value <= Integer.MAX_VALUE;
   }
 
   public long get(int place) {

@@ -1,5 +1,10 @@
 package io.spinecut.query.kernel;
 
+import static io.spinecut.query.kernel.LongVectors.LONGS;
+import static io.spinecut.query.kernel.LongVectors.STEP;
+import static io.spinecut.query.kernel.LongVectors.lanes;
+import static io.spinecut.query.kernel.LongVectors.load;
+
 import io.spinecut.tree.Bits;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
@@ -13,9 +18,7 @@ import jdk.incubator.vector.VectorSpecies;
  * JIT vectorizes the others.
  */
 public final class Lanes {
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-  private static final int STEP = LONGS.length();
 
   private Lanes() {}
 
@@ -168,13 +171,5 @@ public final class Lanes {
       best = best.max(none.blend(value, lanes(mask[at >>> 6], at)));
     }
     return best.reduceLanes(VectorOperators.MAX);
-  }
-
-  private static LongVector load(long[] values, int at) {
-    return LongVector.fromArray(LONGS, values, at);
-  }
-
-  private static VectorMask<Long> lanes(long bits, int lane) {
-    return VectorMask.fromLong(LONGS, bits >>> lane);
   }
 }

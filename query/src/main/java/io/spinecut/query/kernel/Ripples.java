@@ -1,19 +1,21 @@
 package io.spinecut.query.kernel;
 
+import static io.spinecut.query.kernel.LongVectors.STEP;
+import static io.spinecut.query.kernel.LongVectors.full;
+import static io.spinecut.query.kernel.LongVectors.load;
+import static io.spinecut.query.kernel.LongVectors.mirrored;
+import static io.spinecut.query.kernel.LongVectors.overflowed;
+import static io.spinecut.query.kernel.LongVectors.reached;
+
 import io.spinecut.tree.Bits;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Carries bits along a mask as far as the next of some stops. That is one long addition, which runs
  * on a vector of words at a time. The arrays need a vector of spare words.
  */
 final class Ripples {
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  private static final int STEP = LONGS.length();
 
   private Ripples() {}
 
@@ -52,31 +54,8 @@ final class Ripples {
     return into;
   }
 
-  private static long overflowed(LongVector sum, LongVector term) {
-    return sum.compare(VectorOperators.ULT, term).toLong();
-  }
-
-  /** The lanes that would pass a carry on. */
-  private static long full(LongVector sum) {
-    return sum.compare(VectorOperators.EQ, -1L).toLong();
-  }
-
-  /** The bits that a carry enters, once the given lanes have had theirs. */
-  private static LongVector reached(LongVector sum, LongVector left, LongVector right, long lanes) {
-    return sum.add(1L, VectorMask.fromLong(LONGS, lanes))
-        .lanewise(VectorOperators.XOR, left.lanewise(VectorOperators.XOR, right));
-  }
-
-  private static LongVector mirrored(LongVector words) {
-    return words.lanewise(VectorOperators.REVERSE);
-  }
-
   /** A bit for each lane, in the opposite order. */
   private static long flipped(long lanes) {
     return Long.reverse(lanes) >>> -STEP;
-  }
-
-  private static LongVector load(long[] words, int at) {
-    return LongVector.fromArray(LONGS, words, at);
   }
 }

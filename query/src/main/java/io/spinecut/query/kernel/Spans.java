@@ -1,10 +1,16 @@
 package io.spinecut.query.kernel;
 
+import static io.spinecut.query.kernel.LongVectors.STEP;
+import static io.spinecut.query.kernel.LongVectors.earlier;
+import static io.spinecut.query.kernel.LongVectors.later;
+import static io.spinecut.query.kernel.LongVectors.load;
+import static io.spinecut.query.kernel.LongVectors.marked;
+import static io.spinecut.query.kernel.LongVectors.smearBack;
+
 import io.spinecut.tree.Bits;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The nodes of a tile that open and close within one word of 64 parentheses. It is the spine cut
@@ -16,8 +22,6 @@ import jdk.incubator.vector.VectorSpecies;
  * up to and including its close. A vector of words goes through its rounds together.
  */
 final class Spans {
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  private static final int STEP = LONGS.length();
 
   /** By word, the tokens whose partner is in another. */
   final long[] unpaired;
@@ -111,36 +115,5 @@ final class Spans {
       load(into, word).or(found.and(span.not())).intoArray(into, word);
       own.and(span.and(taken).not()).intoArray(marks, word);
     }
-  }
-
-  /** Extends each bit over the run of other bits that ends just before it. */
-  private static LongVector smearBack(LongVector bits, LongVector runs) {
-    LongVector two = runs.and(earlier(runs, 1));
-    LongVector four = two.and(earlier(two, 2));
-    LongVector eight = four.and(earlier(four, 4));
-    LongVector sixteen = eight.and(earlier(eight, 8));
-    LongVector found = bits.or(earlier(bits, 1).and(runs));
-    found = found.or(earlier(found, 2).and(two));
-    found = found.or(earlier(found, 4).and(four));
-    found = found.or(earlier(found, 8).and(eight));
-    found = found.or(earlier(found, 16).and(sixteen));
-    return found.or(earlier(found, 32).and(sixteen).and(earlier(sixteen, 16)));
-  }
-
-  /** The part of a span that belongs to marked nodes. */
-  private static LongVector marked(LongVector span, LongVector marks) {
-    return span.and(span.add(later(marks.and(span.not())).and(span)).not());
-  }
-
-  private static LongVector later(LongVector tokens) {
-    return tokens.add(tokens);
-  }
-
-  private static LongVector earlier(LongVector tokens, int places) {
-    return tokens.lanewise(VectorOperators.LSHR, places);
-  }
-
-  private static LongVector load(long[] words, int at) {
-    return LongVector.fromArray(LONGS, words, at);
   }
 }
