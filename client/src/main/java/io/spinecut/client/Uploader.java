@@ -9,13 +9,14 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -152,14 +153,19 @@ final class Uploader {
     if (parts.equals(Parts.WHOLE) || !saved.splittable()) {
       return parts.index() == 0 ? advance(saved, new Range(0, END), sentBytes) : saved;
     }
-    List<CompletableFuture<?>> connections = new ArrayList<>();
+    List<Range> ranges = IntStream.range(0, parts.connections()).mapToObj(this::range).toList();
+    return advanceAtOnce(saved, ranges, this::report);
+  }
+
+  /** A connection that fails, or learns that nothing more is needed, stops the others. */
+  private SavedRanges advanceAtOnce(
+      SavedRanges saved, List<Range> ranges, ObjLongConsumer<Integer> progress) {
     CompletableFuture<Boolean> over = new CompletableFuture<>();
-    for (int index = 0; index < parts.connections(); index++) {
-      connections.add(start(saved, index, over));
-    }
-    var _ =
-        CompletableFuture.allOf(connections.toArray(CompletableFuture[]::new))
-            .thenRun(() -> over.complete(true));
+    var connections = new CompletableFuture<?>[ranges.size()];
+    Arrays.setAll(
+        connections,
+        index -> start(saved, ranges.get(index), bytes -> progress.accept(index, bytes), over));
+    var _ = CompletableFuture.allOf(connections).thenRun(() -> over.complete(true));
     try {
       over.join();
     } catch (CompletionException e) {
@@ -168,16 +174,14 @@ final class Uploader {
     return status(saved);
   }
 
-  /** A connection that fails, or learns that nothing more is needed, stops the others. */
   private CompletableFuture<?> start(
-      SavedRanges saved, int connection, CompletableFuture<Boolean> over) {
-    Range range = range(connection);
+      SavedRanges saved, Range range, LongConsumer progress, CompletableFuture<Boolean> over) {
     LongConsumer position =
         at -> {
           if (over.isDone()) {
             throw new CancellationException();
           }
-          report(connection, Math.min(at, range.end()) - range.start());
+          progress.accept(Math.min(at, range.end()) - range.start());
         };
     return CompletableFuture.supplyAsync(
             () -> advance(saved, range, position),
@@ -239,7 +243,7 @@ final class Uploader {
         }
       } else if (alone
           || gaps.stream().allMatch(gap -> gap.end() - gap.start() < SMALL_GAP_BYTES)) {
-        saved = fill(saved, gaps.getFirst());
+        saved = fill(saved, gaps.subList(0, Math.min(gaps.size(), parts.connections())));
       } else {
         saved = awaitOthers(saved);
         alone = true;
@@ -248,8 +252,9 @@ final class Uploader {
     return new DocumentVersion(saved.json().object("version"));
   }
 
-  private SavedRanges fill(SavedRanges saved, Range gap) {
-    SavedRanges after = advance(saved, gap, _ -> {});
+  private SavedRanges fill(SavedRanges saved, List<Range> gaps) {
+    Range gap = gaps.getFirst();
+    SavedRanges after = advanceAtOnce(saved, gaps, (_, _) -> {});
     if (after.gaps().contains(gap)) {
       String message = "the cluster saved nothing from byte " + gap.start();
       throw new ApiException(0, "NO_PROGRESS", message, true, null);

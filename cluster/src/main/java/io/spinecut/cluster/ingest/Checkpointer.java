@@ -33,6 +33,7 @@ final class Checkpointer {
   private @Nullable Pending<SavedFile> writing;
   private int writingSlices;
   private long startedNanos;
+  private volatile boolean startsSeries;
 
   /**
    * The part's name is this request's alone, so a request that lingers overwrites nobody's work.
@@ -45,6 +46,15 @@ final class Checkpointer {
     this.prolog = prolog;
     this.concurrency = services.peers().concurrency();
     this.startedNanos = concurrency.nanoTime();
+  }
+
+  /**
+   * Makes this the first request of its series, whose number is that of its attempt. A new series
+   * voids all that is saved, so it is never started once a later attempt may rely on that.
+   */
+  Checkpointer startingSeries() {
+    startsSeries = true;
+    return this;
   }
 
   /** Throws if the upload turns out to be closed. */
@@ -103,15 +113,19 @@ final class Checkpointer {
     List<Long> beside = checkpoint.getSlicesList().getLast().getDraft().getDisksList();
     List<Long> disks = services.replicator().store(beside, upload.drafts(), file, content).disks();
     SavedFile saved = SavedFile.newBuilder().setFile(file.toString()).addAllDisks(disks).build();
-    upload.saveProgress(
-        part,
+    Segment segment =
         Segment.newBuilder()
             .setSeries(series)
             .setCheckpoint(saved)
             .setStart(check.start())
             .setEnd(check.end())
             .setChecksum(check.checksum())
-            .build());
+            .build();
+    if (startsSeries) {
+      startsSeries = !upload.saveUnlessResumed(part, segment);
+    } else {
+      upload.saveProgress(part, segment);
+    }
     return saved;
   }
 }

@@ -16,19 +16,21 @@ import java.util.function.IntFunction;
 
 /**
  * An upload's record in the catalog. The catalog numbers the attempts at an upload, but here they
- * work side by side, so each write is simply made under the latest number.
+ * work side by side, so a write is as a rule made under the latest number.
  */
 final class OpenUpload {
   private final Catalog catalog;
   private final String id;
   private final SourceDescription source;
+  private final int ownAttempt;
   private volatile int attempt;
 
   OpenUpload(Catalog catalog, Upload upload) {
     this.catalog = catalog;
     this.id = upload.getId();
     this.source = Envelope.unwrap(upload.getSource().toByteArray(), SourceDescription.parser());
-    this.attempt = upload.getAttempt();
+    this.ownAttempt = upload.getAttempt();
+    this.attempt = ownAttempt;
   }
 
   String id() {
@@ -53,8 +55,23 @@ final class OpenUpload {
 
   /** Renews the lease too. */
   void saveProgress(String part, MessageLite record) {
-    ByteString bytes = ByteString.copyFrom(Envelope.wrap(record));
-    asLatest(latest -> catalog.saveProgress(id, latest, part, bytes));
+    asLatest(latest -> saveAs(latest, part, record));
+  }
+
+  /** The same, but once the upload has a later attempt it saves nothing, and says so. */
+  boolean saveUnlessResumed(String part, MessageLite record) {
+    try {
+      saveAs(ownAttempt, part, record);
+      return true;
+    } catch (SpinecutException e) {
+      requireSuperseded(e);
+      renew();
+      return false;
+    }
+  }
+
+  private Upload saveAs(int number, String part, MessageLite record) {
+    return catalog.saveProgress(id, number, part, ByteString.copyFrom(Envelope.wrap(record)));
   }
 
   void renew() {
@@ -65,10 +82,14 @@ final class OpenUpload {
     return asLatest(latest -> catalog.commit(id, latest, placement, info));
   }
 
-  /** Does nothing to an upload that has committed. If it fails, the lease does the same later. */
+  /**
+   * Does nothing to an upload that has committed, or that a later attempt has taken up: that one
+   * may bring another source, and is owed its own error. If it fails, the lease does the same
+   * later.
+   */
   void abort() {
     try {
-      catalog.abortUpload(id, catalog.upload(id).orElseThrow().getAttempt());
+      catalog.abortUpload(id, ownAttempt);
     } catch (SpinecutException e) {
       if (!e.retryable()) {
         throw e;
@@ -81,11 +102,15 @@ final class OpenUpload {
       try {
         return write.apply(attempt);
       } catch (SpinecutException e) {
-        if (!e.code().equals("UPLOAD_SUPERSEDED")) {
-          throw e;
-        }
+        requireSuperseded(e);
         attempt = catalog.upload(id).orElseThrow().getAttempt();
       }
+    }
+  }
+
+  private static void requireSuperseded(SpinecutException failure) {
+    if (!failure.code().equals("UPLOAD_SUPERSEDED")) {
+      throw failure;
     }
   }
 }

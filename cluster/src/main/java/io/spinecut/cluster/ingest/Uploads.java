@@ -115,7 +115,7 @@ public final class Uploads {
         InputStream unpacked = Compression.unpack(body)) {
       RangeInput input = new RangeInput(unpacked, 0, true);
       Splitter splitter = Splitter.open(input, upload.format(), dtd, receiver.sizes().most());
-      Checkpointer checkpointer = checkpointer(upload, series, splitter);
+      Checkpointer checkpointer = checkpointer(upload, series, splitter).startingSeries();
       try {
         receiver.receive(splitter, input, Long.MAX_VALUE, checkpointer);
       } catch (IOException e) {

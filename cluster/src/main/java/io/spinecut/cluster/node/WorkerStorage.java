@@ -28,6 +28,9 @@ import java.util.function.Function;
 
 /** A worker's files, the services that reach them, and the scrub. */
 public final class WorkerStorage implements AutoCloseable {
+  /** Three ordinary slices with their working memory. More would only wait, and grow the heap. */
+  private static final long SLICE_BYTES_PER_CORE = 80 << 20;
+
   private final WorkerStore store;
   private final List<BindableService> services;
   private final Chore scrub;
@@ -54,7 +57,9 @@ public final class WorkerStorage implements AutoCloseable {
             address -> new RemoteIngest(peers.apply(address), settings.callTimeout()),
             new BackgroundThreads(Runtime.getRuntime().availableProcessors(), rightOfWay::giveWay),
             TileLimits.DEFAULT);
-    long memoryBytes = Runtime.getRuntime().maxMemory() / 4;
+    Runtime runtime = Runtime.getRuntime();
+    long memoryBytes =
+        Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
     services = List.of(new StorageEndpoint(files), () -> slices);
     scrub =

@@ -21,9 +21,12 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.tree.SpinecutException;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -304,6 +307,49 @@ final class ScenarioTest {
     Sample other = Sample.of(Shape.BALANCED, Notation.XML, 100 << 10);
     var body = new ByteArrayInputStream(other.source());
     invariants.exact(call(() -> coordinator.uploads().put(REQUEST, null, body)), other);
+  }
+
+  @Test
+  void aWholeBodyThatBreaksOffLateDoesNotVoidTheRangesSentMeanwhile() {
+    addWorkers(3);
+    Uploads uploads = coordinator.uploads();
+    List<String> ids = new ArrayList<>();
+    InputStream start = new ByteArrayInputStream(SAMPLE.source(), 0, SAMPLE.source().length - 1);
+    InputStream late =
+        new FilterInputStream(start) {
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            if (ids.isEmpty()) {
+              ids.add(uploads.begin(REQUEST).upload());
+              var whole = new ByteArrayInputStream(SAMPLE.source());
+              uploads.send("ada", ids.getFirst(), 0, OptionalLong.empty(), null, whole);
+            }
+            int count = in.read(into, offset, length);
+            if (count < 0) {
+              throw new IOException("broken");
+            }
+            return count;
+          }
+        };
+    call(() -> assertThatThrownBy(() -> uploads.put(REQUEST, null, late)).hasMessage("broken"));
+    invariants.exact(call(() -> uploads.commit("ada", ids.getFirst())), SAMPLE);
+  }
+
+  @Test
+  void aMalformedBodyDoesNotCloseTheUploadForALaterAttempt() {
+    addWorkers(3);
+    List<String> ids = new ArrayList<>();
+    InputStream late =
+        new FilterInputStream(new ByteArrayInputStream(Sample.xml("<a></b>").source())) {
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            ids.add(coordinator.uploads().begin(REQUEST).upload());
+            return in.read(into, offset, length);
+          }
+        };
+    assertThatThrownBy(() -> call(() -> coordinator.uploads().put(REQUEST, null, late)))
+        .hasMessage(Sample.xml("<a></b>").outcome());
+    assertThat(send(ids.getFirst(), 0, SAMPLE.source().length).complete()).isTrue();
   }
 
   private UploadStatus sendHalf() {
