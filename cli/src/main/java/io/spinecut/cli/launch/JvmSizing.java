@@ -33,6 +33,9 @@ public record JvmSizing(
           // ingest.
           "-XX:MinHeapFreeRatio=75",
           "-XX:MaxHeapFreeRatio=90",
+          // By default the compiler inlines each kernel into many callers, for no gain in speed.
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=800",
           "-XX:+UseCompactObjectHeaders",
           "-XX:MetaspaceSize=256m",
           "-XX:+ExitOnOutOfMemoryError",

@@ -28,8 +28,8 @@ final class Jvm {
 
   /**
    * Keeps the optimizing compiler off code that runs once a query, and from inlining its way
-   * through the network's layers. The kernels wait in the same queue, and it runs on the tasks'
-   * cores.
+   * through the network's layers: the kernels wait in the same queue. Methods that pass vectors are
+   * always inlined, since the launchers lower the limits for that.
    */
   static void spareCompiler() {
     try (InputStream directives = Jvm.class.getResourceAsStream("compiler-directives.json")) {

@@ -11,6 +11,8 @@ import java.util.SplittableRandom;
  * Fields are attributes in one sample and child elements in the other, and take different code.
  */
 record WarmupSample(Format format, String source, List<String> queries) {
+  private static final String LETTERS = "     eeeettaaooiinnsshrdlcumwfgypbvk";
+
   /** Each is bushy at first and then deep, because the kernels treat spines apart. */
   static List<WarmupSample> ofSize(int elements) {
     return List.of(xml(elements), json(elements / 3));
@@ -26,6 +28,9 @@ record WarmupSample(Format format, String source, List<String> queries) {
       xml.append("' k='").append("xyz".charAt(random.nextInt(3))).append("'>");
       if (i % 8 == 0) {
         xml.append("<n>").append(i % 1_000).append("</n><t>some text ").append(i).append("</t>");
+      }
+      if (i % 32 == 0) {
+        xml.append("<p>").append(prose(random)).append("</p>");
       }
       open.push(name);
       while (!open.isEmpty() && closes(random, i, elements)) {
@@ -46,6 +51,7 @@ record WarmupSample(Format format, String source, List<String> queries) {
             "sum(//*[t = 'some text 8' or n > %d]/n)",
             independentSet("@w", "*", "/r/*"),
             "count(//t[contains(., '%d')])",
+            "count(//p[contains(., 'e%d')])",
             "for $n in //a[@w > %d] group by $k := $n/@k return [$k, count($n)]",
             "//c[@w = %d]"));
   }
@@ -77,6 +83,13 @@ record WarmupSample(Format format, String source, List<String> queries) {
             "sum(//*[n > %d]/d)",
             independentSet("n", "in/_", "/json/_"),
             "for $n in //*[n > %d] group by $k := $n/k return [$k, count($n), sum($n/d)]"));
+  }
+
+  /** Text of few letters and no repeats is stored in a code of its own. */
+  private static StringBuilder prose(SplittableRandom random) {
+    StringBuilder prose = new StringBuilder();
+    random.ints(160, 0, LETTERS.length()).forEach(letter -> prose.append(LETTERS.charAt(letter)));
+    return prose.append('.');
   }
 
   private static boolean closes(SplittableRandom random, int index, int count) {

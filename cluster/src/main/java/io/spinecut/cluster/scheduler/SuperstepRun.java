@@ -93,9 +93,10 @@ public final class SuperstepRun {
     return HANDED_OVER;
   }
 
-  /** Calls that report less often are looked at less often. */
+  /** Calls that report less often, or have long been in line, are looked at less often. */
   boolean isDueForJudging(long now) {
-    return now - judgedNanos >= (batchNanos - TaskService.BATCH_NANOS) / 4;
+    long byAge = Math.min((now - startNanos) / 100, 2 * TaskService.BATCH_NANOS);
+    return now - judgedNanos >= Math.max(byAge, (batchNanos - TaskService.BATCH_NANOS) / 4);
   }
 
   /**

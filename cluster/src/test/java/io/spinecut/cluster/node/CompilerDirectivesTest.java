@@ -1,0 +1,68 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spinecut.formats.Splitter;
+import io.spinecut.query.Query;
+import io.spinecut.tree.Chunk;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class CompilerDirectivesTest {
+  /** Nodes inline less than usual, and a vector that crosses a call is allocated on the heap. */
+  @Test
+  void everyMethodThatTakesOrGivesAVectorIsAlwaysInlined() throws Exception {
+    List<String> methods = new ArrayList<>();
+    for (Class<?> inModule : List.of(Chunk.class, Splitter.class, Query.class)) {
+      methods.addAll(methodsWithVectors(inModule));
+    }
+    JsonNode directives =
+        new ObjectMapper().readTree(Jvm.class.getResource("compiler-directives.json").openStream());
+    List<Pattern> inlined =
+        directives
+            .get(directives.size() - 1)
+            .at("/c2/inline")
+            .valueStream()
+            .map(each -> each.asText().substring(1))
+            .map(each -> each.contains("(") ? each : each + "(")
+            .map(each -> Pattern.compile(Pattern.quote(each).replace("*", "\\E.*\\Q")))
+            .toList();
+    assertThat(methods)
+        .isNotEmpty()
+        .filteredOn(method -> inlined.stream().noneMatch(each -> each.matcher(method).lookingAt()))
+        .as("methods to add to the last list in compiler-directives.json")
+        .isEmpty();
+  }
+
+  private static List<String> methodsWithVectors(Class<?> inModule)
+      throws IOException, URISyntaxException {
+    Path module = Path.of(inModule.getProtectionDomain().getCodeSource().getLocation().toURI());
+    List<String> methods = new ArrayList<>();
+    try (FileSystem jar = Files.isDirectory(module) ? null : FileSystems.newFileSystem(module);
+        var files = Files.walk(jar == null ? module : jar.getPath("/"))) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".class")).toList()) {
+        ClassModel type = ClassFile.of().parse(file);
+        for (MethodModel method : type.methods()) {
+          String signature = method.methodType().stringValue();
+          if (signature.matches(".*Ljdk/incubator/vector/(\\w+Vector|VectorMask);.*")) {
+            methods.add(type.thisClass().asInternalName() + "." + method.methodName() + signature);
+          }
+        }
+      }
+    }
+    return methods;
+  }
+}
