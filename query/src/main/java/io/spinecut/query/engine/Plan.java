@@ -8,6 +8,7 @@ import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.Interleaving;
 import io.spinecut.query.operator.Listing;
 import io.spinecut.query.operator.Logic;
+import io.spinecut.query.operator.Rankings;
 import io.spinecut.query.operator.Scans;
 import io.spinecut.query.operator.Shortlist;
 import io.spinecut.query.operator.Totals;
@@ -61,8 +62,7 @@ public final class Plan {
       list(run, Math.clamp(end, 0, Integer.MAX_VALUE));
     } else if (alone && part.order().isEmpty()) {
       Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);
-      List<Field> fields = part.fields().stream().map(field -> field.onlyOn(window)).toList();
-      Listing listing = new Listing(new Output.Part(window, fields, List.of()), page.limit());
+      Listing listing = new Listing(onlyOn(window, part), page.limit());
       parts.add(new Listed(listing, Totals.count(part.rows()), page.offset()));
     } else if (end <= Listing.MAX_ROWS) {
       list(run, (int) end);
@@ -79,7 +79,21 @@ public final class Plan {
   private void list(List<Output.Part> run, int keep) {
     Operator<Numbers> total =
         run.stream().map(part -> Totals.count(part.rows())).reduce(Arithmetic::add).orElseThrow();
-    parts.add(new Listed(Interleaving.of(run, keep), total, 0));
+    // A node costs far more to read than a key, and each task would read its own best.
+    List<Output.Part> narrowed =
+        run.stream()
+            .map(part ->
+                part.rows().scope() == Operator.Scope.DOCUMENT
+                        && part.fields().stream().anyMatch(Field::showsNode)
+                    ? onlyOn(Rankings.kept(part, keep), part)
+                    : part)
+            .toList();
+    parts.add(new Listed(Interleaving.of(narrowed, keep), total, 0));
+  }
+
+  private static Output.Part onlyOn(Operator<long[]> rows, Output.Part part) {
+    return new Output.Part(
+        rows, part.fields().stream().map(field -> field.onlyOn(rows)).toList(), part.order());
   }
 
   Graph graph() {

@@ -12,7 +12,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Totals objects over an axis with a stack indexed by depth, one row at a time. */
@@ -57,6 +59,12 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
       return totals.build();
     }
     Shape shape = frame.shape();
+    if (axis == Axis.CHILD
+        && cells.values() instanceof CodedCells<V> coded
+        && frame.scratch().and(cells.valid(), shape.real()) instanceof long[] fields
+        && SoleFields.byParent(shape, fields) instanceof int[] children) {
+      return ofSoleChildren(shape, coded, fields, children, inside.orElse(null));
+    }
     char[] depths = shape.depths();
     List<@Nullable V> stack = Cells.slots(shape.height() + 2);
     stack.set(0, axis.looksOutside() ? outside.orElse(null) : null);
@@ -89,6 +97,29 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
       stack.set(depth + 1, axis.looksInside() ? null : total);
     }
     return totals.build();
+  }
+
+  /** A parent takes its child's code as well. That of the hole has a code to itself. */
+  private Cells<V> ofSoleChildren(
+      Shape shape, CodedCells<V> coded, long[] fields, int[] children, @Nullable V inside) {
+    Scratch scratch = shape.scratch();
+    long[] parents = shape.seeing(Axis.CHILD, fields);
+    long[] aboveHole = shape.seeingBeyond(Axis.CHILD, false, inside != null);
+    int special = scratch.next(aboveHole, 0);
+    int[] codes = scratch.ints();
+    for (int row = scratch.next(parents, 0); row >= 0; row = scratch.next(parents, row + 1)) {
+      codes[row] = coded.code(children[row]);
+    }
+    if (special >= 0) {
+      codes[special] = coded.bound();
+    }
+    IntFunction<V> maker =
+        row -> {
+          V own = Bits.get(parents, row) ? coded.apply(children[row]) : null;
+          return Objects.requireNonNull(combiner.merge(own, row == special ? inside : null));
+        };
+    return new Cells<>(
+        scratch.or(parents, aboveHole), new CodedCells<>(codes, coded.bound() + 1, maker));
   }
 
   @Override

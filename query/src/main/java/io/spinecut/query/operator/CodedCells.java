@@ -39,6 +39,14 @@ final class CodedCells<V> implements IntFunction<V> {
     return value;
   }
 
+  int code(int row) {
+    return codes[row];
+  }
+
+  int bound() {
+    return byCode.size();
+  }
+
   /** For some valid rows, or null if the cells have no codes. */
   static @Nullable Representatives representatives(Scratch scratch, Cells<?> cells, long[] rows) {
     return cells.values() instanceof CodedCells<?> coded

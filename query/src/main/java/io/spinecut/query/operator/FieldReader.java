@@ -42,7 +42,7 @@ final class FieldReader {
     List<Operator<?>> inputs = new ArrayList<>();
     for (Field field : fields) {
       inputs.addAll(field.operators());
-      if (field.cases().stream().anyMatch(Field.NodeCase.class::isInstance)) {
+      if (field.showsNode()) {
         inputs.add(Nodes.POSITION);
       }
     }

@@ -111,7 +111,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           provenance == null ? null : provenance.with(visitors, null));
     }
     if (axis == Axis.CHILD
-        && LeadingFields.byParent(frame.shape(), picks.valid()) instanceof int[] children) {
+        && SoleFields.byParent(frame.shape(), picks.valid()) instanceof int[] children) {
       long[] valid = withHoleParent(frame.shape(), picks.valid(), inside.isPresent(), children);
       return new Picks(valid, positions, lookup, provenance.with(visitors, row -> children[row]));
     }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** The first rows of a sorted part, for use in the rest of a query. */
@@ -32,7 +33,26 @@ public final class Rankings {
 
   /** The mask of the part's first {@code count} rows, at most {@link Listing#MAX_ROWS}. */
   public static Operator<long[]> leading(Output.Part part, int count) {
+    return leading(part, count, true);
+  }
+
+  /**
+   * The rows that a listing of the part would keep, found by their keys alone. A listing of these
+   * takes one more pass, but reads no other row's fields.
+   */
+  public static Operator<long[]> kept(Output.Part part, int count) {
+    return leading(new Output.Part(part.rows(), List.of(), part.order()), count, false);
+  }
+
+  /** With {@code all}, the query fails if the rows are too large to keep so many. */
+  private static Operator<long[]> leading(Output.Part part, int count, boolean all) {
     Listing listing = new Listing(part, count);
+    Function<Frame, long[]> positions =
+        frame -> {
+          Shortlist first = frame.get(listing);
+          var _ = all ? first.whole() : first.entries();
+          return first.positions();
+        };
     boolean inDocument = part.rows().scope() == Operator.Scope.DOCUMENT;
     List<Operator<?>> inputs = new ArrayList<>(List.of(listing, part.rows()));
     if (inDocument) {
@@ -41,12 +61,12 @@ public final class Rankings {
     return new Filter(
         Operator.Scope.CONSTANT,
         "among the first",
-        List.of(),
+        List.of(all),
         inputs,
-        frame -> within(frame, frame.get(listing).positions(), inDocument).length == 0,
+        frame -> within(frame, positions.apply(frame), inDocument).length == 0,
         (frame, rows) -> {
           long[] first = frame.scratch().emptyMask();
-          for (long position : within(frame, frame.get(listing).positions(), inDocument)) {
+          for (long position : within(frame, positions.apply(frame), inDocument)) {
             Bits.set(first, inDocument ? Nodes.rowAt(frame, position) : (int) position);
           }
           Bits.and(rows, first, rows, frame.scratch().rows());

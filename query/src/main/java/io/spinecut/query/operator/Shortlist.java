@@ -62,11 +62,11 @@ public final class Shortlist {
     return entries;
   }
 
-  /** The positions of a finished list's {@link #whole} entries, ascending. Threads may share it. */
+  /** The positions of a finished list's entries, ascending. Threads may share it. */
   long[] positions() {
     long[] known = positions;
     if (known == null) {
-      known = whole().stream().mapToLong(Entry::position).sorted().toArray();
+      known = entries.stream().mapToLong(Entry::position).sorted().toArray();
       positions = known;
     }
     return known;

@@ -52,6 +52,10 @@ public record Field(List<Case> cases) {
     return new Field(List.of(cases));
   }
 
+  public boolean showsNode() {
+    return cases.stream().anyMatch(NodeCase.class::isInstance);
+  }
+
   /** The same field for showing on only a few rows, which are known some passes ahead. */
   public Field onlyOn(Operator<long[]> rows) {
     return new Field(
