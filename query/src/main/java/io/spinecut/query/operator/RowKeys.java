@@ -118,9 +118,10 @@ final class RowKeys implements GroupTable.KeyReader {
     // Whether a code is new can't be predicted, so those rows are listed without a branch.
     int[] firsts = scratch.ints();
     int distinct = 0;
+    boolean all = scratch.isSame(chosen, mask);
     for (int at = 0; at < count; at++) {
       int row = rows[at];
-      if (Bits.get(chosen, row)) {
+      if (all || Bits.get(chosen, row)) {
         firsts[distinct] = row;
         distinct += byCode[codes[row]] >>> 31;
         byCode[codes[row]] = 0;
@@ -130,7 +131,7 @@ final class RowKeys implements GroupTable.KeyReader {
       byCode[codes[firsts[at]]] = idOfRow.applyAsInt(firsts[at]);
     }
     for (int at = 0; at < count; at++) {
-      if (Bits.get(chosen, rows[at])) {
+      if (all || Bits.get(chosen, rows[at])) {
         ids[at] = byCode[codes[rows[at]]];
       }
     }
