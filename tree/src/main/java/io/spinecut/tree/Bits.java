@@ -72,13 +72,19 @@ public final class Bits {
     return -1;
   }
 
-  /** Writes the rows that are set, and returns how many they are. */
+  /** Writes the rows that are set, and returns how many they are. It may write 7 more. */
   public static int list(long[] mask, int rows, int[] into) {
     int count = 0;
     for (int word = 0, words = words(rows); word < words; word++) {
-      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
-        into[count++] = word << 6 | Long.numberOfTrailingZeros(bits);
+      long bits = mask[word];
+      int end = count + Long.bitCount(bits);
+      // Eight at a time, since how many a word has can't be predicted.
+      for (; count < end; count += 8) {
+        for (int at = 0; at < 8; at++, bits &= bits - 1) {
+          into[count + at] = word << 6 | Long.numberOfTrailingZeros(bits);
+        }
       }
+      count = end;
     }
     return count;
   }

@@ -36,7 +36,7 @@ final class TileChecks {
     long[] parentheses = dirtyMask(2 * rows + 128);
     tile.parentheses(parentheses);
     assertThat(Bits.count(parentheses, 2 * rows)).isEqualTo(rows);
-    int[] opens = new int[rows];
+    int[] opens = new int[rows + 128];
     Bits.list(parentheses, 2 * rows, opens);
     depths = IntStream.range(0, rows).map(row -> 2 * row - opens[row]).toArray();
     ranks = new long[rows + 128];
