@@ -40,17 +40,23 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
 
   /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
   static Operator<long[]> withinTile(Axis axis, Operator<long[]> marks) {
+    return withinTile(axis, marks, (shape, own, rows) -> shape.retainSeeing(axis, own, rows));
+  }
 
+  /** Clears from the rows those that see none of a tile's marks. */
+  interface Kernel {
+    void retain(Shape shape, long[] marks, long[] rows);
+  }
+
+  /** The same for another way of seeing, which {@code way} tells from all others. */
+  static Operator<long[]> withinTile(Object way, Operator<long[]> marks, Kernel kernel) {
     return new Filter(
         Operator.Scope.DOCUMENT,
         "within tile",
-        List.of(axis),
+        List.of(way),
         List.of(marks),
         frame -> frame.isRuledOut(marks),
-        (frame, rows) -> {
-          Shape shape = frame.shape();
-          shape.retainSeeing(axis, frame.among(shape.real(), marks), rows);
-        });
+        (frame, rows) -> kernel.retain(frame.shape(), frame.among(frame.real(), marks), rows));
   }
 
   @Override

@@ -3,11 +3,10 @@ package io.spinecut.query.operator;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
-import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Whether a marked row lies on XPath's {@code preceding} or {@code following} axis, in one scan.
@@ -43,22 +42,17 @@ public final class Flanks {
     return Logic.or(beyond, withinTile("following", marks, Flanks::beforeLastStart));
   }
 
-  private interface Kernel {
-    long[] scan(Shape shape, long[] marks);
-  }
-
-  private static Operator<long[]> withinTile(String axis, Operator<long[]> marks, Kernel kernel) {
-    return new Filter(
-        Operator.Scope.DOCUMENT,
-        "within tile",
-        List.of(axis),
-        List.of(marks),
-        frame -> frame.isRuledOut(marks),
-        (frame, rows) -> {
-          long[] own = frame.among(frame.real(), marks);
-          long[] seeing = frame.scratch().isEmpty(own) ? own : kernel.scan(frame.shape(), own);
-          Bits.and(rows, seeing, rows, frame.scratch().rows());
-        });
+  private static Operator<long[]> withinTile(
+      String axis, Operator<long[]> marks, BiFunction<Shape, long[], long[]> seeing) {
+    return AnyMonoid.withinTile(
+        axis,
+        marks,
+        (shape, own, rows) ->
+            Bits.and(
+                rows,
+                shape.scratch().isEmpty(own) ? own : seeing.apply(shape, own),
+                rows,
+                shape.rows()));
   }
 
   /** The rows that end before the hole. */
