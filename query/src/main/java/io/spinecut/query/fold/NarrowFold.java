@@ -111,9 +111,10 @@ final class NarrowFold {
       spine[total * width + total + 1] = matrices.semiring().one().longValue();
     }
 
-    run(1, hole + 1, forest.rows(), 0, NO_TOTALS, spine);
+    boolean onlyLeaves = forest.hasOnlyLeavesOffSpine();
+    run(FoldKernels.get(form, 1, onlyLeaves), hole + 1, forest.rows(), 0, NO_TOTALS, spine);
     if (hole > 0) {
-      climb(spine);
+      climb(spine, onlyLeaves);
     }
     Matrix roots = matrices.blank(false);
     for (int total = 0; total < inHole.length; total++) {
@@ -130,26 +131,22 @@ final class NarrowFold {
   }
 
   private int run(
-      int spineColumns, int from, int to, int spineDepth, long[][] totals, long[] spine) {
-    return FoldKernels.get(form, spineColumns, spineColumns > 0 && forest.hasOnlyLeavesOffSpine())
-        .run(
-            forest.depths(),
-            from,
-            to,
-            spineDepth,
-            rows.cells(),
-            rows.kinds(),
-            stack,
-            totals,
-            spine);
+      FoldKernel kernel, int from, int to, int spineDepth, long[][] totals, long[] spine) {
+    return kernel.run(
+        forest.depths(), from, to, spineDepth, rows.cells(), rows.kinds(), stack, totals, spine);
   }
 
   /** Folds the rows before the hole, carrying ever fewer columns. */
-  private void climb(long[] spine) {
+  private void climb(long[] spine, boolean onlyLeaves) {
     SpineColumns columns = new SpineColumns(form, spine);
     int depth = forest.depths()[forest.hole()];
+    FoldKernel[] byColumns = new FoldKernel[matrices.width() + 1];
     for (int to = forest.hole(), stretch = STRETCH; to > 0; to -= stretch, stretch *= 2) {
-      depth = run(columns.carried(), Math.max(to - stretch, 0), to, depth, NO_TOTALS, spine);
+      int carried = columns.carried();
+      if (byColumns[carried] == null) {
+        byColumns[carried] = FoldKernels.get(form, carried, onlyLeaves);
+      }
+      depth = run(byColumns[carried], Math.max(to - stretch, 0), to, depth, NO_TOTALS, spine);
       columns.merge();
     }
     columns.restore();
@@ -167,7 +164,8 @@ final class NarrowFold {
       totals[total] = scratch.longs();
     }
 
-    run(0, hole + 1, forest.rows(), 0, totals, inHole);
+    FoldKernel kernel = FoldKernels.get(form, 0, false);
+    run(kernel, hole + 1, forest.rows(), 0, totals, inHole);
     if (hole >= 0) {
       int depth = forest.depths()[hole];
       for (int total = 0; total < inHole.length; total++) {
@@ -175,7 +173,7 @@ final class NarrowFold {
         stack[depth * inHole.length + total] =
             form.adds(total) ? seen + inHole[total] : Math.max(seen, inHole[total]);
       }
-      run(0, 0, hole, 0, totals, inHole);
+      run(kernel, 0, hole, 0, totals, inHole);
     }
     List<Numbers> columns = new ArrayList<>();
     for (int total = 0; total < totals.length; total++) {

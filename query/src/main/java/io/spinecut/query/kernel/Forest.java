@@ -18,6 +18,8 @@ public final class Forest {
   private boolean hasAllDepths;
   private int height;
   private int parentCount;
+  private int bottom;
+  private boolean isCaterpillar;
 
   Forest(long[] parentheses, int rows, int hole, Scratch scratch) {
     this.parentheses = parentheses;
@@ -67,8 +69,23 @@ public final class Forest {
       parents = scratch.mask();
       Bits.extract(next, parentheses, 2 * rows, parents);
       parentCount = Bits.count(parents, rows);
+      bottom = Bits.last(parents, rows) + 1;
+      isCaterpillar = Bits.rank(parentheses, bottomOpen()) == bottom;
     }
     return parents;
+  }
+
+  /** Which places of the postorder hold leaves. */
+  long[] leavesInPostorder() {
+    long[] afterOpens = scratch.parentheses();
+    long[] closes = scratch.parentheses();
+    for (int word = 0, words = Bits.words(2 * rows); word < words; word++) {
+      afterOpens[word] = parentheses[word] << 1 | (word == 0 ? 0 : parentheses[word - 1] >>> 63);
+      closes[word] = ~parentheses[word];
+    }
+    long[] leaves = scratch.mask();
+    Bits.extract(afterOpens, closes, 2 * rows, leaves);
+    return leaves;
   }
 
   /**
@@ -76,7 +93,8 @@ public final class Forest {
    * along that path need no stack.
    */
   boolean isCaterpillar() {
-    return Bits.rank(parentheses, bottomOpen()) == bottom();
+    var _ = parents();
+    return isCaterpillar;
   }
 
   /** Whether there is a hole, and every row with children is above it. */
@@ -91,7 +109,8 @@ public final class Forest {
 
   /** The row after the last that has children. */
   int bottom() {
-    return Bits.last(parents(), rows) + 1;
+    var _ = parents();
+    return bottom;
   }
 
   /** The depths of a caterpillar's rows from its {@link #bottom} on. */

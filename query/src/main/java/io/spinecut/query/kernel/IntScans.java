@@ -6,6 +6,7 @@ import static io.spinecut.query.kernel.IntVectors.count;
 import static io.spinecut.query.kernel.IntVectors.lanes;
 import static io.spinecut.query.kernel.IntVectors.last;
 import static io.spinecut.query.kernel.IntVectors.load;
+import static io.spinecut.query.kernel.IntVectors.reversed;
 import static io.spinecut.query.kernel.IntVectors.running;
 
 import java.util.Arrays;
@@ -125,9 +126,42 @@ final class IntScans {
   static int[] toPreorder(Scratch scratch, Forest forest, int[] values) {
     int[] into = scratch.ints();
     int[] sizes = scratch.intStack();
+    if (forest.isCaterpillar()) {
+      // Leaves keep their order, and the path turns round.
+      int rows = forest.rows();
+      int[] leaves = scratch.ints();
+      int end = forest.parentCount() + STEP;
+      split(forest.leavesInPostorder(), values, leaves, sizes, end, rows);
+      merge(forest.parents(), leaves, sizes, STEP, into, rows);
+      return into;
+    }
     Arrays.fill(sizes, 0, forest.height() + 2, 0);
     toPreorder(forest.depths(), values, sizes, into, forest.rows());
     return into;
+  }
+
+  /** Writes the leaves' values forward, and the others' backward from an end. */
+  private static void split(
+      long[] leaves, int[] values, int[] kept, int[] turned, int end, int rows) {
+    for (int at = 0, next = 0; at < rows; at += STEP) {
+      long bits = leaves[at >>> 6];
+      IntVector own = load(values, at);
+      own.compress(lanes(bits, at)).intoArray(kept, next);
+      reversed(own.compress(lanes(~bits, at))).intoArray(turned, end - STEP - (at - next));
+      next += count(bits, at);
+    }
+  }
+
+  private static void merge(
+      long[] parents, int[] leaves, int[] path, int start, int[] into, int rows) {
+    for (int at = 0, depth = 0; at < rows; at += STEP) {
+      long bits = parents[at >>> 6];
+      load(path, start + depth)
+          .expand(lanes(bits, at))
+          .or(load(leaves, at - depth).expand(lanes(~bits, at)))
+          .intoArray(into, at);
+      depth += count(bits, at);
+    }
   }
 
   private static void toPreorder(char[] depths, int[] values, int[] sizes, int[] into, int rows) {

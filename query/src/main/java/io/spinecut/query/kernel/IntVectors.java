@@ -18,12 +18,18 @@ final class IntVectors {
   private static final VectorShuffle<Integer> FOUR_BACK = back(4);
   private static final VectorShuffle<Integer> EIGHT_BACK = back(8);
   private static final VectorShuffle<Integer> LAST = VectorShuffle.fromOp(INTS, _ -> STEP - 1);
+  private static final VectorShuffle<Integer> REVERSE =
+      VectorShuffle.fromOp(INTS, lane -> STEP - 1 - lane);
   private static final VectorMask<Integer> FROM_ONE = lanes(-1L << 1, 0);
   private static final VectorMask<Integer> FROM_TWO = lanes(-1L << 2, 0);
   private static final VectorMask<Integer> FROM_FOUR = lanes(-1L << 4, 0);
   private static final VectorMask<Integer> FROM_EIGHT = lanes(-1L << 8, 0);
 
   private IntVectors() {}
+
+  static IntVector reversed(IntVector values) {
+    return values.rearrange(REVERSE);
+  }
 
   /** The last lane in every lane. */
   static IntVector last(IntVector values) {
