@@ -15,6 +15,12 @@ final class Samples {
           "<p:r xmlns='u' xmlns:p='v' p:a='1' xmlnsx='2'><é ü='ß'>€ 𝄞 &#x1D11E;</é></p:r>",
           "<r><a><b><c><d><e f='1'>5</e></d></c><c/></b><b x='/'>a/</b></a><a></a><a>b/></a>"
               + "<long-name.1 _a='>'><x y=\">\" z='/>'/></long-name.1><a><b><c/></b></a><z/></r>",
+          "<!DOCTYPE r [<!ATTLIST b d CDATA 'v' k NMTOKEN #IMPLIED>]>"
+              + "<r><a k=' p '/><b k=' p '/><a k=' p '>x</a><b k=' p '>y</b><b/></r>",
+          "<r><sixteen-bytes-xx/><sixteen-bytes-xy/><seventeen-a-bytes/><seventeen-b-bytes/>"
+              + "<sixteen-bytes-xy>\n</sixteen-bytes-xy><sixteen-bytes-xx>]</sixteen-bytes-xx>"
+              + "<seventeen-b-bytes>1234567</seventeen-b-bytes><aaaaaaaa/><aaaaaaaaa/><aaaaaaaa/>"
+              + "<aaaaaaaaa aaaaaaaaa=''/><aaaaaaaaa aaaaaaaaa='\"'>12345678</aaaaaaaaa ></r>",
           "<!DOCTYPE r [<!ENTITY t 'x&amp;y'><!ENTITY m '<b k=\"&t;\">&t;</b>z'><!ENTITY n ''>"
               + "<!-- ]> --><!ATTLIST b d CDATA 'v' k NMTOKENS #IMPLIED>]>"
               + "<r>a&m;b&n;<b k='  p   q '/><b d='&t;'>&n;</b></r>");

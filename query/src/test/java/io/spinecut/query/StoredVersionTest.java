@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * out from each source without Spinecut.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1/xml", "1/json"})
+@ValueSource(strings = {"1/xml", "1/json", "2/xml"})
 class StoredVersionTest {
   @Parameter String name = "";
 

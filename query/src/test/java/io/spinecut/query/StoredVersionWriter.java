@@ -23,10 +23,10 @@ import java.util.List;
 
 /** Writes chunks and a manifest beside a {@code source}, in a folder named for its format. */
 final class StoredVersionWriter {
-  /** Small enough that a small source has several chunks, pieces, tiles and fragments. */
-  private static final TileLimits TILES = new TileLimits(400, 16 << 10);
+  /** Small enough for a small source to have several chunks, and large enough for any codec. */
+  private static final TileLimits TILES = new TileLimits(1_000, 16 << 10);
 
-  private static final int CHUNKS = 8;
+  private static final int CHUNKS = 3;
 
   private StoredVersionWriter() {}
 

@@ -63,7 +63,15 @@ final class Closes {
 
   /** Turns the places of the levels from one on into offsets and lines. */
   void locate(int first, RowCursor.Places places) {
-    for (int level = first; level < count; level++) {
+    int place = offsets[first];
+    places.moveTo(place);
+    set(first, places.offset(), places.line());
+    if (places.isLinearUntil(offsets[count - 1])) {
+      Rows.shift(offsets, first + 1, offsets, first + 1, count - first - 1, offsets[first] - place);
+      Arrays.fill(lines, first + 1, count, lines[first]);
+      return;
+    }
+    for (int level = first + 1; level < count; level++) {
       places.moveTo(offsets[level]);
       set(level, places.offset(), places.line());
     }

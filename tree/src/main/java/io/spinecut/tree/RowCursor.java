@@ -16,10 +16,14 @@ public final class RowCursor extends Rows {
 
   public static final int ATTRIBUTE = Tags.ATTRIBUTE;
 
+  /** The label of text nodes. */
+  public static final int TEXT = LabelTable.TEXT;
+
   /** The most bytes, junk included, that may be written into the {@link #room} for one value. */
   public static final int ROOM_BYTES = 33 << 10;
 
   private static final int RECENT_BITS = 11;
+  private static final int RECENT_LONG_BITS = 9;
 
   /** Turns a place in a slice into an offset and a line of the source. */
   public interface Places {
@@ -28,6 +32,9 @@ public final class RowCursor extends Rows {
     long offset();
 
     long line();
+
+    /** Whether from here to a later place the line stays, and each place is a byte of source. */
+    boolean isLinearUntil(int place);
   }
 
   /** Slot 0 is the last row of the close run, or -1. The rest are the open nodes in the buffer. */
@@ -48,6 +55,9 @@ public final class RowCursor extends Rows {
 
   /** Keys of short names, each in the one place that its hash allows and followed by its label. */
   private final long[] recent = new long[2 << RECENT_BITS];
+
+  /** The same for names of up to 16 bytes: two words of the name, its tag and length, its label. */
+  private final long[] recentLong = new long[4 << RECENT_LONG_BITS];
 
   private LabelTable table = new LabelTable();
 
@@ -73,6 +83,7 @@ public final class RowCursor extends Rows {
     if (!table.equals(labelTable)) {
       table = labelTable;
       Arrays.fill(recent, 0);
+      Arrays.fill(recentLong, 0);
     }
   }
 
@@ -91,8 +102,27 @@ public final class RowCursor extends Rows {
     return recent[slot] == key ? (int) recent[slot + 1] : remember(slot, key);
   }
 
+  /** The label of a name of eight bytes or more. */
   public int label(int tag, byte[] name, int start, int end) {
-    return table.find(tag, name, start, end);
+    if (end - start > 16) {
+      return table.find(tag, name, start, end);
+    }
+    long first = Bytes.getLong(name, start);
+    long last = Bytes.getLong(name, end - 8);
+    long rest = (long) (end - start) << 8 | tag;
+    int slot = 4 * (int) ((first + 3 * last + rest) * ByteTable.MULTIPLIER >>> -RECENT_LONG_BITS);
+    long[] seen = recentLong;
+    if (seen[slot] != first || seen[slot + 1] != last || seen[slot + 2] != rest) {
+      int label = table.find(tag, name, start, end);
+      if (label == UNKNOWN) {
+        return UNKNOWN;
+      }
+      seen[slot] = first;
+      seen[slot + 1] = last;
+      seen[slot + 2] = rest;
+      seen[slot + 3] = label;
+    }
+    return (int) seen[slot + 3];
   }
 
   /** Adds a row without children, to which attributes or an own value may be added. */
@@ -135,12 +165,6 @@ public final class RowCursor extends Rows {
     addCell(label, nameBytes, valueInPlace(length));
   }
 
-  /** Adds a text node, which isn't empty and has been written into the room. */
-  public void writtenText(int length) {
-    row(LabelTable.TEXT, 0);
-    written(LabelTable.TEXT, 0, length);
-  }
-
   /** Whether the last row has a cell with this label. */
   public boolean hasCell(int label) {
     for (int cell = cellCount - 1; cell >= 0 && cellRows[cell] == count - 1; cell--) {
@@ -156,12 +180,17 @@ public final class RowCursor extends Rows {
     return top > lowestLevel;
   }
 
+  /** Whether it also has no children yet. */
+  public boolean canCloseLeaf() {
+    return canClose() && openRows[top] == count - 1;
+  }
+
   /** How many of the open nodes are in the buffer. It is 0 only if this slice has none open. */
   public int level() {
     return top;
   }
 
-  int innermost() {
+  public int innermost() {
     return labels[openRows[top]];
   }
 

@@ -84,13 +84,18 @@ final class TileEncoder {
     int rowLabels = codes.size();
     codes.encode(rows.cellLabels, firstCell, cells, cellCodes, 0);
     classifyLabels();
-    markParentheses(from, to);
+    clearDepths(from, to);
+    byte[] opens = marks.begin(2 * (to - from));
 
     int cellsBefore = rows.firstCell(split) - firstCell;
-    countRows(from, split, from, to);
+    countRows(from, split, from, to, opens);
     countCells(0, cellsBefore);
     int before = nodesCounted();
-    countRows(resume, to, from, to);
+    countRows(resume, to, from, to, opens);
+    if (hole >= 0) {
+      opens[2 * (hole - from) - (rows.depths[hole] - rows.depths[from])] = 1;
+    }
+    marks.finish(2 * (to - from), parentheses);
     countCells(cellsBefore, cells);
     int after = nodesCounted() - before;
     int valueColumns = assignColumns(0, rowLabels, MAX_VALUE_COLUMNS, 0);
@@ -157,15 +162,9 @@ final class TileEncoder {
     }
   }
 
-  /** Row i at depth d opens at 2i - d, so the parentheses need no branch on shape. */
-  private void markParentheses(int from, int to) {
+  private void clearDepths(int from, int to) {
     int[] rowDepths = rows.depths;
     int top = rowDepths[from];
-    byte[] opens = marks.begin(2 * (to - from));
-    for (int row = from, before = top; row < to; row++, before += 2) {
-      opens[before - rowDepths[row]] = 1;
-    }
-    marks.finish(2 * (to - from), parentheses);
     int deepest = top;
     for (int row = from; row < to; row++) {
       deepest = Math.max(deepest, rowDepths[row]);
@@ -174,8 +173,11 @@ final class TileEncoder {
     Arrays.fill(elementsAtDepth, 0, depths, 0);
   }
 
-  /** Counts some of the tile's rows by label and by depth. */
-  private void countRows(int from, int to, int firstRow, int endRow) {
+  /**
+   * Counts some of the tile's rows by label and by depth, and marks where they open. Row i at depth
+   * d opens at 2i - d, so the parentheses need no branch on shape.
+   */
+  private void countRows(int from, int to, int firstRow, int endRow, byte[] opens) {
     int[] rowDepths = rows.depths;
     int top = rowDepths[firstRow];
     int[] codeOfRow = rowCodes;
@@ -185,6 +187,7 @@ final class TileEncoder {
       int depth = rowDepths[row];
       rowCounts[code] += 1 | (long) ((depth - next) >>> 31) << 32;
       elementsAtDepth[depth - top] += flags[code] >>> 2;
+      opens[2 * (row - firstRow) - (depth - top)] = 1;
       next = depth;
     }
   }
@@ -261,14 +264,16 @@ final class TileEncoder {
 
   /** Whether every element has its attributes in the order of their columns. */
   private boolean attributesAscend(TileHeader header, int firstCell, int cells) {
-    for (int i = 1; i < cells && header.labels() - header.rowLabels() > 1; i++) {
-      if (rows.cellRows[firstCell + i] == rows.cellRows[firstCell + i - 1]
-          && cellCodes[i] >= header.rowLabels()
-          && cellCodes[i] < cellCodes[i - 1]) {
-        return false;
-      }
+    int firstAttribute = header.rowLabels();
+    if (header.labels() - firstAttribute < 2) {
+      return true;
     }
-    return true;
+    int descents = 0;
+    for (int i = 1; i < cells; i++) {
+      int sameRow = rows.cellRows[firstCell + i] - rows.cellRows[firstCell + i - 1] - 1;
+      descents |= sameRow & (firstAttribute - 1 - cellCodes[i]) & (cellCodes[i] - cellCodes[i - 1]);
+    }
+    return descents >= 0;
   }
 
   private void writeAttributeOrder(TileHeader header, int firstRow, int firstCell, int cells) {

@@ -430,6 +430,13 @@ final class Tiler {
       reserveLevels(rows.top);
       int[] starts = reader.levels.starts;
       Rows.shift(starts, block.skipped(), rows.openRows, 1, rows.top, -starts[block.skipped()]);
+      if (block.skipped() == 0) {
+        Rows front = reader.rows;
+        front.truncate(starts[rows.top]);
+        Rows.shift(
+            front.depths, 0, front.depths, 0, front.count, rows.depth - rows.top - front.depths[0]);
+        return prepend(front);
+      }
       reader.appendLevels(block.skipped(), rows.top, spare, rows.depth - rows.top);
     } else if (!beforeSpilled.isEmpty()) {
       spare.addHole(rows.depth, beforeSpilled);
@@ -437,9 +444,13 @@ final class Tiler {
     } else {
       return 0;
     }
-    int added = spare.count;
-    spare.append(rows, 0, rows.count, 0);
-    rows.replaceWith(spare);
+    return prepend(spare);
+  }
+
+  private int prepend(Rows earlier) {
+    int added = earlier.count;
+    earlier.append(rows, 0, rows.count, 0);
+    rows.replaceWith(earlier);
     return added;
   }
 

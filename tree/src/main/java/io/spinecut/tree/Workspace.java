@@ -3,6 +3,7 @@ package io.spinecut.tree;
 import java.lang.ref.WeakReference;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 
 /**
  * The buffers of one sink or one seal, which take some megabytes and are used again by the next.
@@ -38,7 +39,8 @@ final class Workspace {
   void giveBack() {
     openReader.clear();
     closeReader.clear();
-    if (Math.max(rows.text.array().length, spare.text.array().length) <= MOST_TEXT_BYTES) {
+    if (Stream.of(rows, spare, openReader.rows)
+        .allMatch(held -> held.text.array().length <= MOST_TEXT_BYTES)) {
       FREE.push(new WeakReference<>(this));
     }
   }

@@ -27,8 +27,9 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Times a whole ingest on one thread (split, tokenize, encode, move runs, seal) beside Aalto or
- * Jackson parsing the same bytes, all in memory. Rounds alternate, and the median counts. Time is
- * the thread's CPU time, which leaves out a busy host's waits, and the collector's work.
+ * Jackson parsing the same bytes, all in memory. Rounds alternate, and medians count: the ratio is
+ * that of the rounds' ratios, since a shared host's speed drifts. Time is the thread's CPU time,
+ * which leaves out a busy host's waits, and the collector's work.
  */
 @Command(
     description = "Time ingest on one thread beside Aalto and Jackson, and show the stored size.",
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
 public final class IngestSpeedCommand extends BaseCommand {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int WARM_UP_ROUNDS = 2;
-  private static final int ROUNDS = 5;
+  private static final int ROUNDS = 7;
 
   @Option(
       names = "--size",
@@ -93,7 +94,7 @@ public final class IngestSpeedCommand extends BaseCommand {
     if (peer.call() + (format == Format.JSONL ? 1 : 0) != manifest.elements()) {
       throw new IllegalStateException(name + ": the peer counts other elements");
     }
-    double[] speeds =
+    double[][] speeds =
         speeds(
             source.length,
             List.of(
@@ -101,22 +102,24 @@ public final class IngestSpeedCommand extends BaseCommand {
                 () -> split(source, options),
                 () -> LocalIngest.inMemory(source, options).manifest().elements(),
                 peer));
-    worstRatio = Math.min(worstRatio, speeds[2] / speeds[3]);
+    double[] ratios = new double[ROUNDS];
+    Arrays.setAll(ratios, round -> speeds[2][round] / speeds[3][round]);
+    worstRatio = Math.min(worstRatio, median(ratios));
     terminal.println(
         String.format(
             Locale.ROOT,
             "%-16.16s %-6s %8.0f %8.0f %8.0f %8.0f %6.2f %6.1f%%",
             name,
             format,
-            speeds[0],
-            speeds[1],
-            speeds[2],
-            speeds[3],
-            speeds[2] / speeds[3],
+            median(speeds[0]),
+            median(speeds[1]),
+            median(speeds[2]),
+            median(speeds[3]),
+            median(ratios),
             100.0 * manifest.storedBytes() / source.length));
   }
 
-  private double[] speeds(long bytes, List<Contender> contenders) throws IOException {
+  private double[][] speeds(long bytes, List<Contender> contenders) throws IOException {
     double[][] rounds = new double[contenders.size()][ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
       for (int i = 0; i < contenders.size(); i++) {
@@ -125,9 +128,11 @@ public final class IngestSpeedCommand extends BaseCommand {
         rounds[i][Math.max(0, round)] = 1e3 * bytes / (THREADS.getCurrentThreadCpuTime() - start);
       }
     }
-    return Arrays.stream(rounds)
-        .mapToDouble(times -> Arrays.stream(times).sorted().toArray()[ROUNDS / 2])
-        .toArray();
+    return rounds;
+  }
+
+  private static double median(double[] rounds) {
+    return Arrays.stream(rounds).sorted().toArray()[ROUNDS / 2];
   }
 
   private static long split(byte[] source, IngestOptions options) throws IOException {

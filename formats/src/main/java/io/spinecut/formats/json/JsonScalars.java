@@ -6,6 +6,7 @@ import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.PendingValue;
 import io.spinecut.formats.source.Utf8;
+import java.util.HexFormat;
 
 /** Reads the strings, numbers and literals of RFC 8259. */
 final class JsonScalars {
@@ -31,10 +32,14 @@ final class JsonScalars {
 
   /** The first quote, backslash, control character or byte outside ASCII. */
   static int plainEnd(byte[] in, int from) {
-    long flags = flagSpecial(Bytes.word(in, from));
-    return flags != 0
-        ? from + Bytes.firstFlagged(flags)
-        : Block.nextSpecial(in, from + 8, '"', '\\', '"');
+    long first = flagSpecial(Bytes.word(in, from));
+    if (first != 0) {
+      return from + Bytes.firstFlagged(first);
+    }
+    long second = flagSpecial(Bytes.word(in, from + 8));
+    return second != 0
+        ? from + 8 + Bytes.firstFlagged(second)
+        : Block.nextSpecial(in, from + 16, '"', '\\', '"');
   }
 
   /** The first quote, backslash, control character or malformed sequence. */
@@ -129,7 +134,7 @@ final class JsonScalars {
   private static char codeUnit(byte[] in, int from) {
     int unit = 0;
     for (int at = from; at < from + 4; at++) {
-      int digit = in[at] > 0 ? Character.digit(in[at], 16) : -1;
+      int digit = HexFormat.isHexDigit(in[at]) ? HexFormat.fromHexDigit(in[at]) : -1;
       if (digit < 0) {
         throw expected(in, at, "a hexadecimal digit");
       }

@@ -58,8 +58,8 @@ public final class JsonSkimmer implements Skimmer {
     for (; at < to && nodes <= mostNodes; at += Block.BYTES) {
       long quotes = Block.mask(bytes, at, '"') & ~escapedFirst;
       long backslashes = Block.mask(bytes, at, '\\') & ~escapedFirst;
-      long opens = Block.mask(bytes, at, '[') | Block.mask(bytes, at, '{');
-      long closes = Block.mask(bytes, at, ']') | Block.mask(bytes, at, '}');
+      long opens = Block.maskOfPair(bytes, at, '{');
+      long closes = Block.maskOfPair(bytes, at, '}');
       escapedFirst = 0;
       while (backslashes != 0) {
         long escape = backslashes & -backslashes;

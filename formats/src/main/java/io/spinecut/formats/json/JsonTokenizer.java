@@ -191,7 +191,7 @@ public final class JsonTokenizer extends Tokenizer {
    */
   private int ordinaryTokens(int from) {
     RowCursor rows = borrowCursor();
-    int at = ordinaryTokens(in, from, fetch(from), rows);
+    int at = ordinaryTokens(in, from, rows);
     returnCursor(rows);
     if (assumedAt >= at) {
       assumed = UNKNOWN;
@@ -200,12 +200,12 @@ public final class JsonTokenizer extends Tokenizer {
     return at;
   }
 
-  private int ordinaryTokens(byte[] in, int from, int limit, RowCursor rows) {
+  private int ordinaryTokens(byte[] in, int from, RowCursor rows) {
     // Two bits for each of the innermost containers, as far as they are known.
     long kinds = 0;
     boolean afterValue = state == AFTER_VALUE;
     int at = from;
-    while (at < limit && rows.hasRoom()) {
+    while (at < end && rows.hasRoom()) {
       int token = at;
       int next = in[token];
       if (next <= ' ') {

@@ -14,7 +14,10 @@ final class StringCopier extends ValueCopier {
   @Override
   protected int copy(byte[] in, int from, int limit, int terminator, byte[] room) {
     for (int at = from; ; ) {
-      int stop = Block.copyPlain(in, at, limit, room, shift, '"', '\\', '"', /* lines= */ false);
+      int stop =
+          in[at] == '\\'
+              ? at
+              : Block.copyPlain(in, at, limit, room, shift, '"', '\\', '"', /* lines= */ false);
       if (stop >= limit || in[stop] == '"') {
         return stop;
       }

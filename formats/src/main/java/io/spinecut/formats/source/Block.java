@@ -23,6 +23,17 @@ public final class Block {
     return mask;
   }
 
+  /** The mask of a curly bracket and its square twin, which differ in one bit. */
+  public static long maskOfPair(byte[] bytes, int at, char curly) {
+    long mask = 0;
+    for (int lane = 0; lane < BYTES; lane += LANES) {
+      mask |=
+          ByteVector.fromArray(SPECIES, bytes, at + lane).or((byte) 0x20).eq((byte) curly).toLong()
+              << lane;
+    }
+    return mask;
+  }
+
   /**
    * The first byte from here on that is one of three, a control character or outside ASCII. It may
    * read a block past that.

@@ -92,17 +92,6 @@ public final class Bytes {
     return -1;
   }
 
-  /** How often an ASCII value occurs in the range. */
-  public static int count(byte[] bytes, int from, int to, int value) {
-    int count = 0;
-    for (int at = from; at < to; at += 8) {
-      long differences = word(bytes, at) ^ value * ONES;
-      long equal = ~((differences & ~HIGH_BITS) + ~HIGH_BITS | differences) & HIGH_BITS;
-      count += Long.bitCount(to - at < 8 ? equal & firstBytes(to - at) : equal);
-    }
-    return count;
-  }
-
   public static boolean startsWith(byte[] bytes, int at, String ascii) {
     for (int i = 0; i < ascii.length(); i++) {
       if (bytes[at + i] != ascii.charAt(i)) {

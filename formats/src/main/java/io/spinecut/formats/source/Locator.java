@@ -44,7 +44,7 @@ public final class Locator implements RowCursor.Places {
       sameLineUntil = start;
     }
     if (place > sameLineUntil) {
-      line += Bytes.count(bytes, at, Math.min(place, end), '\n');
+      line += Block.count(bytes, at, Math.min(place, end), '\n');
       sameLineUntil = Bytes.indexOf(bytes, place, Math.min(place + LOOK_BYTES, end), '\n');
     }
     offset += utf8 ? place - at : Encodings.sourceLength(charset, bytes, at, place);
@@ -59,6 +59,11 @@ public final class Locator implements RowCursor.Places {
   @Override
   public long line() {
     return line;
+  }
+
+  @Override
+  public boolean isLinearUntil(int place) {
+    return utf8 && Block.count(bytes, at, place, '\n') == 0;
   }
 
   public SourceError error(int place, String code, String cause) {

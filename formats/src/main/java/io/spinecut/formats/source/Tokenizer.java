@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * input is followed by zeros, which no format allows.
  */
 public abstract class Tokenizer {
-  private static final int FETCH_BYTES = 16 << 10;
-
   protected final SourceSlice slice;
   protected final TokenSink sink;
   protected final Locator locator;
@@ -29,10 +27,6 @@ public abstract class Tokenizer {
   protected int closedOuter;
 
   private int lentLevel;
-  private int fetchedUntil;
-
-  /** The sum of what was fetched, so that the compiler keeps the loads. */
-  protected int fetched;
 
   protected Tokenizer(SourceSlice slice, Charset charset, TokenSink sink) {
     this.slice = slice;
@@ -85,24 +79,6 @@ public abstract class Tokenizer {
   protected final void returnCursor(RowCursor rows) {
     opened += rows.level() - lentLevel;
     closedOuter += sink.resume(locator);
-  }
-
-  /**
-   * Brings the next stretch of the slice into the cache, and returns where it ends. These loads
-   * wait for memory together, where a tokenizer's would wait one after another.
-   */
-  protected final int fetch(int from) {
-    if (from + Block.BYTES >= fetchedUntil) {
-      byte[] bytes = slice.bytes();
-      int until = Math.min(from + FETCH_BYTES, slice.end());
-      int sum = 0;
-      for (int at = from; at < until; at += Block.BYTES) {
-        sum += bytes[at];
-      }
-      fetched = sum;
-      fetchedUntil = until;
-    }
-    return fetchedUntil;
   }
 
   /** Closes a node whose end the source doesn't spell out, whichever slice opened it. */

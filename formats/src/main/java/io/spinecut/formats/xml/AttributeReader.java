@@ -22,7 +22,6 @@ final class AttributeReader {
 
   private final TokenSink sink;
   private final Dtd dtd;
-  private final boolean hasDeclarations;
   private final References references;
   private final ValueBuffer value = new ValueBuffer();
   private final References.Expansion expansion =
@@ -34,18 +33,15 @@ final class AttributeReader {
   AttributeReader(TokenSink sink, Dtd dtd, References references) {
     this.sink = sink;
     this.dtd = dtd;
-    hasDeclarations = dtd.hasAttributes();
     this.references = references;
   }
 
   /** Reads on from the element's name, and returns where {@code >} or {@code /} is. */
   int read(byte[] in, int elementStart, int elementEnd) {
-    List<Dtd.Attribute> declared =
-        hasDeclarations ? dtd.attributesOf(text(in, elementStart, elementEnd)) : List.of();
     totalBytes = 0;
     count = 0;
 
-    return readRest(in, elementEnd, declared);
+    return readRest(in, elementEnd, dtd.attributesOf(in, elementStart, elementEnd));
   }
 
   /**
@@ -69,7 +65,7 @@ final class AttributeReader {
       }
     }
 
-    if (hasDeclarations) {
+    if (!declared.isEmpty()) {
       addDefaults(declared);
     }
     return at;
@@ -80,7 +76,7 @@ final class AttributeReader {
     int open = in[nameEnd] == '=' && in[nameEnd + 1] == '"' ? nameEnd + 1 : openQuote(in, nameEnd);
     int quote = in[open];
     int close = XmlCharacters.plainValueEnd(in, open + 1, quote);
-    boolean tokenized = hasDeclarations && isTokenized(declared, text(in, name, nameEnd));
+    boolean tokenized = !declared.isEmpty() && isTokenized(declared, text(in, name, nameEnd));
     if (in[close] == quote && !tokenized) {
       charge(nameEnd - name + close - (open + 1), close);
       add(in, name, nameEnd, in, open + 1, close);

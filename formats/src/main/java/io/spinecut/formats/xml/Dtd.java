@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.ByteTable;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -68,7 +69,8 @@ public final class Dtd {
   private final Map<String, @Nullable String> replacements;
   private final List<Attribute> attributes;
   private final Map<String, Entity> entities = new HashMap<>();
-  private final Map<String, List<Attribute>> attributesByElement = new HashMap<>();
+  private final ByteTable elements = new ByteTable();
+  private final List<List<Attribute>> attributesByElement = new ArrayList<>();
   private final boolean hasLargeEntities;
 
   /** A null replacement marks an external entity. */
@@ -80,7 +82,12 @@ public final class Dtd {
     }
     hasLargeEntities = entities.values().stream().anyMatch(Entity::isLarge);
     for (Attribute attribute : attributes) {
-      attributesByElement.computeIfAbsent(attribute.element, _ -> new ArrayList<>()).add(attribute);
+      byte[] name = attribute.element.getBytes(UTF_8);
+      int element = elements.intern(0, name, 0, name.length);
+      if (element == attributesByElement.size()) {
+        attributesByElement.add(new ArrayList<>());
+      }
+      attributesByElement.get(element).add(attribute);
     }
   }
 
@@ -138,8 +145,9 @@ public final class Dtd {
     return !attributes.isEmpty();
   }
 
-  List<Attribute> attributesOf(String element) {
-    return attributesByElement.getOrDefault(element, List.of());
+  List<Attribute> attributesOf(byte[] name, int start, int end) {
+    int element = hasAttributes() ? elements.find(0, name, start, end) : -1;
+    return element < 0 ? List.of() : attributesByElement.get(element);
   }
 
   /** What the reference here begins with, if it is legal. */

@@ -60,6 +60,17 @@ final class XmlCharacters {
     return Bytes.equalTo(word, '<') | Bytes.equalTo(word, '&') | Bytes.unprintable(word);
   }
 
+  /** How many bytes at the start of a word surely stand for themselves in a text. */
+  static int shortTextLength(long word) {
+    long plainStart = (byte) word == '\n' ? word | ' ' : word;
+    return Bytes.firstFlagged(flagSpecial(plainStart) | Bytes.equalTo(word, ']'));
+  }
+
+  /** The same in an attribute's value. */
+  static int shortValueLength(long word, int quote) {
+    return Bytes.firstFlagged(flagSpecial(word) | Bytes.equalTo(word, quote));
+  }
+
   /** Where text that stands for itself ends: at markup, a reference, or anything to look into. */
   static int plainTextEnd(byte[] bytes, int from) {
     for (int at = from; ; ) {
@@ -77,11 +88,8 @@ final class XmlCharacters {
    * The first of an attribute value's bytes that is its quote or {@linkplain #flagSpecial special}.
    */
   static int plainValueEnd(byte[] bytes, int from, int quote) {
-    long word = Bytes.word(bytes, from);
-    long flags = Bytes.equalTo(word, quote) | flagSpecial(word);
-    return flags != 0
-        ? from + Bytes.firstFlagged(flags)
-        : Block.nextSpecial(bytes, from + 8, '<', '&', (char) quote);
+    int length = shortValueLength(Bytes.word(bytes, from), quote);
+    return length < 8 ? from + length : Block.nextSpecial(bytes, from + 8, '<', '&', (char) quote);
   }
 
   /** Where the name here ends if it is one. It is only quick, and checks nothing. */

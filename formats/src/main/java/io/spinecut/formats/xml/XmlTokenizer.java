@@ -100,7 +100,7 @@ public final class XmlTokenizer extends Tokenizer {
     while (at < end) {
       if (!pending.isStarted() && depth() > 0 && !references.inEntity()) {
         RowCursor rows = borrowCursor();
-        at = ordinaryNodes(in, at, fetch(at), rows);
+        at = ordinaryNodes(in, at, end, rows);
         returnCursor(rows);
       }
       if (unfinishedTag >= 0) {
@@ -122,15 +122,14 @@ public final class XmlTokenizer extends Tokenizer {
    * Reads on for as long as tokens are well-formed and of the commonest forms, and returns where it
    * stopped. A name that the sink knows has been checked before.
    */
-  private int ordinaryNodes(byte[] in, int from, int limit, RowCursor rows) {
+  private int ordinaryNodes(byte[] in, int from, int end, RowCursor rows) {
     int at = from;
-    while (at < limit && rows.hasRoom()) {
+    while (at < end && rows.hasRoom()) {
       if (in[at] != '<') {
-        int stop = texts.copy(in, at, '<', rows);
-        if (stop < 0 || in[stop + 1] == '!') {
+        int stop = ordinaryText(in, at, rows);
+        if (stop < 0) {
           break;
         }
-        rows.writtenText(texts.length());
         at = stop;
         continue;
       }
@@ -144,11 +143,12 @@ public final class XmlTokenizer extends Tokenizer {
       }
       int stop = XmlCharacters.likelyNameEnd(in, at + 1);
       int label = label(ELEMENT, in, at + 1, stop, rows);
-      if (label == RowCursor.UNKNOWN || hasDeclarations) {
+      if (label == RowCursor.UNKNOWN
+          || (hasDeclarations && !header.dtd().attributesOf(in, at + 1, stop).isEmpty())) {
         break;
       }
       rows.row(label, stop - (at + 1));
-      stop = in[stop] == '>' ? stop : ordinaryAttributes(in, stop, limit, rows);
+      stop = in[stop] == '>' ? stop : ordinaryAttributes(in, stop, rows);
       if (in[stop] == '/' && in[stop + 1] == '>') {
         at = stop + 2;
         continue;
@@ -169,17 +169,46 @@ public final class XmlTokenizer extends Tokenizer {
         : rows.label(tag, in, name, nameEnd);
   }
 
+  /** Reads a text, and the end tag too if it is a leaf's. Returns -1 if it isn't ordinary. */
+  private int ordinaryText(byte[] in, int from, RowCursor rows) {
+    long word = Bytes.word(in, from);
+    int length = XmlCharacters.shortTextLength(word);
+    boolean isShort = length < 8 && in[from + length] == '<';
+    int stop = isShort ? from + length : texts.copy(in, from, '<', rows);
+    if (stop < 0 || stop >= slice.end() || in[stop + 1] == '!') {
+      return -1;
+    }
+    int leafEnd = in[stop + 1] == '/' && rows.canCloseLeaf() ? endOfMatch(in, stop, rows) : -1;
+    int label = leafEnd < 0 ? RowCursor.TEXT : rows.innermost();
+    if (leafEnd < 0) {
+      rows.row(label, 0);
+    } else {
+      rows.close();
+    }
+    if (isShort) {
+      rows.shortCell(label, 0, word, length);
+    } else {
+      rows.written(label, 0, texts.length());
+    }
+    return Math.max(stop, leafEnd);
+  }
+
+  /** Where an end tag ends if it is the innermost element's, and otherwise -1. */
+  private static int endOfMatch(byte[] in, int open, RowCursor rows) {
+    int length = rows.matchInnermost(in, open + 2);
+    return length >= 0 && in[open + 2 + length] == '>' ? open + 3 + length : -1;
+  }
+
   /** Returns where the tag ends, or -1 if it isn't ordinary. */
   private static int ordinaryEndTag(byte[] in, int open, RowCursor rows) {
-    int name = open + 2;
     if (rows.canClose()) {
-      int length = rows.matchInnermost(in, name);
-      if (length < 0 || in[name + length] != '>') {
-        return -1;
+      int end = endOfMatch(in, open, rows);
+      if (end >= 0) {
+        rows.closeMixed();
       }
-      rows.closeMixed();
-      return name + length + 1;
+      return end;
     }
+    int name = open + 2;
     int stop = XmlCharacters.likelyNameEnd(in, name);
     return in[stop] == '>'
             && rows.closeOuter(label(ELEMENT, in, name, stop, rows), stop - name, open)
@@ -188,11 +217,11 @@ public final class XmlTokenizer extends Tokenizer {
   }
 
   /** Returns where the ordinary ones end. */
-  private int ordinaryAttributes(byte[] in, int from, int limit, RowCursor rows) {
+  private int ordinaryAttributes(byte[] in, int from, RowCursor rows) {
     long seen = 0;
     int bytes = 0;
     int at = from;
-    while (Bytes.isSpace(in[at]) && at < limit && rows.hasRoom()) {
+    while (Bytes.isSpace(in[at]) && at - from < Limits.MARKUP_BYTES / 2 && rows.hasRoom()) {
       int name = in[at + 1] > ' ' ? at + 1 : Bytes.skipIndent(in, at, /* lineFeeds= */ true);
       int equals = XmlCharacters.likelyNameEnd(in, name);
       int quote = in[equals + 1];
@@ -210,11 +239,18 @@ public final class XmlTokenizer extends Tokenizer {
       int close = value + length;
       if (length > 0 && in[close] == quote) {
         rows.integer(label, equals - name, word, length);
-      } else if ((close = texts.copy(in, value, quote, rows)) >= 0) {
-        length = texts.length();
-        rows.written(label, equals - name, length);
       } else {
-        break;
+        length = XmlCharacters.shortValueLength(word, quote);
+        boolean isShort = length < 8 && in[value + length] == quote;
+        close = isShort ? value + length : texts.copy(in, value, quote, rows);
+        if (close < 0) {
+          break;
+        } else if (isShort) {
+          rows.shortCell(label, equals - name, word, length);
+        } else {
+          length = texts.length();
+          rows.written(label, equals - name, length);
+        }
       }
       seen |= 1L << label;
       bytes += equals - name + length;
