@@ -65,9 +65,13 @@ final class Attempt {
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setRequestProperty("Accept", "*/*");
     request.headers.forEach(http::setRequestProperty);
-    http.setDoOutput(request.bytes != null || request.stream != null);
+    byte[] bytes = request.bytes == null && !request.repeatable ? new byte[0] : request.bytes;
+    http.setDoOutput(bytes != null || request.stream != null);
     if (request.stream != null) {
       http.setChunkedStreamingMode(BUFFER_BYTES);
+    } else if (bytes != null && !request.repeatable) {
+      // Unless it streams a request, the JDK sends it again when the connection breaks.
+      http.setFixedLengthStreamingMode(bytes.length);
     }
     http.connect();
     connected = true;
@@ -75,12 +79,12 @@ final class Attempt {
       http.disconnect();
       throw new IOException("aborted");
     }
-    if (request.bytes != null) {
-      try (OutputStream out = http.getOutputStream()) {
-        out.write(request.bytes);
-      }
-    } else if (request.stream != null) {
+    if (request.stream != null) {
       stream(request.stream, http);
+    } else if (bytes != null) {
+      try (OutputStream out = http.getOutputStream()) {
+        out.write(bytes);
+      }
     }
   }
 
@@ -125,8 +129,9 @@ final class Attempt {
       return new ApiException(
           status, error.text("code"), error.text("message"), error.flag("retryable"), null);
     }
+    // The JDK hides the body of this reply to a streamed request.
     if (status == 401) {
-      return new ApiException(status, "UNAUTHENTICATED", "the token was refused", false, null);
+      return new ApiException(status, "TOKEN_INVALID", "the token was refused", false, null);
     }
     boolean retryable = status == 429 || (status >= 502 && status <= 504);
     return new ApiException(
