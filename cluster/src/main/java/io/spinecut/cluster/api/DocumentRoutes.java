@@ -8,14 +8,12 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
-import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Locale;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +61,7 @@ public final class DocumentRoutes {
           names
               .addObject()
               .put("name", name.name())
-              .put("kind", word(name.kind()))
+              .put("kind", Json.word(name.kind()))
               .put("count", name.count())
               .put("complete", name.complete())
               .put("values", name.values())
@@ -71,7 +69,7 @@ public final class DocumentRoutes {
               .put("minimum", plain(name.minimum()))
               .put("maximum", plain(name.maximum()));
       ArrayNode types = row.putArray("types");
-      name.types().stream().sorted().forEach(type -> types.add(word(type)));
+      name.types().stream().sorted().forEach(type -> types.add(Json.word(type)));
     }
     body.put("unlistedNodes", description.unlisted());
     ArrayNode depths = body.putArray("depths");
@@ -112,16 +110,7 @@ public final class DocumentRoutes {
   }
 
   private static ObjectNode summary(Version version) {
-    VersionInfo info = VersionInfo.of(version);
-    return Json.object()
-        .put("document", version.getDocument())
-        .put("version", version.getNumber())
-        .put("format", info.format())
-        .put("nodes", info.nodes())
-        .put("depth", info.depth())
-        .put("chunks", info.chunks())
-        .put("sourceBytes", info.sourceBytes())
-        .put("storedBytes", info.storedBytes())
+    return Json.of(version)
         .put("created", Instant.ofEpochMilli(version.getCommittedAt()).toString());
   }
 
@@ -135,10 +124,6 @@ public final class DocumentRoutes {
 
   private static String name(Context context) {
     return Requests.name("a document's name", context.pathParam("name"));
-  }
-
-  private static String word(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   private static @Nullable String plain(@Nullable BigDecimal number) {

@@ -8,7 +8,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.VersionInfo;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 
 /** Builds and sends JSON replies. */
 public final class Json {
@@ -22,6 +25,24 @@ public final class Json {
 
   public static ObjectNode object() {
     return MAPPER.createObjectNode();
+  }
+
+  /** What every reply says about a version. */
+  static ObjectNode of(Version version) {
+    VersionInfo info = VersionInfo.of(version);
+    return object()
+        .put("document", version.getDocument())
+        .put("version", version.getNumber())
+        .put("format", info.format())
+        .put("nodes", info.nodes())
+        .put("depth", info.depth())
+        .put("chunks", info.chunks())
+        .put("sourceBytes", info.sourceBytes())
+        .put("storedBytes", info.storedBytes());
+  }
+
+  static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   public static void reply(Context context, int status, JsonNode body) {

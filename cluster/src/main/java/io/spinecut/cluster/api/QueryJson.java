@@ -8,7 +8,6 @@ import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.ToLongFunction;
 
 /** The bodies of the replies about queries. */
@@ -27,7 +26,7 @@ final class QueryJson {
   static ObjectNode heading(QueryEntry entry) {
     return Json.object()
         .put("id", entry.getId())
-        .put("state", entry.getState().name().toLowerCase(Locale.ROOT))
+        .put("state", Json.word(entry.getState()))
         .put("document", entry.getDocument())
         .put("version", entry.getVersion().getNumber())
         .put("query", entry.getText());

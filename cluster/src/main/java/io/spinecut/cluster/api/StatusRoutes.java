@@ -13,7 +13,6 @@ import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Health;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -91,14 +90,14 @@ public final class StatusRoutes {
           .put("rack", "")
           .put("address", voter.getPeer().getAddress())
           .put("state", ClusterStatus.counts(voter) ? "up" : "down")
-          .put("voter", word(voter.getState()))
+          .put("voter", Json.word(voter.getState()))
           .put("freeBytes", 0);
     }
     for (ClusterStatus.Seen seen : status.members()) {
       nodes
           .addObject()
           .put("id", seen.member().getId())
-          .put("role", word(seen.member().getRole()))
+          .put("role", Json.word(seen.member().getRole()))
           .put("machine", seen.member().getMachine())
           .put("rack", seen.member().getRack())
           .put("address", seen.member().getAddress())
@@ -119,9 +118,5 @@ public final class StatusRoutes {
     context
         .contentType("application/json")
         .result(Objects.requireNonNull(StatusRoutes.class.getResourceAsStream("openapi.json")));
-  }
-
-  private static String word(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -9,13 +9,11 @@ import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
-import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -153,26 +151,13 @@ public final class UploadRoutes {
   private static void replySaved(Context context, Version version) {
     ApiServer.audit(context, "document", version.getDocument());
     ApiServer.audit(context, "version", version.getNumber());
-    Json.reply(context, 201, json(version));
-  }
-
-  private static ObjectNode json(Version version) {
-    VersionInfo info = VersionInfo.of(version);
-    return Json.object()
-        .put("document", version.getDocument())
-        .put("version", version.getNumber())
-        .put("nodes", info.nodes())
-        .put("depth", info.depth())
-        .put("chunks", info.chunks())
-        .put("format", info.format())
-        .put("sourceBytes", info.sourceBytes())
-        .put("storedBytes", info.storedBytes());
+    Json.reply(context, 201, Json.of(version));
   }
 
   private static ObjectNode json(UploadStatus status) {
     ObjectNode json = Json.object().put("upload", status.upload());
     if (status.version().isPresent()) {
-      return json.put("state", "committed").set("version", json(status.version().get()));
+      return json.put("state", "committed").set("version", Json.of(status.version().get()));
     }
     json.put("state", status.complete() ? "complete" : "open")
         .put("splittable", status.splittable())
@@ -181,7 +166,7 @@ public final class UploadRoutes {
     for (UploadStatus.Range range : status.saved()) {
       ObjectNode item = saved.addObject().put("start", range.start()).put("end", range.end());
       if (range.ending() != UploadStatus.Ending.CUT) {
-        item.put("ending", range.ending().name().toLowerCase(Locale.ROOT));
+        item.put("ending", Json.word(range.ending()));
       }
     }
     ArrayNode checks = json.putArray("checks");
