@@ -23,6 +23,9 @@ import javax.net.ssl.SSLException;
 public final class Channels implements AutoCloseable {
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** In Netty's 30 s the kernel's tries grow 16 s apart, and a healed link would wait for one. */
+  private static final int CONNECT_MILLIS = 5_000;
+
   /** gRPC takes 30 days or more to mean never. */
   private static final Duration FOR_EVER = Duration.ofDays(31);
 
@@ -110,6 +113,7 @@ public final class Channels implements AutoCloseable {
             .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RpcServer.WRITE_AHEAD)
             .withOption(ChannelOption.RECVBUF_ALLOCATOR, RpcServer.READS)
             .flowControlWindow(RpcServer.WINDOW_BYTES)
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .executor(callbacks)
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()

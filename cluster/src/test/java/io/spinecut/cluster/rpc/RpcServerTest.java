@@ -16,6 +16,10 @@ import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -97,6 +101,18 @@ class RpcServerTest {
       try (Channels channels = new Channels(NodeIdentity.load(secrets))) {
         assertThat(call(channels.get(server.address())).code()).isEqualTo("BAD_THING");
       }
+    }
+  }
+
+  @Test
+  void aConnectionThatGetsNoAnswerIsSoonGivenUp() throws IOException {
+    // With its queue full, this socket ignores a connection as a cut link would.
+    try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var _ = new Socket(deaf.getInetAddress(), deaf.getLocalPort());
+        var _ = new Socket(deaf.getInetAddress(), deaf.getLocalPort());
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      assertThat(call(channels.get("127.0.0.1:" + deaf.getLocalPort())))
+          .hasMessageContaining("timed out after 5000 ms");
     }
   }
 
