@@ -23,7 +23,7 @@ Only the last was built.
 - The voter then moves its log to `retired`, draws an ID and joins as an empty disk does, in the same process.
 
 The vote gate's rule is unchanged, and so is its model. The log that is set aside belongs to an ID that a committed
-change has removed, so no quorum can need it. That argument is on paper: the model has no changes of voters.
+change has removed, so no quorum can need it. That argument is on paper.
 
 `LostSeatTest` puts back a founder's disk, a disk copied while it was joining, and a later one. Seed 66 then passed
 its 36 faults, and the logs show that the same rollback came up in it. Our first version of the test failed for a
@@ -51,4 +51,4 @@ failed before its fix.
 
 The third is the worst, as a leader with stale voters could count a false majority. No answer was wrong in that run. The test shows
 that a late copy has this effect; that it was the cause in the run is inferred, and needs the voter's commit index to have lagged its log.
-All three concern changes of voters, which the model leaves out.
+All three concern changes of voters, which the model then left out. [Adding them](changing-voters.md) found more.

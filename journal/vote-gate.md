@@ -62,6 +62,6 @@ AMD EPYC VM. States are remembered by 64-bit fingerprints.
 Three voters alone do not recover by themselves once one of them has restarted. Nothing on their disks can
 tell that apart from a rollback, so it takes an operator's word.
 
-The model leaves out changes of voters and snapshots. `RandomFaultsTest` covers them on real voters: 40
+The model leaves out snapshots; [changes of voters](changing-voters.md) were added later. `RandomFaultsTest` covers both on real voters: 40
 faults (restarts, one-way cuts, wipes, rollbacks) under 5,097 rounds of ingest and query lost nothing. No
 test cuts real power: a torn log is written by hand.

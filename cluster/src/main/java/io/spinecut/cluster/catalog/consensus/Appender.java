@@ -4,7 +4,7 @@ import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -22,9 +22,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.util.DataQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +39,12 @@ final class Appender extends LogAppenderBase {
   private static final long RETRY_MILLIS = 100;
   private static final long KEEP_ALIVE_MILLIS = Timeouts.LOWER_MILLIS / 3;
   private static final long WRITE_MILLIS = 30_000;
+  private static final int BATCH_BYTES = 4 << 20;
   private static final int FIRST_COMMIT_TIMEOUTS = 6;
 
   private final RaftLinks links;
   private final Admissions admissions;
   private final String peer;
-  private final DataQueue<?> batch;
   private boolean reachable = true;
 
   Appender(
@@ -57,13 +57,6 @@ final class Appender extends LogAppenderBase {
     this.links = links;
     this.admissions = admissions;
     peer = follower.getId().toString();
-    try {
-      Field buffer = LogAppenderBase.class.getDeclaredField("buffer");
-      buffer.setAccessible(true);
-      batch = (DataQueue<?>) buffer.get(this);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This release of Ratis gathers its batches elsewhere", e);
-    }
   }
 
   /**
@@ -164,21 +157,47 @@ final class Appender extends LogAppenderBase {
 
   /**
    * Returns null if the entries have just been purged, which makes a snapshot due. After any
-   * failure Ratis would keep the part of the batch that it had read, and refuse to make another.
+   * failure Ratis's own version would keep the part that it had read, and refuse to make another.
    */
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
+    if (heartbeat || getHeartbeatWaitTimeMs() <= 0) {
+      return super.newAppendEntriesRequest(callId, true);
+    }
+    long first = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(first);
+    if (previous == null && first > 0 && first != getFollower().getSnapshotIndex() + 1) {
+      return null;
+    }
     try {
-      return super.newAppendEntriesRequest(callId, heartbeat);
+      List<LogEntryProto> batch = read(first);
+      return batch.isEmpty()
+          ? null
+          : getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, callId);
     } catch (RaftLogIOException e) {
-      if (getFollower().getNextIndex() < getRaftLog().getStartIndex()) {
+      if (first < getRaftLog().getStartIndex()) {
         return null;
       }
       throw e;
-    } finally {
-      batch.clear();
     }
+  }
+
+  private List<LogEntryProto> read(long first) throws RaftLogIOException {
+    List<LogEntryProto> batch = new ArrayList<>();
+    long end = getRaftLog().getNextIndex();
+    for (long index = first, bytes = 0; index < end; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw new RaftLogIOException("The log has no entry " + index);
+      }
+      bytes += entry.getSerializedSize();
+      if (!batch.isEmpty() && (bytes > BATCH_BYTES || getHeartbeatWaitTimeMs() <= 0)) {
+        break;
+      }
+      batch.add(entry);
+    }
+    return batch;
   }
 
   private void append(AppendEntriesRequestProto request)

@@ -75,6 +75,9 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     }
     String id = peer.getId().toString();
     Ballot round = ballotFor(request, id);
+    if (!request.getPreVote()) {
+      VoterFolder.syncVote(division);
+    }
     try {
       RaftCall.Builder call = RaftCall.newBuilder().setRequestVote(RaftLinks.bytes(request));
       RaftReply vote = links.call(peer, call, 2L * timeouts.maxRpcTimeoutMs()).get();

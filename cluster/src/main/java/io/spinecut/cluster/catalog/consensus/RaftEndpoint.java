@@ -76,12 +76,15 @@ final class RaftEndpoint {
     if (!request.getPreVote() && !usedTerm) {
       timeouts.observeCampaign();
     }
-    if (!usedTerm && isNewerStranger(request)) {
-      return voteForStranger(request);
-    }
-    RequestVoteReplyProto.Builder reply = server.requestVote(request).toBuilder();
+    RequestVoteReplyProto.Builder reply =
+        !usedTerm && isNewerStranger(request)
+            ? voteForStranger(request)
+            : server.requestVote(request).toBuilder();
     if (recovering && usedTerm) {
       reply.getServerReplyBuilder().setSuccess(false);
+    }
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      VoterFolder.syncVote(division);
     }
     return reply.build();
   }
@@ -90,8 +93,7 @@ final class RaftEndpoint {
   private boolean isNewerStranger(RequestVoteRequestProto request) {
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-    return division.getRaftConf().getCurrentPeers().stream()
-            .noneMatch(peer -> peer.getId().equals(candidate))
+    return !VoterChanges.keepsSeat(division.getRaftConf(), candidate)
         && (last == null || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last) > 0);
   }
 
@@ -99,7 +101,7 @@ final class RaftEndpoint {
    * Raft votes for a candidate whether or not it knows it, since that may have the only complete
    * log. Ratis refuses, so it is asked in this voter's own name, which uses up the term's vote.
    */
-  private RequestVoteReplyProto voteForStranger(RequestVoteRequestProto request)
+  private RequestVoteReplyProto.Builder voteForStranger(RequestVoteRequestProto request)
       throws IOException {
     RequestVoteRequestProto.Builder own = request.toBuilder();
     own.getServerRequestBuilder().setRequestorId(server.getId().toByteString());
@@ -108,7 +110,7 @@ final class RaftEndpoint {
     if (!request.getPreVote() && rpc.hasCampaignedIn(request.getCandidateTerm())) {
       reply.getServerReplyBuilder().setSuccess(false);
     }
-    return reply.build();
+    return reply;
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {

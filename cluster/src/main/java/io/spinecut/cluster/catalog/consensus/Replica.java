@@ -230,13 +230,22 @@ final class Replica implements AutoCloseable {
 
   /**
    * Whether Ratis has given up over something that passes. It closes a server whose log says that
-   * it is no voter, though the log may be behind. And it stays a candidate, but never campaigns
-   * again, if it once fails to store a new term.
+   * it is no voter or is leaving, though the log may be behind. And it stays a candidate, but never
+   * campaigns again, if it once fails to store a new term.
    */
   boolean needsRestart() {
     DivisionInfo info = division.getInfo();
     return logFailure == null
-        && (info.isAlive() ? ballots.check(info.isCandidate(), rpc.ballots()) : !isSeated());
+        && (info.isAlive()
+            ? ballots.check(info.isCandidate(), rpc.ballots())
+            : !VoterChanges.keepsSeat(division.getRaftConf(), server.getId()));
+  }
+
+  /** The only voter is a quorum by itself, but has no follower whose reply would show it. */
+  void admitIfAlone() {
+    if (leads() && division.getRaftConf().getAllPeers().size() == 1) {
+      gate.admit(gate.boot());
+    }
   }
 
   /** A leader that cannot commit steps down, since its heartbeats keep others from taking over. */
@@ -306,10 +315,21 @@ final class Replica implements AutoCloseable {
         checks < CLOSING_CHECKS
             && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING;
         checks++) {
+      if (VoterFolder.isReleasedBy(division)) {
+        interruptLeader();
+      }
       LockSupport.parkNanos(Duration.ofMillis(CHECK_MILLIS).toNanos());
     }
     applier.close();
     waiting.keySet().forEach(call -> applied(call, null));
+  }
+
+  /** One that closes for want of a seat waits for commands that wait for a lock that it holds. */
+  private void interruptLeader() {
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> division.getThreadGroup().equals(thread.getThreadGroup()))
+        .filter(thread -> thread.getName().endsWith("LeaderStateImpl"))
+        .forEach(Thread::interrupt);
   }
 
   private VoterStatus.State state() {

@@ -164,6 +164,7 @@ public final class Voter implements AutoCloseable {
       tickedNanos = now;
       var _ = current.submit(Replica.TICK);
     }
+    current.admitIfAlone();
     current.resignIfStalled();
     // This keeps the connections open, so that an election waits for no handshake.
     for (Peer peer : current.voters()) {

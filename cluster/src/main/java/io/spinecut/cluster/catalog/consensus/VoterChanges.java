@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
@@ -32,6 +33,11 @@ final class VoterChanges {
         .filter(peers -> !peers.isEmpty())
         .map(VoterChanges::ids)
         .toList();
+  }
+
+  /** Whether it is among the new voters. Ratis lets no other campaign. */
+  static boolean keepsSeat(RaftConfiguration voters, RaftPeerId id) {
+    return ids(voters.getCurrentPeers()).contains(id.toString());
   }
 
   /**

@@ -12,14 +12,18 @@ import io.spinecut.cluster.catalog.state.RocksStore;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 
@@ -53,6 +57,23 @@ final class VoterFolder {
 
   SpareMetadata spareMetadata() {
     return new SpareMetadata(snapshots().resolveSibling("current"), dir);
+  }
+
+  /**
+   * Ratis renames its term and vote into place but syncs no folder, so a power cut could undo it.
+   */
+  static void syncVote(RaftServer.Division division) throws IOException {
+    DurableFiles.sync(division.getRaftStorage().getStorageDir().getCurrentDir().toPath());
+  }
+
+  /** Whether a server that is closing has finished with its files. */
+  static boolean isReleasedBy(RaftServer.Division division) throws IOException {
+    Path lock = division.getRaftStorage().getStorageDir().getRoot().toPath().resolve("in_use.lock");
+    try (FileChannel file = FileChannel.open(lock, StandardOpenOption.WRITE)) {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException held) {
+      return false;
+    }
   }
 
   Path scratch() {

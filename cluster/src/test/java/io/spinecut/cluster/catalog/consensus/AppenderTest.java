@@ -81,7 +81,7 @@ class AppenderTest {
         RaftLog.class,
         (_, method, arguments) -> {
           String name = method.getName();
-          if (fault != Fault.NONE && name.equals("getEntryWithData") && arguments[0].equals(1L)) {
+          if (fault != Fault.NONE && name.equals("get") && arguments[0].equals(1L)) {
             throw new RaftLogIOException("a planted fault");
           }
           return fault == Fault.PURGED && name.equals("getStartIndex")

@@ -32,6 +32,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,6 +116,25 @@ class VoterChangesTest {
     }
   }
 
+  /** Ratis closes it while it holds a lock, and then waits for commands that wait for that lock. */
+  @Test
+  void aBusyLeaderThatGivesAwayItsOwnSeatGoesOnAtOnce() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int leader = voters.leader();
+      Replica replica = voters.voter(leader).replica();
+      voters.start(SPARE);
+      assertThat(replace(voters, leader, leader)).isTrue();
+      long start = System.nanoTime();
+      var command = replica.submit(Replica.TICK);
+
+      Voters.await("its retirement", () -> voters.dir(leader).resolve("retired").toFile().exists());
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(30));
+      assertThat(command).isCompleted();
+      assertThat(replica.division().getInfo().getLifeCycleState())
+          .isEqualTo(LifeCycle.State.CLOSED);
+    }
+  }
+
   @Test
   void aLateCopyOfABatchDoesNotUndoALaterChangeOfVoters() throws IOException {
     try (Voters voters = Voters.found(dir)) {
@@ -157,6 +177,28 @@ class VoterChangesTest {
 
       var reply = RequestVoteReplyProto.parseFrom(endpoint.handle(call).getReply().toByteArray());
       assertThat(reply.getServerReply().getSuccess()).isTrue();
+    }
+  }
+
+  /** Ratis closes it each time that it would campaign. The change may yet be abandoned. */
+  @Test
+  void aVoterThatAnUnfinishedChangeWouldUnseatOutlivesSeveralLeaders() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = isolatedFollower(voters);
+      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
+      List<RaftPeer> four =
+          five.stream()
+              .filter(peer -> !peer.getAddress().equals(voters.address(follower)))
+              .toList();
+      for (int leaders = 0; leaders < 2; leaders++) {
+        Replica replica = voters.voter(follower).replica();
+        long term = voters.status(follower).getTerm() + 1;
+        replica.endpoint().handle(batch(voters, follower, term, four, five));
+        Voters.await(
+            "a restart",
+            () -> !voters.stops().isEmpty() || !voters.voter(follower).replica().equals(replica));
+        assertThat(voters.stops()).isEmpty();
+      }
     }
   }
 
