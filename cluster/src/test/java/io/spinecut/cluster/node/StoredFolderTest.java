@@ -1,0 +1,105 @@
+package io.spinecut.cluster.node;
+
+import static io.spinecut.cluster.node.StoredFolder.TOTAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.security.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts nodes on the folders of earlier releases. Users have such folders, so never write these
+ * files again: a release that changes a format adds one, from {@link StoredFolderWriter}.
+ */
+@ParameterizedClass
+@ValueSource(strings = "1.zip")
+class StoredFolderTest {
+  @Parameter String name = "";
+  @TempDir Path dir;
+
+  private final Parts nodes = new Parts();
+  private StoredFolder folder;
+
+  @BeforeEach
+  void unpack() throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/stored", name));
+        Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+      for (Path entry : entries.skip(1).toList()) {
+        Files.copy(entry, dir.resolve(entry.toString().substring(1)));
+      }
+    }
+    folder = new StoredFolder(dir);
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void theFoldersOpenWithEverythingInThem() {
+    ApiUser ada = start();
+    TestCluster.await(() -> ada.get("/v1/documents").status() == 200);
+    assertDocuments(ada);
+    assertThat(ada.withToken(StoredFolder.REVOKED_TOKEN).get("/v1/whoami").refusal(401))
+        .isEqualTo("TOKEN_INVALID");
+    assertThat(ada.query("answered", "list", TOTAL).answer()).isEqualTo("55");
+    assertThat(ada.query("new", "list", TOTAL).answer()).isEqualTo("4501500");
+    assertThat(ada.ingest("list", StoredFolder.xml(1)).path("version").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void theBackupRestores() throws IOException {
+    NodeConfig c1 = folder.config("c1", "catalog");
+    Files.move(c1.dir(), dir.resolve("lost"));
+    Voter.restore(Node.voterConfig(c1), dir.resolve("backup"));
+    ApiUser revoked = start();
+    try (Channels channels = new Channels(NodeIdentity.load(c1.secrets()))) {
+      ApiUser admin =
+          revoked.withToken(new CatalogAdmin(channels, c1.catalogAddresses()).newAdminToken());
+      TestCluster.await(() -> admin.get("/v1/documents").status() == 200);
+      assertDocuments(admin);
+    }
+  }
+
+  private ApiUser start() {
+    Node catalog = nodes.add(Node.start(folder.config("c1", "catalog")));
+    StoredFolder.WORKERS.forEach(id -> nodes.add(Node.start(folder.config(id, "worker"))));
+    return new ApiUser(catalog.apiUrl().orElseThrow(), StoredFolder.TOKEN);
+  }
+
+  private static void assertDocuments(ApiUser user) {
+    TestCluster.await(() ->
+        user.get("/v1/status")
+                .expect(200)
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("state").asText().equals("up"))
+                .count()
+            == StoredFolder.WORKERS.size() + 1);
+    JsonNode documents = user.get("/v1/documents").expect(200).path("documents");
+    assertThat(documents)
+        .extracting(each -> each.path("document").asText() + " " + each.path("keepVersions"))
+        .containsExactly("list 0", "object 2");
+    assertThat(user.get("/v1/documents/list").expect(200).path("versions")).hasToString("[2]");
+    assertThat(user.get("/v1/documents/list/content").body())
+        .isEqualToIgnoringNewLines(StoredFolder.xml(3_000));
+    assertThat(user.get("/v1/documents/object/content").body())
+        .isEqualToIgnoringNewLines(StoredFolder.JSON);
+  }
+}
