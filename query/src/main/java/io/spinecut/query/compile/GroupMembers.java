@@ -149,7 +149,10 @@ final class GroupMembers {
     ItemSets sharing =
         new ItemSets(own.union(), plain.spread(new Carried<>(own.union()), own.cells()))
             .along(toShared)
-            .checked(rows, "counting a node that members share", "write sum($p/count(../a))");
+            .checked(
+                rows,
+                "counting a node that members share",
+                "count the distinct values of an ID, or let each member count it with sum($p/count(..))");
     return new Members(
         members.grouping(),
         body.where(Mask.of(ItemSet.comesFirst(own.cells(), sharing.cells(), keys.size()))),

@@ -15,9 +15,6 @@ final class Leaders {
   /** The farthest position that can be taken from either end. */
   static final int MAX_POSITION = 1_000;
 
-  /** The same where starts share their targets, so that each needs its own list of the first. */
-  static final int MAX_SHARED_POSITION = 100;
-
   private Leaders() {}
 
   static boolean reach(PositionRange range) {
@@ -54,7 +51,8 @@ final class Leaders {
     Route open = route.from(route.functionalPrefix());
     boolean oneStep = open.moves().size() == 1 && open.moves().getFirst() instanceof Link.Move;
     Route plain = range.isBounded() || oneStep ? Walks.unpicked(open) : Walks.once(open);
-    if (plain == null || range.depth() > MAX_SHARED_POSITION) {
+    // Each start now has its own list of the first few, which costs more where more are full.
+    if (plain == null || range.depth() > Positions.MAX_HOPS) {
       return null;
     }
     List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;

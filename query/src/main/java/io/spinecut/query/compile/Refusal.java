@@ -35,7 +35,7 @@ final class Refusal extends RuntimeException {
         "a position here depends on where the path starts, so it can't be had for all nodes at"
             + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
             + " any position. Other paths take constants up to "
-            + Leaders.MAX_SHARED_POSITION
+            + Positions.MAX_HOPS
             + " from either end, as in ancestor::a[2] or [position() < 4], unless they go on from"
             + " another position, 'intersect' or 'except'");
   }

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   static final String EQUAL = "equal";
   static final String REFUSED = "refused: ";
+  private static final String TOO_LARGE = "RESULT_TOO_LARGE";
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
   private static final String OTHER_ERROR = "both raise an error, but not the same";
   private static final String FOLD_ERROR = "a recursion raises an error, as docs/folds.md allows";
@@ -115,9 +116,25 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict("doesn't raise " + failure.code(), both);
     }
     List<List<Cell>> rows = ((Rows) expected).rows().stream().limit(Page.MAX_LIMIT).toList();
-    return matches(rows, pagedOn(query, (Rows) actual, rows.size()))
-        ? new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "")
+    List<List<Cell>> given = pagedOn(query, (Rows) actual, rows.size());
+    if (matches(rows, given)) {
+      return new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "");
+    }
+    return stopsAtTheLimit(query, rows, given)
+        ? new Verdict(REFUSED + TOO_LARGE, both)
         : new Verdict("wrong answer", both);
+  }
+
+  /**
+   * Whether the rows are right as far as they go, and the next page says that there is too much to
+   * sort.
+   */
+  private boolean stopsAtTheLimit(Query query, List<List<Cell>> expected, List<List<Cell>> given) {
+    return !given.isEmpty()
+        && given.size() < expected.size()
+        && matches(expected.subList(0, given.size()), given)
+        && cuts.getFirst().run(query, new Page(given.size(), 1)) instanceof Failure failure
+        && failure.code().equals(TOO_LARGE);
   }
 
   /** A page ends early if its rows are large, and the next one starts where it ended. */
