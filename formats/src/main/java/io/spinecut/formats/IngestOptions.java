@@ -29,7 +29,7 @@ public record IngestOptions(
   }
 
   public IngestOptions withTileRows(int rows) {
-    return withTiles(new TileLimits(rows, tiles.fragmentBytes()));
+    return withTiles(new TileLimits(rows, tiles.fragmentBytes(), tiles.alphabets()));
   }
 
   public IngestOptions withTiles(TileLimits limits) {

@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,5 +93,24 @@ class LargeValueTest {
     }
     Cuts.assertSame(out.toString(UTF_8), new String(source, UTF_8), "exported");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  /** The document is deep, so its tiles are written when it is sealed. */
+  @Test
+  void proseReadsTheSameWithAnAlphabetAndWithout() {
+    Random random = new Random(1);
+    var text = new StringBuilder();
+    for (int level = 0; level < 2_000; level++) {
+      text.append("<a>");
+      random.ints(100, 'a', 'z').forEach(text::appendCodePoint);
+    }
+    byte[] source = text.append("</a>".repeat(2_000)).toString().getBytes(UTF_8);
+    IngestOptions with = Outcome.whole(Format.XML).withChunkBytes(source.length / 2);
+    IngestOptions without = with.withTiles(with.tiles().withoutAlphabets());
+    Cuts.assertSame(Outcome.of(source, with), Peers.read(source, Format.XML), "with");
+    Cuts.assertSame(Outcome.of(source, without), Peers.read(source, Format.XML), "without");
+    assertThat(LocalIngest.inMemory(source, with).manifest().storedBytes()).isLessThan(140_000);
+    assertThat(LocalIngest.inMemory(source, without).manifest().storedBytes())
+        .isGreaterThan(190_000);
   }
 }

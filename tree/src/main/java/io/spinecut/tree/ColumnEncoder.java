@@ -115,7 +115,7 @@ final class ColumnEncoder {
   }
 
   /** Writes the text section: any codes, then packed, the strings' lengths and the strings. */
-  void writeText(ByteWriter out) {
+  void writeText(boolean alphabets, ByteWriter out) {
     if (!hasText) {
       return;
     }
@@ -136,7 +136,7 @@ final class ColumnEncoder {
         }
       }
     }
-    Packing.pack(strings, hasDictionary ? dictionary.size() : count, out);
+    Packing.pack(strings, hasDictionary ? dictionary.size() : count, alphabets, out);
   }
 
   /** Adds all of the values to a tally. */

@@ -21,7 +21,7 @@ public final class Draft {
   private Draft(BlobFile file) {
     this.file = file;
     ByteReader index = file.index();
-    limits = new TileLimits(index.readCount(), index.readCount());
+    limits = new TileLimits(index.readCount(), index.readCount(), index.readBoolean());
     closes = Block.readAll(file, index);
     opens = Block.readAll(file, index);
     middle = TileForest.read(index);
@@ -37,6 +37,7 @@ public final class Draft {
       ByteWriter out) {
     out.writeVarint(limits.rows());
     out.writeVarint(limits.fragmentBytes());
+    out.writeBoolean(limits.alphabets());
     Block.writeAll(closes, out);
     Block.writeAll(opens, out);
     middle.write(out);

@@ -51,9 +51,9 @@ final class Packing {
   }
 
   /** Appends bytes that hold so many values, for reading often. */
-  static void pack(ByteWriter raw, int values, ByteWriter out) {
+  static void pack(ByteWriter raw, int values, boolean alphabets, ByteWriter out) {
     boolean isShort = raw.size() < (long) LONG_VALUE_BYTES * values;
-    if (!isShort || !packAsProse(raw, values, out)) {
+    if (!isShort || !alphabets || !packAsProse(raw, values, out)) {
       compress(raw, /* lz4= */ isShort, out);
     }
   }

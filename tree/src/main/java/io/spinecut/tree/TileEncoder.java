@@ -31,6 +31,7 @@ final class TileEncoder {
   private LabelTable labels = new LabelTable();
   private LabelTable tallied = labels;
   private @Nullable Tally[] talliesById = {};
+  private boolean alphabets;
   private int section;
   private int sectionStart;
 
@@ -51,7 +52,8 @@ final class TileEncoder {
   private int[] columnOf = {};
 
   /** Says where the next tiles go. */
-  void begin(BlobWriter target, Census counts) {
+  void begin(BlobWriter target, Census counts, TileLimits limits) {
+    alphabets = limits.alphabets();
     file = target::append;
     census = counts;
     Arrays.fill(talliesById, null);
@@ -316,7 +318,7 @@ final class TileEncoder {
         columnEncoder.writeNumbers(firstRow, header.rows(), out);
       }
       endSection();
-      columnEncoder.writeText(out);
+      columnEncoder.writeText(alphabets, out);
       endSection();
     }
   }

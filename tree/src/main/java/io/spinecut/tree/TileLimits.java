@@ -1,12 +1,14 @@
 package io.spinecut.tree;
 
 /**
- * How large tiles get. Only tests need anything but the default.
+ * How large tiles get, and how their text may be stored. Only tests need other sizes.
  *
  * @param rows the rows that a tile aims at; names, attributes and text count against it too
  * @param fragmentBytes content longer than this is split into fragments
+ * @param alphabets whether prose may be stored by an {@link Alphabet}, whose code is slow until it
+ *     has been compiled. A process that soon ends does better with native LZ4
  */
-public record TileLimits(int rows, int fragmentBytes) {
+public record TileLimits(int rows, int fragmentBytes, boolean alphabets) {
   public static final TileLimits DEFAULT = new TileLimits(32_768, 1 << 18);
 
   /**
@@ -23,6 +25,14 @@ public record TileLimits(int rows, int fragmentBytes) {
         || fragmentBytes > 1 << 20) {
       throw new IllegalArgumentException("rows " + rows + ", fragment bytes " + fragmentBytes);
     }
+  }
+
+  public TileLimits(int rows, int fragmentBytes) {
+    this(rows, fragmentBytes, /* alphabets= */ true);
+  }
+
+  public TileLimits withoutAlphabets() {
+    return new TileLimits(rows, fragmentBytes, /* alphabets= */ false);
   }
 
   public static TileLimits ofRows(int rows) {

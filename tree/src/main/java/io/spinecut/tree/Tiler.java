@@ -71,7 +71,7 @@ final class Tiler {
     this.workspace = workspace;
     this.out = out;
     this.arena = arena;
-    workspace.encoder.begin(out, census);
+    workspace.encoder.begin(out, census, limits);
     rows = workspace.rows;
     closes = rows.closes;
     spare = workspace.spare;

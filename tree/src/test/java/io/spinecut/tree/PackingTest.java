@@ -25,7 +25,7 @@ class PackingTest {
     ByteWriter raw = randomBytes(length, alphabet, 1);
     ByteWriter packed = new ByteWriter();
     packed.writeInt(7);
-    Packing.pack(raw, values, packed);
+    Packing.pack(raw, values, /* alphabets= */ true, packed);
     ByteReader in = Packing.unpack(packed.array(), 4, byte[]::new);
     assertThat(Arrays.copyOfRange(in.array(), in.position(), in.position() + length))
         .isEqualTo(raw.toArray());
@@ -36,7 +36,7 @@ class PackingTest {
   @ValueSource(ints = {1_000, 100_000})
   void revisionsOfOneTextAreStoredAboutOnce(int length) {
     ByteWriter packed = new ByteWriter();
-    Packing.pack(randomBytes(length, 64, 8), 8, packed);
+    Packing.pack(randomBytes(length, 64, 8), 8, /* alphabets= */ true, packed);
     assertThat(packed.size()).isLessThan(2 * length);
   }
 
@@ -47,7 +47,7 @@ class PackingTest {
     for (int length = 16_384; length < 50_000; length += 331) {
       ByteWriter raw = prose(length, common);
       ByteWriter packed = new ByteWriter();
-      Packing.pack(raw, 999, packed);
+      Packing.pack(raw, 999, /* alphabets= */ true, packed);
       assertThat(Packing.end(packed.array(), 0)).isEqualTo(packed.size());
       assertThat(packed.array()[packed.size() - 1]).isEqualTo((byte) bits);
       assertThat(packed.size()).isLessThan(length * bits / 8 + length / 20 + 500);
@@ -59,12 +59,12 @@ class PackingTest {
   @Test
   void whatBuffersHeldBeforeIsNotStored() {
     ByteWriter clean = new ByteWriter();
-    Packing.pack(prose(20_001, 31), 999, clean);
+    Packing.pack(prose(20_001, 31), 999, /* alphabets= */ true, clean);
     ByteWriter raw = prose(30_000, 31);
     raw.resize(20_001);
     ByteWriter dirty = randomBytes(99_999, 256, 1);
     dirty.clear();
-    Packing.pack(raw, 999, dirty);
+    Packing.pack(raw, 999, /* alphabets= */ true, dirty);
     assertThat(dirty.toArray()).isEqualTo(clean.toArray());
   }
 
@@ -72,7 +72,7 @@ class PackingTest {
   void proseWithOtherExceptionsThanItsCodesAskForIsCorrupt() {
     for (int code : new int[] {0, -1}) {
       ByteWriter packed = new ByteWriter();
-      Packing.pack(prose(99_999, 31), 999, packed);
+      Packing.pack(prose(99_999, 31), 999, /* alphabets= */ true, packed);
       Arrays.fill(packed.array(), 8, 9_999, (byte) code);
       assertCorrupt(packed);
     }
@@ -82,7 +82,7 @@ class PackingTest {
   @CsvSource({"1, 2", "999, 2", "999, 30"})
   void whatAnyCodecRefusesIsCorrupt(int values, int alphabet) {
     ByteWriter packed = new ByteWriter();
-    Packing.pack(randomBytes(99_999, alphabet, 1), values, packed);
+    Packing.pack(randomBytes(99_999, alphabet, 1), values, /* alphabets= */ true, packed);
     Arrays.fill(packed.array(), 8, packed.size(), (byte) -1);
     assertCorrupt(packed);
   }

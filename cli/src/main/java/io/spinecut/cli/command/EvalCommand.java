@@ -11,6 +11,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
+import io.spinecut.tree.TileLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -58,7 +59,10 @@ final class EvalCommand extends BaseCommand {
     int pageRows = rows.firstPageRows();
     Query query = Query.parse(QueryText.resolve(text, terminal));
     IngestOptions options =
-        IngestOptions.of(input.format(file)).withDtd(input.dtd()).withChunkBytes(chunkBytes);
+        IngestOptions.of(input.format(file))
+            .withDtd(input.dtd())
+            .withChunkBytes(chunkBytes)
+            .withTiles(TileLimits.DEFAULT.withoutAlphabets());
     try (InputStream source = SourceOptions.open(file, terminal).open(0);
         LocalDocument document =
             LocalIngest.onDisk(source, options, TemporaryCluster.defaultParent())) {
