@@ -20,6 +20,7 @@ abstract class MemoFrame implements Frame {
   private final @Nullable Object[] columns;
   private final @Nullable Answered[] answered;
   private final @Nullable Boolean[] ruledOut;
+  private final @Nullable Boolean[] never;
   int world;
 
   MemoFrame(Graph graph, Guesses guesses, Scratch scratch) {
@@ -29,6 +30,7 @@ abstract class MemoFrame implements Frame {
     this.columns = new Object[graph.size() * guesses.worlds()];
     this.answered = new Answered[columns.length];
     this.ruledOut = new Boolean[columns.length];
+    this.never = new Boolean[graph.size()];
   }
 
   /** Forgets everything, and moves on to this many other rows. */
@@ -82,8 +84,22 @@ abstract class MemoFrame implements Frame {
   private boolean isRuledOut(int id) {
     Boolean known = ruledOut[slot(id)];
     if (known == null) {
-      known = graph.operator(id).isRuledOut(this);
+      known = isNever(id) || graph.operator(id).isRuledOut(this);
       ruledOut[slot(id)] = known;
+    }
+    return known;
+  }
+
+  @Override
+  public final boolean isNever(Operator<long[]> mask) {
+    return isNever(graph.id(mask));
+  }
+
+  private boolean isNever(int id) {
+    Boolean known = never[id];
+    if (known == null) {
+      known = graph.operator(id).isNever(this);
+      never[id] = known;
     }
     return known;
   }

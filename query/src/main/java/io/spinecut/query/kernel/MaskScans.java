@@ -40,7 +40,7 @@ final class MaskScans {
     long[] result =
         switch (axis) {
           case CHILD -> parentsOf(marks);
-          case PARENT -> toRows(tokenScans().childrenOf(toTokens(marks)));
+          case PARENT -> childrenOf(marks);
           case ANCESTOR -> toRows(tokenScans().descendantsOf(toTokens(marks)));
           case DESCENDANT -> toRows(tokenScans().ancestorsOf(toTokens(marks)));
           case PRECEDING_SIBLING -> siblingsOf(marks, 1);
@@ -59,6 +59,13 @@ final class MaskScans {
     } else {
       Bits.and(rows, scan(axis, marks), rows, shape.rows());
     }
+  }
+
+  private long[] childrenOf(long[] marks) {
+    // Only so many marks are at all likely to include every parent.
+    return 2 * scratch.count(marks) > shape.rows() && scratch.isWithin(shape.parents(), marks)
+        ? scratch.andNot(scratch.all(), shape.roots())
+        : toRows(tokenScans().childrenOf(toTokens(marks)));
   }
 
   private long[] parentsOf(long[] marks) {

@@ -140,7 +140,12 @@ public final class Shape {
   /** The hole's ancestors. */
   public long[] spine() {
     if (spine == null) {
-      spine = whole().hasOnlyLeavesOffSpine() ? parents() : seeing(Axis.DESCENDANT, holeMask());
+      // Only a long spine is worth the question.
+      boolean isLong = hole >= 0 && 8 * (2 * hole - holeOpen()) > rows;
+      spine =
+          isLong && whole().hasOnlyLeavesOffSpine()
+              ? parents()
+              : seeing(Axis.DESCENDANT, holeMask());
     }
     return spine;
   }

@@ -50,12 +50,12 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
 
   /** The same for another way of seeing, which {@code way} tells from all others. */
   static Operator<long[]> withinTile(Object way, Operator<long[]> marks, Kernel kernel) {
-    return new Filter(
+    return Filter.barred(
         Operator.Scope.DOCUMENT,
         "within tile",
         List.of(way),
         List.of(marks),
-        frame -> frame.isRuledOut(marks),
+        isEmpty -> isEmpty.test(marks),
         (frame, rows) -> kernel.retain(frame.shape(), frame.among(frame.real(), marks), rows));
   }
 
@@ -77,12 +77,20 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
   /** A scan whose boundary is a bit on each side, so a task can try them all in one pass. */
   static class Scan extends AxisScan<long[], Boolean>
       implements Homomorphism.TwoValued<AxisScan.Summary<Boolean>> {
+    private final Operator<long[]> marks;
+
     Scan(Axis axis, Operator<long[]> marks) {
       this(ANY.name(), axis, marks);
     }
 
     Scan(String name, Axis axis, Operator<long[]> marks) {
       super(name, axis, ANY, marks);
+      this.marks = marks;
+    }
+
+    @Override
+    public boolean isNever(Frame frame) {
+      return frame.isNever(marks);
     }
 
     @Override

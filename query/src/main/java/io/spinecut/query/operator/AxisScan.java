@@ -62,7 +62,9 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   public Summary<V> summarize(Frame frame) {
     Shape shape = frame.shape();
     Hole where =
-        shape.hole() < 0 ? Hole.NONE : !oneLevel || shape.holeIsRoot() ? Hole.AT_TOP : Hole.BELOW;
+        shape.hole() < 0
+            ? Hole.NONE
+            : !oneLevel || frame.extent().levels() == 0 ? Hole.AT_TOP : Hole.BELOW;
     if (monoid.isAbsent(frame, input)) {
       return new Summary<>(where, monoid.identity(), monoid.identity());
     }

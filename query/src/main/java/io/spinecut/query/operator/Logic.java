@@ -28,12 +28,12 @@ public final class Logic {
     if (right == FALSE || left == TRUE) {
       return right;
     }
-    return new Filter(
+    return Filter.barred(
         Operator.Scope.CONSTANT,
         "and",
         List.of(),
         List.of(left, right),
-        frame -> frame.isRuledOut(right) || frame.isRuledOut(left),
+        isEmpty -> isEmpty.test(right) || isEmpty.test(left),
         (frame, rows) -> {
           frame.retain(left, rows);
           frame.retain(right, rows);
@@ -56,12 +56,12 @@ public final class Logic {
     if (right == TRUE || left == FALSE) {
       return right;
     }
-    return new Filter(
+    return Filter.barred(
         Operator.Scope.CONSTANT,
         "or",
         List.of(),
         List.of(left, right),
-        frame -> frame.isRuledOut(left) && frame.isRuledOut(right),
+        isEmpty -> isEmpty.test(left) && isEmpty.test(right),
         (frame, rows) -> {
           if (frame.isRuledOut(left) || frame.isRuledOut(right)) {
             frame.retain(frame.isRuledOut(left) ? right : left, rows);

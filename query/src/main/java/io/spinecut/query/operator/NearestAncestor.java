@@ -43,12 +43,12 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   public static Operator<long[]> isMarked(Operator<long[]> candidates, Operator<long[]> marks) {
     return Logic.or(
         new NearestAncestor(candidates, marks),
-        new Filter(
+        Filter.barred(
             Scope.DOCUMENT,
             "within tile",
             List.of("nearest ancestor"),
             List.of(candidates, marks),
-            frame -> frame.isRuledOut(candidates) || frame.isRuledOut(marks),
+            isEmpty -> isEmpty.test(candidates) || isEmpty.test(marks),
             (frame, rows) -> {
               long[] own = frame.among(frame.real(), candidates);
               retainWithinTile(frame.shape(), own, frame.among(own, marks), rows);

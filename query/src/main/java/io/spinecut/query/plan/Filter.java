@@ -4,11 +4,17 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** A mask that costs less on fewer rows. It is never asked about the same row twice. */
-public final class Filter extends Operator<long[]> {
+public class Filter extends Operator<long[]> {
   /** Clears from the mask the rows that fail. */
   @FunctionalInterface
   public interface Body {
     void retain(Frame frame, long[] rows);
+  }
+
+  /** Tells from which of its inputs are empty that a filter passes nothing. */
+  @FunctionalInterface
+  public interface Bar {
+    boolean holds(Predicate<Operator<long[]>> isEmpty);
   }
 
   private final Body body;
@@ -29,6 +35,23 @@ public final class Filter extends Operator<long[]> {
     super(scope, name, parameters, inputs);
     this.ruledOut = ruledOut;
     this.body = body;
+  }
+
+  /** A filter that its inputs may rule out, on some rows or on all. */
+  public static Filter barred(
+      Scope scope,
+      String name,
+      List<?> parameters,
+      List<? extends Operator<?>> inputs,
+      Bar bar,
+      Body body) {
+    return new Filter(
+        scope, name, parameters, inputs, frame -> bar.holds(frame::isRuledOut), body) {
+      @Override
+      public boolean isNever(Frame frame) {
+        return bar.holds(frame::isNever);
+      }
+    };
   }
 
   @Override

@@ -22,6 +22,9 @@ public interface Frame {
   /** Whether a mask is known at little cost to be empty here. */
   boolean isRuledOut(Operator<long[]> mask);
 
+  /** Whether it is known to be empty everywhere. */
+  boolean isNever(Operator<long[]> mask);
+
   /** Those of {@code rows} that are in the mask, as a new array. */
   default long[] among(long[] rows, Operator<long[]> mask) {
     long[] kept = scratch().copy(rows);

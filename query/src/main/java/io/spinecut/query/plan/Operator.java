@@ -89,6 +89,14 @@ public abstract class Operator<C> {
     return false;
   }
 
+  /**
+   * For a mask: true if the query's constants alone make it empty on all rows, as they do most
+   * checks for errors. Call {@link Frame#isNever}.
+   */
+  public boolean isNever(Frame frame) {
+    return false;
+  }
+
   /** A mask so cheap that it is worth evaluating just to see whether it is empty. */
   public static Operator<long[]> cheap(
       Scope scope,
@@ -105,6 +113,11 @@ public abstract class Operator<C> {
       @Override
       public boolean isRuledOut(Frame frame) {
         return frame.scratch().isEmpty(frame.get(this));
+      }
+
+      @Override
+      public boolean isNever(Frame frame) {
+        return scope() == Scope.CONSTANT && isRuledOut(frame);
       }
     };
   }
