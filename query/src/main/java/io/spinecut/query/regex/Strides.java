@@ -1,6 +1,9 @@
 package io.spinecut.query.regex;
 
 import io.spinecut.query.memory.Heap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,13 +18,17 @@ final class Strides {
   private static final int LONGEST = 4;
   private static final int BYTE_VALUES = 256;
 
-  /** A state's row here is this many times as long as in the automaton's own table. */
-  private static final int WIDER = 8;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MAX_COLUMNS = 1024;
 
   /** Only the first states take strides. */
   private static final int MAX_OFFSET = 128 * ASCII;
 
   private final int length;
+
+  /** Of a row. It is odd, or the same cell of every row would compete for one set of the cache. */
+  private final int width;
 
   /** For each place in a stride and each byte, what it adds to the column. */
   private final int[] weights = new int[LONGEST * BYTE_VALUES];
@@ -40,13 +47,15 @@ final class Strides {
     }
     int base = digits.size() + 1;
     int places = 1;
-    for (int columns = base; places < LONGEST && columns * base <= WIDER * ASCII; places++) {
+    int columns = base;
+    for (; places < LONGEST && columns * base <= MAX_COLUMNS; places++) {
       for (int character = 0; character < ASCII; character++) {
         weights[places * BYTE_VALUES + character] = columns * weights[character];
       }
       columns *= base;
     }
     length = places;
+    width = (columns + 16) | 1;
   }
 
   /**
@@ -56,18 +65,22 @@ final class Strides {
    */
   int run(int[] steps, int offset, byte[] bytes, int start, int end) {
     int[] known = table;
-    int row = WIDER * offset;
+    int row = offset / ASCII * width;
+    int[] weight = weights;
+    // Masking with this changes no index, but spares the JIT's checks.
+    int last = weight.length - 1;
+    int step = length;
     int at = start;
-    for (; at <= end - LONGEST; at += length) {
-      int cell =
-          row
-              + (weights[bytes[at] & 0xff]
-                  + weights[BYTE_VALUES + (bytes[at + 1] & 0xff)]
-                  + weights[2 * BYTE_VALUES + (bytes[at + 2] & 0xff)]
-                  + weights[3 * BYTE_VALUES + (bytes[at + 3] & 0xff)]);
+    for (; at <= end - LONGEST; at += step) {
+      int word = (int) INTS.get(bytes, at);
+      int column =
+          (weight[word & 0xff & last] + weight[(word >>> 8 & 0xff | BYTE_VALUES) & last])
+              + (weight[(word >>> 16 & 0xff | 2 * BYTE_VALUES) & last]
+                  + weight[(word >>> 24 | 3 * BYTE_VALUES) & last]);
+      int cell = row + column;
       int next = cell < known.length ? known[cell] : 0;
       if (next == 0) {
-        next = learn(steps, row / WIDER, bytes, at, cell);
+        next = learn(steps, row / width * ASCII, bytes, at, cell);
         known = table;
         if (next == 0) {
           break;
@@ -76,7 +89,7 @@ final class Strides {
       row = next;
     }
     stoppedAt = at;
-    return row / WIDER;
+    return row / width * ASCII;
   }
 
   /** The offset after the last character that {@link #run} took. */
@@ -98,8 +111,8 @@ final class Strides {
         Heap.expect(2L * Integer.BYTES * cell);
         table = Arrays.copyOf(table, 2 * cell);
       }
-      table[cell] = WIDER * offset;
+      table[cell] = offset / ASCII * width;
     }
-    return WIDER * offset;
+    return offset / ASCII * width;
   }
 }
