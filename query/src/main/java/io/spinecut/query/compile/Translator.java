@@ -11,18 +11,15 @@ import io.spinecut.query.syntax.FunctionDeclaration;
 import io.spinecut.query.syntax.Program;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Gives each kind of expression its {@link Value}. */
 final class Translator {
   private static final int MAX_PARTS = 2_000;
 
-  /**
-   * The functions that only ask whether there are nodes, and whether each holds if there are none.
-   */
-  private static final Map<String, Boolean> EMPTINESS =
-      Map.of("exists", false, "boolean", false, "empty", true, "not", true);
+  /** The functions that only ask whether there are nodes. */
+  private static final Set<String> EMPTINESS = Set.of("exists", "empty", "boolean", "not");
 
   private final Program program;
   private final CallGraph calls;
@@ -74,9 +71,8 @@ final class Translator {
         && clauses.stream().allMatch(Clause.Let.class::isInstance)) {
       return new Flwors(this).nest(context, clauses, inner -> condition(inner, result));
     }
-    return new Witnesses(this, context).of(expr) instanceof Mask found
-        ? Truth.of(found)
-        : plain.apply(context, expr);
+    Value found = new Witnesses(this, context).of(expr);
+    return found != null ? found : plain.apply(context, expr);
   }
 
   private Value dispatch(Context context, Expr expr) {
@@ -186,13 +182,12 @@ final class Translator {
     FunctionDeclaration function =
         program.function(call.name(), call.arguments().size()).orElse(null);
     if (function == null) {
-      if (call.arguments().size() == 1
-          && EMPTINESS.get(call.name()) instanceof Boolean wantsNone
-          && new Witnesses(this, context).of(call.arguments().getFirst()) instanceof Mask found) {
-        return Truth.of(wantsNone ? found.not() : found);
-      }
       Library.Body body = Library.find(program, call.name(), call.arguments().size());
-      return body.call(context, translateAll(context, call.arguments()));
+      return body.call(
+          context,
+          EMPTINESS.contains(call.name())
+              ? List.of(condition(context, call.arguments().getFirst()))
+              : translateAll(context, call.arguments()));
     }
     List<Value> arguments = translateAll(context, call.arguments());
     if (calls.isRecursive(function)) {

@@ -22,10 +22,8 @@ final class Witnesses {
     this.context = context;
   }
 
-  /**
-   * The rows on which a path has a node, or null unless its last predicate is such a comparison.
-   */
-  @Nullable Mask of(Expr path) {
+  /** Nodes that exist where a path's do, or null unless its last predicate is such a comparison. */
+  @Nullable Value of(Expr path) {
     Exprs.Filtered filtered = Exprs.withoutLastPredicate(path);
     Expr.Comparison test =
         filtered == null ? null : oriented(filtered.predicate(), Exprs::usesContextItem);
@@ -36,10 +34,12 @@ final class Witnesses {
             test, it -> PositionRange.isCall(it, "position") || PositionRange.isCall(it, "last"))) {
       return null;
     }
-    return compare(
-        translator.translate(context, filtered.base()),
-        test,
-        (inner, node) -> inner.withItem(node, Mapping.UNKNOWN_PLACE));
+    Value source = translator.translate(context, filtered.base());
+    Mask found =
+        compare(source, test, (inner, node) -> inner.withItem(node, Mapping.UNKNOWN_PLACE));
+    return found != null
+        ? new Nodes(Route.SELF.keep(found), null)
+        : Predicates.filter(translator, context, source, filtered.predicate(), false);
   }
 
   /** The rows on which {@code some} holds, or null unless its condition is such a comparison. */

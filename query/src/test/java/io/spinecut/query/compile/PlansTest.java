@@ -228,6 +228,13 @@ class PlansTest {
   }
 
   @Test
+  void nestedPredicatesThatUseTheStartAreTranslatedOnce() {
+    String nested = "a[".repeat(14) + "a" + "][@w = $start/@w]".repeat(14);
+    assertThat(Answers.of("count(/a[let $start := . return " + nested + "])", DOCUMENT))
+        .isEqualTo("0");
+  }
+
+  @Test
   void aDeepQueryRunsOnASmallStack() throws Exception {
     FutureTask<String> deep =
         new FutureTask<>(() -> Answers.of("count(/a" + "/.".repeat(190) + ")", DOCUMENT));
