@@ -175,14 +175,17 @@ final class Flattening {
         SortKey.then(
             SortKey.adopted(inner, order, context.focus()),
             groups.memberKeys().stream().map(SortKey::ascending).toList());
-    Value body =
-        members.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : members.body();
-    if (members.inDocumentOrder() && body instanceof Each each) {
-      Route route = each.over().route();
-      List<SortKey> own = List.of(SortKey.DOCUMENT_ORDER);
-      boolean turns = backward && route.moves().isEmpty();
-      addEach(
-          inner, turns ? SortKey.then(byGroup, SortKey.reversed(own)) : byGroup, each, backward);
+    Value body = members.byNode();
+    if (!members.followsMembers() && body instanceof Each each) {
+      Context nodes = inner.enter(each.over());
+      List<SortKey> own = members.nodeOrder();
+      add(
+          nodes,
+          SortKey.then(
+              SortKey.adopted(nodes, byGroup, inner.focus()),
+              backward ? SortKey.reversed(own) : own),
+          each.body(),
+          backward);
     } else {
       List<SortKey> own = members.order();
       add(inner, SortKey.then(byGroup, backward ? SortKey.reversed(own) : own), body, backward);

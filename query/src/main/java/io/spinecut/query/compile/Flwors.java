@@ -97,6 +97,22 @@ final class Flwors {
       var _ = outer.compilation().withdrawChecks(checks);
       return null;
     }
+    if (source instanceof Value.Arranged distinct
+        && distinct.kind() == Value.Arranged.Kind.DISTINCT
+        && sortsByItem(each, clauses.get(1))) {
+      Value sorted = sort.keys().getFirst().descending() ? Tables.reverse(source) : source;
+      List<Clause> rest = clauses.subList(2, clauses.size());
+      return rest.isEmpty() && isItem(each, result)
+          ? sorted
+          : Mapping.bind(
+              outer,
+              sorted,
+              (context, item, place) ->
+                  nest(
+                      bind(context, each, item, place),
+                      rest,
+                      inner -> translator.translate(inner, result)));
+    }
     int at = clauses.indexOf(sort);
     return OwnOrder.sort(
         outer,
@@ -112,6 +128,19 @@ final class Flwors {
                       clauses.subList(at + 1, clauses.size()),
                       inner -> translator.translate(inner, result));
                 }));
+  }
+
+  /** Whether a clause asks for the order that distinct values have already, or for its reverse. */
+  private static boolean sortsByItem(Clause.For each, Clause next) {
+    return each.counter() == null
+        && next instanceof Clause.OrderBy(_, List<Clause.OrderKey> keys)
+        && keys.size() == 1
+        && !keys.getFirst().emptyGreatest()
+        && isItem(each, keys.getFirst().value());
+  }
+
+  private static boolean isItem(Clause.For each, Expr expr) {
+    return expr instanceof Expr.Variable(_, String name) && name.equals(each.variable());
   }
 
   private Value overDocument(Context outer, Expr.Flwor flwor) {
@@ -252,7 +281,13 @@ final class Flwors {
               values.get(name) instanceof Value key
                   ? key
                   : new Value.Members(
-                      groups, tuples.variable(name), Mask.ALL, memberOrder, false, false, false));
+                      groups,
+                      tuples.variable(name),
+                      Mask.ALL,
+                      memberOrder,
+                      false,
+                      List.of(),
+                      false));
     }
     order = List.of();
     return grouped;

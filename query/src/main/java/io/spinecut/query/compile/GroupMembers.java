@@ -62,23 +62,21 @@ final class GroupMembers {
     }
     Context all = members.enter(context);
     List<Atom> keys = members.grouping().memberKeys();
-    Value body =
-        members.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : members.body();
+    Value body = members.byNode();
     Value kept;
     if (body instanceof Each(Nodes over, Value item)
         && Singles.isAtMostOne(item)
         && all.focus().leadsBack(over.route())) {
       Context rows = all.enter(over);
-      List<SortKey> first = members.inDocumentOrder() ? List.of() : members.order();
       Mask inRange =
           inRange(
               rows.where(Sequences.exists(rows, item)),
               adopted(rows, keys, all),
-              SortKey.then(SortKey.adopted(rows, first, all.focus()), rows.naturalOrder()),
+              orderOfNodes(members, all, rows),
               range);
       Nodes nodes = over.along(over.route().keep(inRange));
       kept = members.body() instanceof Nodes ? nodes : new Each(nodes, item);
-    } else if (Singles.isAtMostOne(body) && (members.single() || !members.inDocumentOrder())) {
+    } else if (Singles.isAtMostOne(body) && (members.single() || members.followsMembers())) {
       Mask inRange = inRange(all.where(Sequences.exists(all, body)), keys, members.order(), range);
       kept = members.body().where(inRange);
     } else {
@@ -94,8 +92,15 @@ final class GroupMembers {
         members.groups(),
         members.order(),
         false,
-        members.inDocumentOrder(),
+        members.nodeOrder(),
         range.isSingle());
+  }
+
+  /** The order in each group of the nodes that the body starts with, on their own rows. */
+  static List<SortKey> orderOfNodes(Members members, Context all, Context nodes) {
+    return members.followsMembers()
+        ? SortKey.then(SortKey.adopted(nodes, members.order(), all.focus()), nodes.naturalOrder())
+        : members.nodeOrder();
   }
 
   private static Refusal refusePosition() {
@@ -159,7 +164,7 @@ final class GroupMembers {
         members.groups(),
         members.order(),
         false,
-        members.inDocumentOrder(),
+        members.nodeOrder(),
         members.single());
   }
 

@@ -82,7 +82,7 @@ final class Joins {
   private Atom gathered(Context context, Value atoms, boolean backward) {
     ItemSets sets =
         switch (atoms) {
-          case Each each -> inDocumentOrder(context, each, backward);
+          case Each each -> inOrder(context, each, List.of(SortKey.DOCUMENT_ORDER), backward);
           case Members members -> ofMembers(context, members, backward);
           case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
               when kind == Arranged.Kind.SORTED ->
@@ -105,10 +105,6 @@ final class Joins {
     return new Textual(Text.of(joined), sets.present(), false);
   }
 
-  private ItemSets inDocumentOrder(Context context, Each each, boolean backward) {
-    return inOrder(context, each, List.of(SortKey.DOCUMENT_ORDER), backward);
-  }
-
   private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {
     Context inner = context.enter(each.over());
     return placed(inner, order, join(inner, each.body(), backward), backward)
@@ -124,15 +120,15 @@ final class Joins {
   }
 
   private ItemSets ofMembers(Context context, Members members, boolean backward) {
-    if (members.inDocumentOrder() && !(members.body() instanceof Each)) {
+    if (!members.followsMembers() && !(members.body() instanceof Each)) {
       throw Refusal.unsupported(
           "string-join takes a path from the members of one 'group by', and not of two in a row");
     }
     Groups groups = members.grouping();
     Context inner = members.enter(context);
     ItemSets sets =
-        members.inDocumentOrder() && members.body() instanceof Each each
-            ? inDocumentOrder(inner, each, backward)
+        !members.followsMembers() && members.body() instanceof Each each
+            ? inOrder(inner, each, members.nodeOrder(), backward)
             : placed(inner, members.order(), join(inner, members.body(), backward), backward);
     Carried<ItemSet> gather = new Carried<>(sets.union());
     return new ItemSets(

@@ -21,27 +21,50 @@ final class OwnOrder {
   private OwnOrder() {}
 
   static Value sort(Context context, Value source, Rest rest) {
+    if (source instanceof Members members) {
+      return sort(members.enter(context), members, rest);
+    }
     List<SortKey> keys = new ArrayList<>();
-    if (source instanceof Members members
-        && !members.inDocumentOrder()
-        && isOnItsRow(members.body())) {
-      Context inner = members.enter(context);
-      Mask present = Sequences.exists(inner, members.body());
-      Value body = rest.at(inner.where(present), members.body(), Mapping.UNKNOWN_PLACE, keys);
-      return members.with(body.where(present)).sorted(SortKey.then(keys, members.order()));
-    }
-    if (!(source instanceof Nodes nodes)) {
-      throw Refusal.unsupported(
-          "inside a node or a group, 'for' has to range over a path or the group's members to sort");
-    }
-    Value body =
-        rest.at(context.enter(nodes), nodes.each(), Predicates.place(nodes.route(), false), keys);
-    List<SortKey> order = SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER));
-    return new Arranged(new Each(nodes, body), Arranged.Kind.SORTED, order);
+    Each sorted = onNodes(context, source, rest, keys);
+    return new Arranged(
+        sorted, Arranged.Kind.SORTED, SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
   }
 
-  private static boolean isOnItsRow(Value item) {
-    return item instanceof Atom || (item instanceof Nodes node && node.route().isFunctional());
+  private static Value sort(Context all, Members members, Rest rest) {
+    List<SortKey> keys = new ArrayList<>();
+    if (members.followsMembers() && isOneItem(members.body())) {
+      Value body = onItem(all, members.body(), rest, keys);
+      return members.with(body).sorted(SortKey.then(keys, members.order()));
+    }
+    Each sorted = onNodes(all, members.byNode(), rest, keys);
+    List<SortKey> before = GroupMembers.orderOfNodes(members, all, all.enter(sorted.over()));
+    return members.with(sorted).withNodesSorted(SortKey.then(keys, before));
+  }
+
+  /**
+   * What the clauses make of a path's nodes, or of one item from each. The keys are on their rows.
+   */
+  private static Each onNodes(Context context, Value source, Rest rest, List<SortKey> keys) {
+    if (source instanceof Nodes nodes) {
+      var place = Predicates.place(nodes.route(), false);
+      return new Each(nodes, rest.at(context.enter(nodes), nodes.each(), place, keys));
+    }
+    if (source instanceof Each(Nodes over, Value body) && isOneItem(body)) {
+      return new Each(over, onItem(context.enter(over), body, rest, keys));
+    }
+    throw Refusal.unsupported(
+        "inside a node or a group, a sort takes one path, or one value from each of its nodes."
+            + " Join several paths with '|'");
+  }
+
+  private static Value onItem(Context rows, Value one, Rest rest, List<SortKey> keys) {
+    Value item = one instanceof Nodes ? one : Singles.anyOne(rows, one);
+    Mask present = Sequences.exists(rows, item);
+    return rest.at(rows.where(present), item, Mapping.UNKNOWN_PLACE, keys).where(present);
+  }
+
+  private static boolean isOneItem(Value value) {
+    return Singles.isAtMostOne(value) && (value instanceof Nodes || ItemTypes.isAtoms(value));
   }
 
   /** The items of a node's sorted sequence in a range of positions. */

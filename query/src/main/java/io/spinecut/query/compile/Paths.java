@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.syntax.Axis;
 import io.spinecut.query.syntax.Expr;
+import java.util.List;
 
 /** Translates steps and the slashes between them. */
 final class Paths {
@@ -121,7 +122,7 @@ final class Paths {
           members.groups(),
           members.order(),
           overlapping,
-          true,
+          List.of(SortKey.DOCUMENT_ORDER),
           members.single());
     }
     Value each =

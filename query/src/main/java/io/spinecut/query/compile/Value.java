@@ -157,8 +157,8 @@ sealed interface Value
    *
    * @param order of the members, in which no two tie
    * @param overlapping whether several members may give an item that the sequence has only once
-   * @param inDocumentOrder whether a path has put the nodes that the body starts with in that
-   *     order, rather than in the order of the members
+   * @param nodeOrder of the nodes that the body starts with, if a path or a sort has given them an
+   *     order of their own, in which no two tie. Otherwise it is empty, and they follow the members
    * @param single whether the body is empty on all of a group's members but one
    */
   record Members(
@@ -167,15 +167,28 @@ sealed interface Value
       Mask groups,
       List<SortKey> order,
       boolean overlapping,
-      boolean inDocumentOrder,
+      List<SortKey> nodeOrder,
       boolean single)
       implements Value {
     Members with(Value other) {
-      return new Members(grouping, other, groups, order, overlapping, inDocumentOrder, single);
+      return new Members(grouping, other, groups, order, overlapping, nodeOrder, single);
     }
 
     Members sorted(List<SortKey> keys) {
-      return new Members(grouping, body, groups, keys, overlapping, false, single);
+      return new Members(grouping, body, groups, keys, overlapping, List.of(), single);
+    }
+
+    Members withNodesSorted(List<SortKey> keys) {
+      return new Members(grouping, body, groups, order, overlapping, keys, single);
+    }
+
+    /** The body, with any path in it as what each of its nodes gives. */
+    Value byNode() {
+      return body instanceof Nodes nodes ? new Each(nodes, nodes.each()) : body;
+    }
+
+    boolean followsMembers() {
+      return nodeOrder.isEmpty();
     }
 
     /** The context of the members, given that of the groups. */
@@ -185,8 +198,7 @@ sealed interface Value
 
     @Override
     public Value where(Mask rows) {
-      return new Members(
-          grouping, body, groups.and(rows), order, overlapping, inDocumentOrder, single);
+      return new Members(grouping, body, groups.and(rows), order, overlapping, nodeOrder, single);
     }
 
     @Override

@@ -126,15 +126,16 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   }
 
   /**
-   * Whether the rows are right as far as they go, and the next page says that there is too much to
-   * sort.
+   * Whether the rows are right as far as they go, and under every cut the next page says that there
+   * is too much to sort.
    */
   private boolean stopsAtTheLimit(Query query, List<List<Cell>> expected, List<List<Cell>> given) {
     return !given.isEmpty()
         && given.size() < expected.size()
         && matches(expected.subList(0, given.size()), given)
-        && cuts.getFirst().run(query, new Page(given.size(), 1)) instanceof Failure failure
-        && failure.code().equals(TOO_LARGE);
+        && cuts.stream()
+            .map(cut -> cut.run(query, new Page(given.size(), 1)))
+            .allMatch(next -> next instanceof Failure failure && failure.code().equals(TOO_LARGE));
   }
 
   /** A page ends early if its rows are large, and the next one starts where it ended. */
