@@ -48,6 +48,11 @@ class RefusalTest {
   }
 
   @Test
+  void namesLinesThatEndInCarriageReturns() {
+    assertThat(Cuts.everywhere("{}\r{}\r", Format.JSONL)).contains("a carriage return alone");
+  }
+
+  @Test
   void findsAMismatchFarFromItsStartTagInAGuessedRange() {
     String source = "<a>\n".repeat(50_000) + "</a>\n".repeat(49_000) + "</b>" + "</a>".repeat(999);
     byte[] bytes = source.getBytes(UTF_8);

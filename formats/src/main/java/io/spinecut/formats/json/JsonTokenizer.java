@@ -146,10 +146,12 @@ public final class JsonTokenizer extends Tokenizer {
       return at;
     }
     if (state != AT_TOP) {
-      String hint = "; if the file has one value on each line, give --format jsonl";
-      Malformed failure =
-          expected(in, at, lines ? "a line feed after the value" : "the end of the input");
-      throw lines ? failure : new Malformed(at, SYNTAX, failure.reason() + hint);
+      String hint =
+          !lines
+              ? "; if the file has one value on each line, give --format jsonl"
+              : at > from && in[at - 1] == '\r' ? "; a carriage return alone ends no line" : "";
+      String wanted = lines ? "a line feed after the value" : "the end of the input";
+      throw new Malformed(at, SYNTAX, expected(in, at, wanted).reason() + hint);
     }
     return lines ? value(ITEM, 0, 1, at) : value(ROOT, 0, 4, at);
   }
