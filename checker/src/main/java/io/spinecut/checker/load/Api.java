@@ -114,11 +114,17 @@ public final class Api implements AutoCloseable {
 
   /** Sends the document in one request, which breaks off after {@code sent} bytes. */
   Reply put(String url, Upload of, byte[] text, int sent) throws InterruptedException {
+    return put(url, of, text, sent, INGEST_PATIENCE);
+  }
+
+  /** The same, and hangs up after {@code patience}. The coordinator may go on with it. */
+  Reply put(String url, Upload of, byte[] text, int sent, Duration patience)
+      throws InterruptedException {
     var body =
         HttpRequest.BodyPublishers.fromPublisher(
             HttpRequest.BodyPublishers.ofByteArray(text, 0, sent), text.length);
     String path = "/v1/documents/" + of.document() + "?format=" + of.recipe().format();
-    return ingest(url, of, request(url, path).PUT(body));
+    return ingest(url, of, request(url, path).PUT(body), patience);
   }
 
   /** One request of a resumable upload. */
@@ -128,15 +134,16 @@ public final class Api implements AutoCloseable {
         url,
         of,
         request(url, "/v1/uploads" + path)
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body)));
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body)),
+        INGEST_PATIENCE);
   }
 
-  private Reply ingest(String url, Upload of, HttpRequest.Builder request)
+  private Reply ingest(String url, Upload of, HttpRequest.Builder request, Duration patience)
       throws InterruptedException {
     if (of.ifMatch() != 0) {
       request.header("If-Match", Long.toString(of.ifMatch()));
     }
-    Reply reply = send(url, request.header("Idempotency-Key", of.key()), INGEST_PATIENCE);
+    Reply reply = send(url, request.header("Idempotency-Key", of.key()), patience);
     history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), of.ifMatch(), reply));
     return reply;
   }

@@ -133,14 +133,20 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** A third of the uploads follow a first try that broke off, or whose client gave up. */
   private Optional<Saved> store(Client client, Api.Upload upload, Random random)
       throws InterruptedException {
-    int style = random.nextInt(12);
-    if (style < 2) {
-      byte[] source = new Text(upload.recipe()).source();
-      api.put(client.anyUrl(), upload, source, random.nextInt(source.length));
+    byte[] source = new Text(upload.recipe()).source();
+    switch (random.nextInt(6)) {
+      case 0 -> api.put(client.anyUrl(), upload, source, random.nextInt(source.length));
+      case 1 -> {
+        Duration patience = Duration.ofMillis(random.nextInt(1_000));
+        api.put(client.anyUrl(), upload, source, source.length, patience);
+      }
+      default -> {}
     }
-    if (style == 2) {
+    int style = random.nextInt(12);
+    if (style == 0) {
       return client.ingestByCommand(upload);
     }
     Recipe.Spelling spelling = upload.recipe().spelling();

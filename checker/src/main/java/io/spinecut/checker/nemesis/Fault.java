@@ -29,7 +29,9 @@ public enum Fault {
   /** An operator drains the worker, forgets it, and starts an empty one. */
   RETIRE_WORKER(false),
   /** The voter is destroyed, and an operator gives its seat to an empty one at a new address. */
-  REPLACE_VOTER(false);
+  REPLACE_VOTER(false),
+  /** The same, but the old voter runs on, and may lead, until its seat has changed hands. */
+  MOVE_VOTER(false);
 
   private final boolean needsIsolation;
 
@@ -42,7 +44,7 @@ public enum Fault {
   }
 
   public boolean isOperation() {
-    return this == RETIRE_WORKER || this == REPLACE_VOTER;
+    return this == RETIRE_WORKER || this == REPLACE_VOTER || this == MOVE_VOTER;
   }
 
   /** Whether copies go missing or bad before the cluster can know it. */

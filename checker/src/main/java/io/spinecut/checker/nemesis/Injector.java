@@ -61,6 +61,7 @@ final class Injector {
       case CLOCK_JUMP -> jumpClock(machine);
       case RETIRE_WORKER -> operator.retireWorker(machine);
       case REPLACE_VOTER -> operator.replaceVoter(machine);
+      case MOVE_VOTER -> operator.moveVoter(machine);
     };
   }
 
@@ -110,7 +111,7 @@ final class Injector {
   }
 
   /** Syncs the checker's own changes, which a later power loss must not undo in part. */
-  private static void settle(Path disk) throws IOException, InterruptedException {
+  static void settle(Path disk) throws IOException, InterruptedException {
     if (Isolation.isActive()) {
       Shell.run("sync", "--file-system", disk);
     }

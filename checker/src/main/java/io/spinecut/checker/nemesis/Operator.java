@@ -12,6 +12,7 @@ import io.spinecut.checker.rig.Machine;
 import io.spinecut.checker.rig.Node;
 import io.spinecut.checker.rig.Rig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +104,33 @@ final class Operator {
     return new Injector.Injected(
         ran,
         voter + " was destroyed, and started empty at " + address,
-        begin("POST", "/voters/replace", Map.of("name", voter.toString(), "address", address)));
+        beginReplacing(voter, address));
+  }
+
+  /** In the end the successor's folder becomes the machine's voter. */
+  Injector.Injected moveVoter(Machine machine) throws IOException {
+    Node voter = machine.voter();
+    String address = rig.moveVoter(machine);
+    Node successor = rig.successor(machine);
+    successor.start();
+    Deadline.Work begun = beginReplacing(voter, address);
+    return new Injector.Injected(
+        !voter.hasExited(),
+        voter + " ran beside its successor at " + address,
+        () -> {
+          begun.run();
+          boolean bothRan = successor.kill();
+          bothRan &= Injector.destroy(voter);
+          history.observe(
+              Promise.RECOVERS_UNATTENDED, bothRan, voter + " and its successor keep running");
+          Files.move(successor.dir(), voter.dir());
+          Injector.settle(machine.disk());
+          voter.start();
+        });
+  }
+
+  private Deadline.Work beginReplacing(Node voter, String address) {
+    return begin("POST", "/voters/replace", Map.of("name", voter.toString(), "address", address));
   }
 
   /** Keeps sending the request in the background. The result waits for it to succeed. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Five machines on this host, each with a voter and a worker, set up as docs/deployment.md says.
@@ -40,6 +41,7 @@ public final class Rig implements AutoCloseable {
   private final int sliceBytes;
   private final boolean isolated = Isolation.isActive();
   private final List<Machine> machines = new ArrayList<>();
+  private final List<Node> successors = new CopyOnWriteArrayList<>();
   private final List<String> voters = new ArrayList<>();
   private final Set<Integer> ports = new HashSet<>();
   private final Thread stopAtExit = new Thread(this::killAll, "stop-nodes");
@@ -172,6 +174,20 @@ public final class Rig implements AutoCloseable {
     return moved.substring(moved.indexOf('@') + 1);
   }
 
+  /** A second node with the voter's name and present settings, an empty folder, and no API. */
+  public Node successor(Machine machine) throws IOException {
+    String name = machine.voter() + "-next";
+    String settings = Files.readString(config(machine.voter().toString()));
+    Node successor =
+        node(
+            name,
+            machine.number(),
+            machine.clock(),
+            settings.replaceFirst("(?m)^dir=.*$", "api=off"));
+    successors.add(successor);
+    return successor;
+  }
+
   /** Runs {@code spinecut catalog} with a voter's settings, and returns what it prints. */
   public String catalog(Machine machine, String... arguments)
       throws IOException, InterruptedException {
@@ -227,6 +243,9 @@ public final class Rig implements AutoCloseable {
     try {
       for (Machine machine : machines) {
         machine.kill();
+      }
+      for (Node successor : successors) {
+        successor.kill();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
