@@ -254,13 +254,13 @@ public final class Api implements AutoCloseable {
     return send(url, request(url, "/v1/status"), PATIENCE);
   }
 
-  /** A request under {@code /v1/admin}. Not recorded. */
-  Reply administer(String url, String method, String path, Map<String, String> body)
+  /** A request under {@code /v1}. Not recorded. */
+  Reply call(String url, String method, String path, Map<String, String> body)
       throws InterruptedException {
     var text =
         HttpRequest.BodyPublishers.ofString(
             body.isEmpty() ? "" : JSON.valueToTree(body).toString());
-    return send(url, request(url, "/v1/admin" + path).method(method, text), INGEST_PATIENCE);
+    return send(url, request(url, "/v1" + path).method(method, text), INGEST_PATIENCE);
   }
 
   /** The coordinator's status, unless it says that no data is at risk. */

@@ -1,5 +1,6 @@
 package io.spinecut.checker.load;
 
+import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
@@ -61,7 +62,7 @@ public final class Client {
 
   Optional<Saved> ingestByCommand(Api.Upload upload) throws InterruptedException {
     byte[] text = new Text(upload.recipe()).source();
-    return saved(upload, persist(_ -> Uploader.ingest(api, upload, text)));
+    return saved(upload, persist(_ -> Commands.ingest(api, upload, text)));
   }
 
   /** Stores the document in steps, each through any coordinator. */
@@ -70,7 +71,29 @@ public final class Client {
     return saved(upload, persist(url -> uploadOnce(url, upload, text)));
   }
 
-  private Reply uploadOnce(String url, Api.Upload upload, byte[] text) throws InterruptedException {
+  /** Saves the whole source and aborts the upload, which must then refuse to commit. */
+  void abort(Api.Upload upload, byte[] text) throws InterruptedException {
+    Reply begun = begin(anyUrl(), upload, text);
+    if (!isOpen(begun)) {
+      return;
+    }
+    String path = path(begun);
+    range(anyUrl(), upload, path, text, 0, text.length);
+    if (persist(url -> api.upload(url, upload, "DELETE", path, new byte[0])).succeeded()) {
+      Reply commit = persist(url -> api.call(url, "POST", "/uploads" + path + "/commit", Map.of()));
+      api.history()
+          .observe(
+              Promise.NO_SECOND_VERSION,
+              commit.code().equals("UPLOAD_CLOSED"),
+              "the commit of an aborted upload: " + commit);
+    }
+  }
+
+  private static String path(Reply status) {
+    return "/" + status.body().path("upload").asText();
+  }
+
+  private Reply begin(String url, Api.Upload upload, byte[] text) throws InterruptedException {
     String begin =
         "?document="
             + upload.document()
@@ -78,8 +101,12 @@ public final class Client {
             + upload.recipe().format()
             + "&size="
             + text.length;
-    Reply reply = api.upload(url, upload, "POST", begin, new byte[0]);
-    String path = "/" + reply.body().path("upload").asText();
+    return api.upload(url, upload, "POST", begin, new byte[0]);
+  }
+
+  private Reply uploadOnce(String url, Api.Upload upload, byte[] text) throws InterruptedException {
+    Reply reply = begin(url, upload, text);
+    String path = path(reply);
     if (isOpen(reply) && reply.body().path("saved").isEmpty() && random.nextBoolean()) {
       reply = uploadInThirds(upload, path, text);
     }
@@ -157,6 +184,10 @@ public final class Client {
     return persist(url -> api.ask(url, ask, true, 3_000));
   }
 
+  void queryByCommand(Ask ask) throws InterruptedException {
+    persist(_ -> Commands.query(api, ask));
+  }
+
   /** Reads a table's first page and two others, each through any coordinator. */
   void browse(Saved saved) throws InterruptedException {
     var paging = new Api.Paging(saved, newId(), Table.draw(random), random.nextInt(1, 60));
@@ -193,7 +224,7 @@ public final class Client {
   /** Sends an administrator's request until its reply is final. */
   public Reply administer(String method, String path, Map<String, String> body)
       throws InterruptedException {
-    return persist(url -> api.administer(url, method, path, body));
+    return persist(url -> api.call(url, method, "/admin" + path, body));
   }
 
   public Reply list(String document) throws InterruptedException {

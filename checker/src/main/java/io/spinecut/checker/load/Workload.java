@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Workload implements AutoCloseable {
   private static final int WRITERS = 3;
   private static final int READERS = 8;
+  private static final int TOKEN_MAKERS = 3;
   private static final int KEPT_VERSIONS = 5;
 
   private enum Use {
@@ -60,15 +61,20 @@ public final class Workload implements AutoCloseable {
             new Document("guarded-" + seed, true, Use.GUARDED));
     Random seeds = new Random(seed);
     for (int i = 0; i < WRITERS + READERS; i++) {
-      Random random = new Random(seeds.nextLong());
       boolean writes = i < WRITERS;
-      Step step = writes ? this::write : this::read;
-      threads.add(
-          Thread.ofPlatform()
-              .name("client-" + i)
-              .daemon()
-              .start(() -> repeat(step, random, writes ? 20 : 1)));
+      start(writes ? this::write : this::read, new Random(seeds.nextLong()), writes ? 20 : 1);
     }
+    for (int i = 0; i < TOKEN_MAKERS; i++) {
+      start(new Guests(api)::take, new Random(seeds.nextLong()), 2);
+    }
+  }
+
+  private void start(Step step, Random random, int restFactor) {
+    threads.add(
+        Thread.ofPlatform()
+            .name("client-" + threads.size())
+            .daemon()
+            .start(() -> repeat(step, random, restFactor)));
   }
 
   public Shelf shelf() {
@@ -115,8 +121,12 @@ public final class Workload implements AutoCloseable {
     if (saved.isPresent() && document.use() == Use.GUARDED && upload.ifMatch() == 0) {
       client.persist(url -> api.retain(url, document.name(), KEPT_VERSIONS));
     }
-    client.query(fresh(document, random, 0));
     List<Saved> versions = shelf.versions(document.name());
+    if (!versions.isEmpty() && random.nextInt(6) == 0) {
+      client.queryByCommand(fresh(document, random, 0));
+    } else {
+      client.query(fresh(document, random, 0));
+    }
     if (!versions.isEmpty() && random.nextInt(3) == 0) {
       Saved earlier = any(versions, random);
       client.ingest(earlier.document(), earlier.key(), earlier.recipe());
@@ -133,15 +143,22 @@ public final class Workload implements AutoCloseable {
     }
   }
 
-  /** A third of the uploads follow a first try that broke off, or whose client gave up. */
+  /** Many uploads follow a first try that broke off, was aborted, or whose client gave up. */
   private Optional<Saved> store(Client client, Api.Upload upload, Random random)
       throws InterruptedException {
     byte[] source = new Text(upload.recipe()).source();
+    Recipe.Spelling spelling = upload.recipe().spelling();
+    boolean hasRanges = spelling != Recipe.Spelling.GZIP && spelling != Recipe.Spelling.UTF_16;
     switch (random.nextInt(6)) {
       case 0 -> api.put(client.anyUrl(), upload, source, random.nextInt(source.length));
       case 1 -> {
         Duration patience = Duration.ofMillis(random.nextInt(1_000));
         api.put(client.anyUrl(), upload, source, source.length, patience);
+      }
+      case 2 -> {
+        if (hasRanges) {
+          client.abort(upload, source);
+        }
       }
       default -> {}
     }
@@ -149,8 +166,6 @@ public final class Workload implements AutoCloseable {
     if (style == 0) {
       return client.ingestByCommand(upload);
     }
-    Recipe.Spelling spelling = upload.recipe().spelling();
-    boolean hasRanges = spelling != Recipe.Spelling.GZIP && spelling != Recipe.Spelling.UTF_16;
     return hasRanges && style % 2 == 1 ? client.upload(upload) : client.ingest(upload);
   }
 

@@ -31,7 +31,13 @@ public enum Fault {
   /** The voter is destroyed, and an operator gives its seat to an empty one at a new address. */
   REPLACE_VOTER(false),
   /** The same, but the old voter runs on, and may lead, until its seat has changed hands. */
-  MOVE_VOTER(false);
+  MOVE_VOTER(false),
+  /** An operator stops both nodes with SIGTERM, as for an upgrade. */
+  RESTART(false),
+  /** Every write waits, while the processes run on. */
+  HUNG_DISK(true),
+  /** Every write, and every read that isn't cached, fails while the processes run on. */
+  FAILING_DISK(true);
 
   private final boolean needsIsolation;
 
@@ -44,7 +50,7 @@ public enum Fault {
   }
 
   public boolean isOperation() {
-    return this == RETIRE_WORKER || this == REPLACE_VOTER || this == MOVE_VOTER;
+    return this == RETIRE_WORKER || this == REPLACE_VOTER || this == MOVE_VOTER || this == RESTART;
   }
 
   /** Whether copies go missing or bad before the cluster can know it. */

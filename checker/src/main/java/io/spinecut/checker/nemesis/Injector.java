@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 
 /** Causes faults, and looks for evidence that each took hold. */
 final class Injector {
@@ -62,6 +63,9 @@ final class Injector {
       case RETIRE_WORKER -> operator.retireWorker(machine);
       case REPLACE_VOTER -> operator.replaceVoter(machine);
       case MOVE_VOTER -> operator.moveVoter(machine);
+      case RESTART -> operator.restart(machine);
+      case HUNG_DISK -> hangDisk(machine);
+      case FAILING_DISK -> failDisk(machine);
     };
   }
 
@@ -262,6 +266,31 @@ final class Injector {
 
   private static Path canary(Machine machine) {
     return machine.disk().resolve("canary");
+  }
+
+  private static Injected hangDisk(Machine machine) throws IOException, InterruptedException {
+    Isolation.freeze(machine.disk());
+    Process write = new ProcessBuilder("touch", machine.disk().toString()).start();
+    return new Injected(
+        !write.waitFor(1, TimeUnit.SECONDS),
+        "a write waited for a second",
+        () -> {
+          Isolation.thaw(machine.disk());
+          write.waitFor();
+        });
+  }
+
+  /** A node may exit meanwhile. In the end the machine is rebooted. */
+  private static Injected failDisk(Machine machine) throws IOException, InterruptedException {
+    Isolation.cutPower(machine.disk());
+    return new Injected(
+        !Shell.succeeds("touch", canary(machine)),
+        "a write failed",
+        () -> {
+          machine.kill();
+          Isolation.remount(machine.disk());
+          machine.start();
+        });
   }
 
   private static Injected fill(Machine machine) throws IOException, InterruptedException {

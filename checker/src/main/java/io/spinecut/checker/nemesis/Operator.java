@@ -129,6 +129,27 @@ final class Operator {
         });
   }
 
+  Injector.Injected restart(Machine machine) throws IOException, InterruptedException {
+    boolean ran = !machine.voter().hasExited() && !machine.worker().hasExited();
+    for (Node node : machine.nodes()) {
+      node.signal("TERM");
+    }
+    return new Injector.Injected(
+        ran,
+        machine.nodes() + " got SIGTERM",
+        () -> {
+          for (Node node : machine.nodes()) {
+            Deadline.await(
+                history,
+                Promise.OPERATIONS_END,
+                "for " + node + " to stop",
+                () -> node.hasExited() ? Optional.empty() : Optional.of("it runs on"));
+          }
+          machine.kill();
+          machine.start();
+        });
+  }
+
   private Deadline.Work beginReplacing(Node voter, String address) {
     return begin("POST", "/voters/replace", Map.of("name", voter.toString(), "address", address));
   }

@@ -119,6 +119,16 @@ public final class Isolation {
     mount(disk);
   }
 
+  /** Makes every write wait. A process that waits can't even be killed. */
+  public static void freeze(Path disk) throws IOException, InterruptedException {
+    Shell.run("fsfreeze", "--freeze", disk);
+  }
+
+  /** Does nothing to a disk that isn't frozen. */
+  public static void thaw(Path disk) throws IOException, InterruptedException {
+    Shell.succeeds("fsfreeze", "--unfreeze", disk);
+  }
+
   /** From now on nothing reaches the disk: neither cached data nor the journal. */
   public static void cutPower(Path disk) throws IOException {
     Linker linker = Linker.nativeLinker();

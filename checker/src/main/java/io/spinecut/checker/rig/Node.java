@@ -63,7 +63,7 @@ public final class Node {
     signal("CONT");
   }
 
-  private void signal(String name) throws IOException, InterruptedException {
+  public void signal(String name) throws IOException, InterruptedException {
     Shell.run("sh", "-c", "kill -s " + name + " " + pid());
   }
 

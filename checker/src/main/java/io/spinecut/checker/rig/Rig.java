@@ -5,6 +5,7 @@ import io.spinecut.checker.history.History;
 import io.spinecut.checker.load.Api;
 import io.spinecut.checker.system.Shell;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -242,6 +243,9 @@ public final class Rig implements AutoCloseable {
   private void killAll() {
     try {
       for (Machine machine : machines) {
+        if (isolated) {
+          Isolation.thaw(machine.disk());
+        }
         machine.kill();
       }
       for (Node successor : successors) {
@@ -249,6 +253,8 @@ public final class Rig implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,0 +1,111 @@
+package io.spinecut.checker.load;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.spinecut.checker.history.Event;
+import io.spinecut.checker.history.History;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.system.Shell;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Runs the command line, and records each whole run as one request with its reply. */
+final class Commands {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Pattern ERROR = Pattern.compile("spinecut: ([A-Z_]+): ");
+  private static final int TRY_AGAIN = 75;
+
+  /** A command's arguments, given a folder for its input. */
+  private interface Arguments {
+    List<String> in(Path folder) throws IOException;
+  }
+
+  private Commands() {}
+
+  static Reply ingest(Api api, Api.Upload upload, byte[] source) throws InterruptedException {
+    Reply reply =
+        run(api, 201, folder -> arguments(upload, Files.write(folder.resolve("source"), source)));
+    api.history()
+        .add(
+            new Event.Ingest(
+                upload.document(), upload.key(), upload.recipe(), upload.ifMatch(), reply));
+    return reply;
+  }
+
+  private static List<String> arguments(Api.Upload upload, Path file) {
+    List<String> words = new ArrayList<>(List.of("ingest", upload.document(), file.toString()));
+    words.addAll(List.of("--id", upload.key(), "--format", upload.recipe().format()));
+    if (upload.recipe().spelling() != Recipe.Spelling.GZIP) {
+      words.addAll(List.of("--connections", "3"));
+    }
+    if (upload.ifMatch() != 0) {
+      words.addAll(List.of("--if-version", Long.toString(upload.ifMatch())));
+    }
+    return words;
+  }
+
+  /** Asks of the latest version. */
+  static Reply query(Api api, Ask ask) throws InterruptedException {
+    String text = ask.question().text(ask.json());
+    Reply reply = run(api, 200, _ -> List.of("query", ask.document(), text, "--id", ask.id()));
+    api.history().add(new Event.Query(ask.document(), ask.id(), ask.question(), 0, true, reply));
+    return reply;
+  }
+
+  private static Reply run(Api api, int success, Arguments arguments) throws InterruptedException {
+    History history = api.history();
+    try {
+      Path folder = Files.createTempDirectory("spinecut-check-command");
+      long start = history.now();
+      try {
+        int exit = exitStatus(api, arguments.in(folder), folder);
+        return exit == 0
+            ? new Reply("cli", start, history.now(), success, JSON.readTree(read(folder, "out")))
+            : failure(start, history.now(), exit, read(folder, "err"));
+      } finally {
+        Shell.run("rm", "-rf", folder);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static int exitStatus(Api api, List<String> arguments, Path folder)
+      throws IOException, InterruptedException {
+    List<String> words = Shell.spinecut(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+    words.addAll(arguments);
+    words.add("--json");
+    ProcessBuilder command =
+        new ProcessBuilder(words)
+            .redirectOutput(folder.resolve("out").toFile())
+            .redirectError(folder.resolve("err").toFile());
+    command.environment().putAll(api.environment());
+    Process process = command.start();
+    try {
+      return process.waitFor();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static String read(Path folder, String name) throws IOException {
+    return Files.readString(folder.resolve(name));
+  }
+
+  private static Reply failure(long start, long end, int exit, String message) {
+    Matcher code = ERROR.matcher(message);
+    ObjectNode body = JSON.createObjectNode();
+    body.putObject("error")
+        .put("code", code.find() ? code.group(1) : "EXIT_" + exit)
+        .put("message", message)
+        .put("retryable", exit == TRY_AGAIN);
+    return new Reply("cli", start, end, exit == TRY_AGAIN ? 503 : 400, body);
+  }
+}

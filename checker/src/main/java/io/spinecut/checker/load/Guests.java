@@ -1,0 +1,82 @@
+package io.spinecut.checker.load;
+
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.history.Reply;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Makes, uses and revokes tokens, one request at a time. A coordinator may hear of a revocation
+ * late, but once it knows, no fault may make it forget.
+ */
+final class Guests {
+  private static final int RECENT = 8;
+
+  private static final class Guest {
+    final String id;
+    final Api api;
+    final Set<String> toldCoordinators = new HashSet<>();
+
+    Guest(String id, Api api) {
+      this.id = id;
+      this.api = api;
+    }
+
+    boolean isRevoked() {
+      return !toldCoordinators.isEmpty();
+    }
+  }
+
+  private final Api admin;
+  private final List<Guest> guests = new ArrayList<>();
+
+  Guests(Api admin) {
+    this.admin = admin;
+  }
+
+  void take(Client client, Random random) throws InterruptedException {
+    int choice = random.nextInt(10);
+    if (choice == 0 || guests.isEmpty()) {
+      invite(client);
+      return;
+    }
+    int reach = random.nextBoolean() ? Math.min(RECENT, guests.size()) : guests.size();
+    Guest guest = guests.get(guests.size() - 1 - random.nextInt(reach));
+    if (choice == 1) {
+      Reply reply = client.administer("DELETE", "/tokens/" + guest.id, Map.of());
+      if (observe(reply.succeeded(), "revoking " + guest.id + ": " + reply)) {
+        guest.toldCoordinators.add(reply.coordinator());
+      }
+    } else {
+      visit(client, guest);
+    }
+  }
+
+  private void invite(Client client) throws InterruptedException {
+    Reply reply = client.administer("POST", "/tokens", Map.of("user", "guest", "role", "read"));
+    if (observe(reply.succeeded(), "making a token: " + reply.status() + " " + reply.code())) {
+      String id = reply.body().path("id").asText();
+      guests.add(new Guest(id, admin.as(reply.body().path("token").asText())));
+      visit(client, guests.getLast());
+    }
+  }
+
+  private void visit(Client client, Guest guest) throws InterruptedException {
+    Reply reply = client.persist(url -> guest.api.call(url, "GET", "/queries", Map.of()));
+    boolean refused = guest.isRevoked() && reply.status() == 401;
+    observe(
+        refused || (reply.succeeded() && !guest.toldCoordinators.contains(reply.coordinator())),
+        guest.id + ", known to be revoked by " + guest.toldCoordinators + ": " + reply);
+    if (refused) {
+      guest.toldCoordinators.add(reply.coordinator());
+    }
+  }
+
+  private boolean observe(boolean kept, String detail) {
+    return admin.history().observe(Promise.TOKENS_HOLD, kept, detail);
+  }
+}
