@@ -52,6 +52,28 @@ class LargeValueTest {
     }
   }
 
+  /** The last slice starts inside the value, and then closes one level or a few. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          XML  | <a>   | <!-- | --> | <b>1</b> | </a>
+          JSON | [0,   | "    | "   | ,[1]     | ]
+          """)
+  void levelsCloseAfterALongValue(
+      Format format, String open, String before, String after, String sibling, String close) {
+    for (int levels = 1; levels <= 5; levels++) {
+      String value = before + "x".repeat(3 * LONG) + after;
+      String text =
+          open.repeat(20) + value + (sibling + close).repeat(levels) + sibling.repeat(LONG);
+      byte[] source = (text + close.repeat(20 - levels)).getBytes(UTF_8);
+      String outcome = Cuts.at(source, Outcome.whole(format), LONG + 100, 2 * LONG);
+      Cuts.assertSame(outcome, Peers.read(source, format), "beside the peer");
+    }
+  }
+
   @Test
   void megabytesOfEscapedTextStayOneNode() {
     byte[] source = ("<a>" + "some text &lt; ".repeat(300_000) + "</a>").getBytes(UTF_8);

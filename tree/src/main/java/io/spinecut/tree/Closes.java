@@ -64,9 +64,10 @@ final class Closes {
   /** Turns the places of the levels from one on into offsets and lines. */
   void locate(int first, RowCursor.Places places) {
     int place = offsets[first];
+    int lastPlace = offsets[count - 1];
     places.moveTo(place);
     set(first, places.offset(), places.line());
-    if (places.isLinearUntil(offsets[count - 1])) {
+    if (places.isLinearUntil(lastPlace)) {
       Rows.shift(offsets, first + 1, offsets, first + 1, count - first - 1, offsets[first] - place);
       Arrays.fill(lines, first + 1, count, lines[first]);
       return;
