@@ -51,10 +51,14 @@ final class Commands {
     return words;
   }
 
-  /** Asks of the latest version. */
+  /** Asks of the latest version, with the API's default limit, which is part of the query. */
   static Reply query(Api api, Ask ask) throws InterruptedException {
     String text = ask.question().text(ask.json());
-    Reply reply = run(api, 200, _ -> List.of("query", ask.document(), text, "--id", ask.id()));
+    Reply reply =
+        run(
+            api,
+            200,
+            _ -> List.of("query", ask.document(), text, "--id", ask.id(), "--limit", "1000"));
     api.history().add(new Event.Query(ask.document(), ask.id(), ask.question(), 0, true, reply));
     return reply;
   }
