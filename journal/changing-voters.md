@@ -60,6 +60,7 @@ Each ran on one core of a busy host. The model checks safety only, and has no se
 | A leader that reached only a minority never stepped down, and those followers refused every vote | the first test hung for 10 minutes | it resigns after a second without a majority |
 | A busy leader that gave away its own seat deadlocked while Ratis closed it, and its voter answered nothing for 60 s | one run of a test took 74 s instead of 13 | interrupt that thread once the files are closed |
 | A voter that an unfinished change would unseat was closed by Ratis at each election. We took that for a failed disk, and the second time the node exited | reading | start it again |
+| `catalog replace` failed with `NOT_A_NEW_VOTER` if a new leader had abandoned the change, and the newcomer still counted on it | replacing running voters while links fail at random | wait for the newcomer to start afresh |
 | A catalog of one voter showed as `recovering` for ever, though it worked | `StoredFolderTest` | it admits itself |
 
 Ratis checks for a lost majority only when its event queue is idle, and our appender posts an event for each heartbeat. Posting fewer

@@ -87,6 +87,11 @@ final class Seating {
       }
     }
     if (newcomer.getState() != VoterStatus.State.JOINING) {
+      // It may count on a change that a later leader abandoned. It will soon start afresh.
+      if (!voters.contains(newcomer.getPeer())
+          && newcomer.getVotersList().stream().anyMatch(voters::contains)) {
+        return false;
+      }
       throw Refusals.conflict(
           "NOT_A_NEW_VOTER",
           "The node at " + request.getAddress() + " was not started on an empty folder.");

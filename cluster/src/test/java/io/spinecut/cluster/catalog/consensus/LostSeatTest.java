@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.Replacement;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -102,6 +103,25 @@ class LostSeatTest {
           .contains(voters.address(5))
           .doesNotContain(voters.address(victim));
       assertThat(voters.stops()).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatWronglyCountsOnASeatIsWaitedForAndNotRefused() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int victim = (voters.leader() + 1) % ALL.length;
+      voters.isolate(victim);
+      voters.start(5);
+      voters.admin().replace("c" + victim, voters.address(5));
+      int leader = voters.leader();
+      Seating seating = new Seating(voters.config(leader), _ -> voters.channel(victim));
+      Replacement back =
+          Replacement.newBuilder().setName("c5").setAddress(voters.address(victim)).build();
+      assertThat(seating.replace(voters.voter(leader).replica(), back)).isFalse();
+
+      voters.heal();
+      voters.admin().replace("c5", voters.address(victim));
+      voters.awaitAdmitted(victim);
     }
   }
 

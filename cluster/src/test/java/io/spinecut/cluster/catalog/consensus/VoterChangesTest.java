@@ -13,14 +13,21 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.RaftCall;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -34,6 +41,8 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.LifeCycle;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes of voters that meet elections, late batches and snapshots. */
@@ -118,6 +127,7 @@ class VoterChangesTest {
 
   /** Ratis closes it while it holds a lock, and then waits for commands that wait for that lock. */
   @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aBusyLeaderThatGivesAwayItsOwnSeatGoesOnAtOnce() throws IOException {
     try (Voters voters = Voters.found(dir)) {
       int leader = voters.leader();
@@ -246,6 +256,63 @@ class VoterChangesTest {
       endpoint.handle(chunks.getFirst());
       assertThat(addresses(voters, absent)).contains(voters.address(leaver));
     }
+  }
+
+  /** Any running voter is replaced, and links start to fail at random with the joint entry. */
+  @Test
+  @EnabledIfSystemProperty(named = "spinecut.long", matches = "true")
+  void noVersionIsLostWhileSeatsChangeHandsOverBadLinks() throws Exception {
+    Random random = new Random(Long.getLong("spinecut.seed", 1));
+    try (Voters voters = new Voters(dir, 100).found()) {
+      registerWorkers(voters.catalog(), 3);
+      List<Version> acknowledged = new ArrayList<>(List.of(ingest(voters.catalog(), "doc")));
+      for (int round = 0, spare = SPARE; round < 15; round++) {
+        int leaver = (spare + 1 + random.nextInt(SPARE)) % (SPARE + 1);
+        String address = voters.address(spare);
+        CountDownLatch begun = new CountDownLatch(1);
+        AtomicLong links = new AtomicLong(links(random, 2));
+        voters.sift((from, to, call) -> {
+          if (hasJointEntry(call) && names(call, address)) {
+            begun.countDown();
+          }
+          return begun.getCount() > 0 || (links.get() >>> 8 * from + to & 1) != 0;
+        });
+        voters.start(spare);
+        var change =
+            CompletableFuture.runAsync(
+                () -> voters.admin().replace("c" + leaver, address), Thread::startVirtualThread);
+        assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
+        for (int spell = 0; spell < 3; spell++) {
+          for (long end = System.nanoTime() + 2_500_000_000L; System.nanoTime() < end; ) {
+            try {
+              acknowledged.add(ingest(voters.catalog(Duration.ofMillis(500)), "doc"));
+            } catch (SpinecutException e) {
+              assertThat(e.retryable()).as(e.toString()).isTrue();
+            }
+          }
+          links.set(links(random, spell == 0 ? 1 : 2));
+        }
+        voters.heal();
+        change.join();
+        voters.awaitAdmitted(spare);
+        assertThat(voters.catalog().versions("doc")).containsAll(acknowledged);
+        assertThat(voters.stops()).isEmpty();
+        voters.stop(leaver);
+        voters.wipe(leaver);
+        spare = leaver;
+      }
+    }
+  }
+
+  /** A bit for each link, which is set if it works: half of them, or with two draws 3 in 4. */
+  private static long links(Random random, int draws) {
+    return random.longs(draws).reduce(0, (some, more) -> some | more);
+  }
+
+  private static boolean names(RaftCall call, String address) throws IOException {
+    return entries(call).getEntriesList().stream()
+        .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+        .anyMatch(peer -> peer.getAddress().equals(address));
   }
 
   /** Writes until every other voter has purged entries that this one lacks. */
