@@ -8,6 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -15,6 +16,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.FileUtils;
 
 /** Hands a peer's Raft call to Ratis, and adds the gate's report to the reply. */
 final class RaftEndpoint {
@@ -26,6 +28,9 @@ final class RaftEndpoint {
 
   /** A call that its sender gave up on may still be writing when the next arrives. */
   private final ReentrantLock writing = new ReentrantLock();
+
+  /** The ID of the last transfer of a snapshot to begin. */
+  private String transfer = "";
 
   RaftEndpoint(RaftServer.Division division, VoteGate gate, GatedRpc rpc, Timeouts timeouts) {
     this.division = division;
@@ -156,6 +161,7 @@ final class RaftEndpoint {
   private MessageLite install(InstallSnapshotRequestProto request) throws IOException {
     writing.lock();
     try {
+      follow(request.getSnapshotChunk());
       TermIndex end = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
       RaftLog log = division.getRaftLog();
       return server.installSnapshot(
@@ -164,6 +170,19 @@ final class RaftEndpoint {
               : request);
     } finally {
       writing.unlock();
+    }
+  }
+
+  /**
+   * Keeps the files of one transfer. Ratis would keep those of every broken one, and would take a
+   * late chunk of any, even a last chunk whose folder is gone.
+   */
+  private void follow(SnapshotChunkProto chunk) throws IOException {
+    if (chunk.getRequestIndex() == 0) {
+      transfer = chunk.getRequestId();
+      FileUtils.deleteFully(division.getRaftStorage().getStorageDir().getTmpDir());
+    } else if (!chunk.getRequestId().equals(transfer)) {
+      throw new IOException("This is no longer the snapshot being received");
     }
   }
 }

@@ -8,6 +8,7 @@ import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -255,6 +257,33 @@ class VoterChangesTest {
           "the second change", () -> addresses(voters, absent).contains(voters.address(leaver)));
       endpoint.handle(chunks.getFirst());
       assertThat(addresses(voters, absent)).contains(voters.address(leaver));
+    }
+  }
+
+  @Test
+  void brokenTransfersOfASnapshotDoNotPileUpOrMix() throws IOException {
+    try (Voters voters = new Voters(dir, 200).found()) {
+      registerWorkers(voters.catalog(), 3);
+      int absent = isolatedFollower(voters);
+      outrun(voters, absent);
+      List<RaftCall> lastChunks = new CopyOnWriteArrayList<>();
+      voters.sift((_, to, call) -> {
+        var request =
+            InstallSnapshotRequestProto.parseFrom(call.getInstallSnapshot().toByteArray());
+        return to != absent
+            || (lastChunks.size() < 3
+                && !(request.getSnapshotChunk().getDone() && lastChunks.add(call)));
+      });
+      Voters.await("three broken transfers", () -> lastChunks.size() == 3);
+      assertThat(division(voters, absent).getRaftStorage().getStorageDir().getTmpDir().list())
+          .hasSize(1);
+      RaftEndpoint endpoint = voters.voter(absent).replica().endpoint();
+      assertThatThrownBy(() -> endpoint.handle(lastChunks.getFirst()))
+          .hasMessageContaining("no longer");
+
+      voters.heal();
+      voters.awaitCaughtUp(absent);
+      assertThat(voters.stops()).isEmpty();
     }
   }
 
