@@ -80,6 +80,8 @@ public final class IngestEndpoint implements BindableService {
 
     IncomingSlice(StreamObserver<Product> reply) {
       this.reply = reply;
+      // If onNext throws, gRPC calls neither onError nor onCompleted.
+      ((ServerCallStreamObserver<Product>) reply).setOnCloseHandler(this::release);
     }
 
     @Override
