@@ -116,6 +116,8 @@ public final class NodeConfig {
     if (catalog().stream().map(Voter::id).distinct().count() != catalog().size()) {
       throw bad("'catalog' lists a node twice");
     }
+    catalog().forEach(voter -> requireCallable("catalog", voter.host()));
+    requireCallable("host", host());
     if (resolve(host()).isAnyLocalAddress()) {
       throw bad("'host' is the address by which other nodes reach this one, so not " + host());
     }
@@ -294,6 +296,14 @@ public final class NodeConfig {
       throw bad("'" + key + "' is a number from " + least + " to " + most);
     }
     return number;
+  }
+
+  private static void requireCallable(String key, String host) {
+    if (!Channels.canCall(host)) {
+      throw bad(
+          "nodes can't call '%s'; '%s' takes an IP address, or a DNS name without underscores"
+              .formatted(host, key));
+    }
   }
 
   private static InetAddress resolve(String host) {

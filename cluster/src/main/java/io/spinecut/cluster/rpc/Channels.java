@@ -8,6 +8,8 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.spinecut.cluster.security.NodeIdentity;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -76,6 +78,15 @@ public final class Channels implements AutoCloseable {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 
+  /** gRPC takes only a URI's host, which has no underscore, though the system may resolve one. */
+  public static boolean canCall(String host) {
+    try {
+      return new URI("//" + address(host, 1)).getHost() != null && !host.contains("%");
+    } catch (URISyntaxException e) {
+      return false;
+    }
+  }
+
   /** The channel to {@code host:port}. Ask for it at each call, and don't close it. */
   public ManagedChannel get(String address) {
     Entry entry = entries.computeIfAbsent(address, this::open);
@@ -119,8 +130,10 @@ public final class Channels implements AutoCloseable {
             .disableServiceConfigLookUp()
             .disableRetry()
             .idleTimeout(idleTimeout.toMillis(), TimeUnit.MILLISECONDS)
-            .keepAliveTime(10, TimeUnit.SECONDS)
-            .keepAliveTimeout(10, TimeUnit.SECONDS)
+            .keepAliveTime(RpcServer.SILENCE_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(RpcServer.SILENCE_SECONDS, TimeUnit.SECONDS)
+            // Nothing else ends the wait for a server's first frame, after the handshake.
+            .keepAliveWithoutCalls(true)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
             .build());

@@ -56,6 +56,12 @@ public final class RpcServer implements AutoCloseable {
   static final int WINDOW_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 4 << 20);
 
+  /**
+   * Either end pings a connection that has been silent this long, and drops it after as long again.
+   * It is the least that gRPC lets a caller set.
+   */
+  static final int SILENCE_SECONDS = 10;
+
   static {
     // It records a stack trace for one buffer in 128.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -103,7 +109,8 @@ public final class RpcServer implements AutoCloseable {
                 })
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(MAX_METADATA_BYTES)
-            .keepAliveTime(60, TimeUnit.SECONDS)
+            .keepAliveTime(SILENCE_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(SILENCE_SECONDS, TimeUnit.SECONDS)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
     services.forEach(builder::addService);

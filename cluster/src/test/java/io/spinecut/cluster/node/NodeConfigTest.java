@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,18 @@ class NodeConfigTest {
         .forEach((key, value) ->
             assertThatThrownBy(() -> config(Map.of(key, value))).hasMessageContaining(key));
     assertThatThrownBy(() -> config(Map.of("role", "catalog"))).hasMessageContaining("must list");
+  }
+
+  /** A worker with such a name would register, and then break every round of heartbeats. */
+  @Test
+  void aHostThatOtherNodesCouldNotCallIsRefused() {
+    for (String host : List.of("worker_1", "rack.1b", "fe80::1%lo")) {
+      assertThatThrownBy(() -> config(Map.of("host", host)))
+          .hasMessageContaining("can't call '" + host + "'; 'host'");
+    }
+    assertThatThrownBy(() -> config(Map.of("catalog", "c1@voter_1:7401")))
+        .hasMessageContaining("can't call 'voter_1'; 'catalog'");
+    assertThat(config(Map.of("catalog", "c1@3f4e:1,c2@a-b.example.:2")).catalog()).hasSize(2);
   }
 
   @Test
