@@ -1,12 +1,14 @@
 package io.spinecut.cli.launch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.cli.Terminal;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.JsonObject;
+import io.spinecut.cluster.catalog.state.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,9 +55,7 @@ public final class ClusterFile {
     cluster.put("urls", urls);
     cluster.put("token", token);
     cluster.put("nodes", entries);
-    // A temporary file is readable by its owner alone from the start.
-    Path draft = Files.createTempFile(dir, "cluster", ".draft");
-    Files.writeString(draft, new JsonObject(cluster).toIndentedString() + "\n");
-    Files.move(draft, in(dir), StandardCopyOption.ATOMIC_MOVE);
+    byte[] text = (new JsonObject(cluster).toIndentedString() + "\n").getBytes(UTF_8);
+    DurableFiles.replace(in(dir), out -> out.write(text));
   }
 }

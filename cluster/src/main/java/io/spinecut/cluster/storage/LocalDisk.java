@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.spinecut.cluster.catalog.state.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -44,6 +45,8 @@ public final class LocalDisk implements Disk {
       return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
     } catch (NoSuchFileException missing) {
       return List.of();
+    } catch (UncheckedIOException whileReading) {
+      throw whileReading.getCause();
     }
   }
 
@@ -91,12 +94,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public boolean link(String file, String name) {
-    try {
-      Files.createLink(root.resolve(name), root.resolve(file));
-      return true;
-    } catch (IOException | UnsupportedOperationException e) {
-      return false;
-    }
+    return DurableFiles.link(root.resolve(file), root.resolve(name));
   }
 
   private static Output output(FileChannel channel) {

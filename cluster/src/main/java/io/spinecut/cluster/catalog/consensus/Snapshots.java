@@ -50,9 +50,7 @@ final class Snapshots implements StateMachineStorage {
     if (snapshot != null) {
       for (FileInfo file : snapshot.getFiles()) {
         Path target = copy.resolve(file.getPath().getFileName());
-        if (target.toString().endsWith(".sst")) {
-          Files.createLink(target, file.getPath());
-        } else {
+        if (!target.toString().endsWith(".sst") || !DurableFiles.link(file.getPath(), target)) {
           Files.copy(file.getPath(), target);
         }
       }

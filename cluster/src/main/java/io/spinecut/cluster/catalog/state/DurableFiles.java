@@ -35,6 +35,16 @@ public final class DurableFiles {
     }
   }
 
+  /** Gives a file a second name, or returns false: not every file system has hard links. */
+  public static boolean link(Path file, Path name) {
+    try {
+      Files.createLink(name, file);
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
+    }
+  }
+
   public static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
       channel.force(true);
