@@ -5,13 +5,13 @@
 | Ratis | 3.3.0: elections, the leader's state, appends, snapshots, changes of voters, every `force` | 3.3.0 |
 | Javalin | 7.3.0: its server's set-up, the servlet, exceptions, routing, parameters | 7.3.0 |
 | Jetty | 12.1.13: the framing of replies, idle timeouts | 12.1.15, whose source we could not get |
-| gRPC | a snapshot of 1.85: keep-alive, stream resets, statuses, deferred messages | 1.85.1 |
-| Netty | only through gRPC's use of it | shaded in gRPC |
-| JDK | 25: mapping, closing an arena, `force`, `HttpURLConnection`'s retries | 25 |
+| gRPC | a snapshot of 1.85 (5fda0c7c35): keep-alive, statuses, deferred calls, the server's callbacks, blocking calls, name resolution, the allocator | 1.85.1, whose core's source we could not get. Each mismatch was reproduced on it |
+| Netty | only how gRPC sets it up. `ConnectionsTest` tries its limits | 4.2.17, shaded in gRPC |
+| JDK | 25: mapping, closing an arena, `force`, which file calls free a virtual thread's carrier, `HttpURLConnection`'s retries | 25 |
 
 ## Mismatches
 
-Each has a fix and a test. Those in changing voters have [their own page](changing-voters.md).
+Each has a fix and, but for the last, a test. Those in changing voters have [their own page](changing-voters.md).
 
 | We assumed | In fact | So |
 |---|---|---|
@@ -22,14 +22,24 @@ Each has a fix and a test. Those in changing voters have [their own page](changi
 | A vote is durable when Ratis returns | It syncs the file and renames it, but syncs no folder anywhere | A power cut could roll back every voter's vote at once. We sync the folder before a vote leaves |
 | Resetting gRPC's backoff reconnects at once | It leaves alone an attempt under way, which may wait 30 s on the kernel's ever rarer tries | Attempts end after 5 s |
 | The client sends a removal once | `HttpURLConnection` repeats any request whose connection breaks, unless it is streamed | `rm` could remove a version stored in between, or answer 404. Such requests are now streamed |
+| A connection attempt always ends | No timeout covers the wait for the server's first HTTP/2 frame, and pings run only during calls, which never start | A node that vanished just after the handshake stayed out of reach after it was back. Connections now ping without calls too |
+| A dead caller's calls end within 20 s, as a dead server's do | The server had its own times: 60 s, and 20 s more by default | Half-sent slices held a worker's ingest memory for that long. Both ends now share one setting |
+| A stream's handler gets `onError` or `onCompleted` | If its `onNext` throws, it may get neither | That slice's memory was never given back. A close handler does it |
+| gRPC calls any host that the system resolves | It takes only a URI's host, and throws for `worker_1` | Such a node would register, and its name would end each round of heartbeats. The configuration refuses it |
+| Ratis clears up after a broken transfer of a snapshot | Each attempt has its own folder, and they all stay. It matches chunks by number, not by attempt | A bad link could fill a voter's disk. A first chunk now deletes the others' files, and their late chunks are refused |
+| Every file system has hard links | Workers and RocksDB fall back on copying, but opening a snapshot did not | It does now |
+| `Files.list` throws `IOException`; a renamed file is whole | While reading, it throws the unchecked kind. `cluster.json` was renamed without a sync | The first now counts as a failed disk, and the second is synced |
 
 ## Confirmed
 
 | Subject | Finding |
 |---|---|
 | A handler that works for longer than the idle timeout, as a large commit does | Jetty fails only a pending read or write; a servlet that is running is left alone |
-| Cancelling many hedged calls | gRPC's limit on stream resets is off by default |
-| Pings | The client pings every 10 s during calls, and the server allows one a second |
+| Many calls, and cancelling them | gRPC's limits on streams and resets are off by default. 5,000 are opened and cancelled on one connection beside another, which survives |
+| Pings | Each end pings after 10 s of silence, and the server allows one a second |
+| A slice that waits for memory | It stops only its own stream: gRPC refills the connection's window by itself |
+| Recycling a message's bytes once it is sent | A server copies them at once. A caller that is still connecting doesn't, but slices are written only when the call is ready |
+| Polling for readiness in a handler | A cancellation reaches the call's context without waiting for the handler |
 | An error's message in trailers | 2,000 characters take at most 18 KB, under our limit of 32 KiB |
 | A mapped file that shrinks or can't be read | Every read is a `MemorySegment.copy`, where the JVM turns SIGBUS into an `InternalError`. No checksum or native codec touches a mapping. `DamageTest` truncates a mapped file |
 | An interrupt during file work | It closes that channel alone, and the store doesn't take it for a failed disk |
@@ -39,4 +49,9 @@ Each has a fix and a test. Those in changing voters have [their own page](changi
 
 - Ratis relies on a new log segment's name being saved with its first sync. ext4 and XFS do that; POSIX doesn't promise it.
   Syncing the folder after each batch would add a disk flush to every command.
-- The list of documents is one message, and a node takes at most an eighth of its heap. Past that, listing fails as `CATALOG_UNAVAILABLE`.
+- A node takes a message of at most an eighth of its heap, and 256 MiB. A larger one fails as a retryable error that states the limit,
+  though no retry can help. The list of documents is one message, and so are a worker's tasks in one superstep, a task's result, and a DTD.
+- A slice that waits for memory holds up to 4 MiB of Netty's, outside the heap and outside the budget. Each upload has at most 24 in flight.
+- The JDK frees a virtual thread's carrier during `force`, but not during an ordinary read, write or deletion. A worker with one core
+  answers no heartbeat meanwhile, so a very slow disk looks like a dead worker. Tasks have their own threads.
+- gRPC keeps a host's addresses for 30 s, on top of the JVM's cache. A name that moves to another machine is followed that much later.
