@@ -9,7 +9,9 @@ import io.spinecut.tree.Bits;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Exact row-by-row arithmetic. A result is valid where all of its operands are. */
@@ -228,6 +230,45 @@ public final class NumberMath {
         return new Wide(scratch, valid, at -> computed[at]);
       }
       bound = Math.max(bound, Math.abs(values[row]));
+    }
+    return Narrow.of(scratch, valid, values, scale, bound);
+  }
+
+  /**
+   * Gives each of the rows the number of its source, which is a row of the column or the complement
+   * of an index among the others. Null if they don't fit in longs of one scale.
+   */
+  public static @Nullable Numbers gather(
+      Numbers column, List<@Nullable BigDecimal> others, long[] rows, IntUnaryOperator sources) {
+    if (!(column instanceof Narrow narrow)) {
+      return null;
+    }
+    int scale = narrow.scale();
+    for (BigDecimal other : others) {
+      scale = other == null ? scale : Math.max(scale, other.scale());
+    }
+    Narrow own = narrow.atScale(scale);
+    if (own == null) {
+      return null;
+    }
+    long bound = own.bound();
+    long[] unscaled = new long[others.size()];
+    for (int at = 0; at < unscaled.length; at++) {
+      unscaled[at] = others.get(at) instanceof BigDecimal other ? Narrow.unscale(other, scale) : 0;
+      if (unscaled[at] == Narrow.TOO_LARGE) {
+        return null;
+      }
+      bound = Math.max(bound, Math.abs(unscaled[at]));
+    }
+    Scratch scratch = column.scratch;
+    long[] valid = scratch.emptyMask();
+    long[] values = scratch.longs();
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      int source = sources.applyAsInt(row);
+      if (source < 0 ? others.get(~source) != null : Bits.get(own.valid, source)) {
+        values[row] = source < 0 ? unscaled[~source] : own.unscaled(source);
+        Bits.set(valid, row);
+      }
     }
     return Narrow.of(scratch, valid, values, scale, bound);
   }

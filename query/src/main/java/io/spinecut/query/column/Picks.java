@@ -21,7 +21,7 @@ public record Picks(
     LongFunction<Picked> lookup,
     @Nullable Provenance provenance) {
   /**
-   * Where the strings are: in one column of this tile, but for a few nodes known by a boundary.
+   * Where the values are: in columns of this tile, but for a few nodes known by a boundary.
    *
    * @param sources if known without positions, the row that each valid row has picked, or else the
    *     complement of an index among the visitors
@@ -29,13 +29,14 @@ public record Picks(
    */
   public record Provenance(
       Supplier<Texts> texts,
+      Supplier<Numbers> numbers,
       long[] visitors,
       @Nullable IntUnaryOperator sources,
       @Nullable IntFunction<Picked> own) {
 
     /** Each row has picked itself. */
-    public Provenance(Supplier<Texts> texts, IntFunction<Picked> own) {
-      this(texts, new long[0], row -> row, own);
+    public Provenance(Supplier<Texts> texts, Supplier<Numbers> numbers, IntFunction<Picked> own) {
+      this(texts, numbers, new long[0], row -> row, own);
     }
 
     /** The index among the visitors of the node at a position, or -1. */
@@ -49,7 +50,7 @@ public record Picks(
 
     public Provenance with(LongStream more, @Nullable IntUnaryOperator picked) {
       return new Provenance(
-          texts, LongStream.concat(LongStream.of(visitors), more).toArray(), picked, null);
+          texts, numbers, LongStream.concat(LongStream.of(visitors), more).toArray(), picked, null);
     }
   }
 

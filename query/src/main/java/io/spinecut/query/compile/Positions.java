@@ -19,6 +19,9 @@ final class Positions {
   /** The most hops, each of which is a scan that waits for the one before. */
   static final int MAX_HOPS = 16;
 
+  /** The most positions among descendants that each get a branch with all of its hops. */
+  private static final int MAX_BRANCHES = 8;
+
   private Positions() {}
 
   /** Each target's position from one end, or null if that depends on more than the target. */
@@ -197,12 +200,22 @@ final class Positions {
       Route beyond = hops.getLast().then(rest);
       return onward == null ? Walks.combine(SetOperator.INTERSECT, all, beyond) : beyond;
     }
+    if (onward != null) {
+      // Each hop either ends the route or leads to the next, which keeps the route short.
+      Route more = Route.SELF;
+      for (int at = range.low(); at < range.high(); at++) {
+        more = SetOperations.fork(List.of(Route.SELF, Route.SELF.then(hop).then(more)), true);
+      }
+      return hops.get(range.low() - 1).then(more);
+    }
+    if (range.high() - range.low() >= MAX_BRANCHES) {
+      return null;
+    }
     // Hops among descendants would run out of the subtree if it had too few.
     Amounts size = all.backward(Gathers.SUM, Amounts.ONE);
     List<Route> branches = new ArrayList<>();
     for (int at = range.low(); at <= range.high(); at++) {
-      branches.add(
-          Route.SELF.keep(onward == null ? atLeast(size, at) : Mask.ALL).then(hops.get(at - 1)));
+      branches.add(Route.SELF.keep(atLeast(size, at)).then(hops.get(at - 1)));
     }
     return SetOperations.fork(branches, true);
   }

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.plan.Frame;
@@ -84,24 +83,11 @@ final class PickedTexts extends Texts {
   private @Nullable Sources sources() {
     Picks.Provenance provenance = picks.provenance();
     if (sources == null && !constant && provenance != null) {
-      IntUnaryOperator rows =
-          provenance.sources() != null ? provenance.sources() : byPosition(provenance);
+      IntUnaryOperator rows = Picking.sources(frame, picks, provenance);
       sources =
           rows == null ? null : new Sources(provenance.texts().get(), rows, provenance.visitors());
     }
     return sources;
-  }
-
-  private @Nullable IntUnaryOperator byPosition(Picks.Provenance provenance) {
-    if (!(picks.positions().get().where(picks.valid()) instanceof Narrow narrow)) {
-      return null;
-    }
-    long[] picked = narrow.values();
-    long[] own = ((Narrow) frame.get(Nodes.POSITION)).values();
-    return row -> {
-      int visitor = provenance.visitor(picked[row]);
-      return visitor >= 0 ? ~visitor : Nodes.lastAtMost(own, scratch.rows(), picked[row], row);
-    };
   }
 
   /** As in {@link Picks.Provenance}. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator;
 
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
@@ -10,7 +11,11 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one node's string and number to other rows: start with {@link #candidates}, move them
@@ -36,6 +41,7 @@ public final class Picking {
                 position -> picked(frame, Nodes.rowAt(frame, position), position, text, number),
                 new Picks.Provenance(
                     () -> frame.get(text),
+                    () -> frame.get(number),
                     row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number))));
   }
 
@@ -109,7 +115,40 @@ public final class Picking {
                 ? Numbers.none(scratch)
                 : Numbers.constant(scratch, number).where(rows);
           }
-          return NumberMath.compute(scratch, rows, row -> picks.get(row).number());
+          Numbers copied = scratch.isEmpty(rows) ? null : copyNumbers(frame, picks, rows);
+          return copied != null
+              ? copied
+              : NumberMath.compute(scratch, rows, row -> picks.get(row).number());
         });
+  }
+
+  /** Null unless the numbers are known to be in one column, and fit in longs. */
+  private static @Nullable Numbers copyNumbers(Frame frame, Picks picks, long[] rows) {
+    if (!(picks.provenance() instanceof Picks.Provenance provenance
+        && sources(frame, picks, provenance) instanceof IntUnaryOperator sources)) {
+      return null;
+    }
+    List<@Nullable BigDecimal> visitors = new ArrayList<>();
+    for (long position : provenance.visitors()) {
+      visitors.add(picks.lookup().apply(position).number());
+    }
+    return NumberMath.gather(provenance.numbers().get(), visitors, rows, sources);
+  }
+
+  /** The sources of a {@link Picks.Provenance}, found by position if need be. Some row is valid. */
+  static @Nullable IntUnaryOperator sources(Frame frame, Picks picks, Picks.Provenance provenance) {
+    if (provenance.sources() != null) {
+      return provenance.sources();
+    }
+    if (!(picks.positions().get().where(picks.valid()) instanceof Narrow narrow)) {
+      return null;
+    }
+    long[] picked = narrow.values();
+    long[] own = ((Narrow) frame.get(Nodes.POSITION)).values();
+    int rows = frame.scratch().rows();
+    return row -> {
+      int visitor = provenance.visitor(picked[row]);
+      return visitor >= 0 ? ~visitor : Nodes.lastAtMost(own, rows, picked[row], row);
+    };
   }
 }

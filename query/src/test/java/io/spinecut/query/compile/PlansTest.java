@@ -234,6 +234,21 @@ class PlansTest {
         .isEqualTo("0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ancestor",
+    "descendant",
+    "preceding-sibling",
+    "following-sibling",
+    "preceding",
+    "following"
+  })
+  void takesTheLongestRangeOnEveryAxis(String axis) {
+    LocalDocument comb = xml("<a w='1'>".repeat(20) + "<a w='1'/>".repeat(20) + "</a>".repeat(20));
+    assertThat(Answers.of("max(//a/sum(" + axis + "::a[position() <= 16]/@w))", comb))
+        .isEqualTo("16");
+  }
+
   @Test
   void aDeepQueryRunsOnASmallStack() throws Exception {
     FutureTask<String> deep =

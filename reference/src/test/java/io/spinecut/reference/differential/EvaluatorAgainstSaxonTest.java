@@ -47,6 +47,9 @@ class EvaluatorAgainstSaxonTest {
               "= \\(-",
               // It finds b twice in //text()/following-sibling::*[1]/descendant-or-self::b.
               "-sibling::\\*(\\[1])?/(descendant|\\.//)",
+              // It takes the parents of texts not to nest, and gives a twice in
+              // //text()/parent::*//a.
+              "//text\\(\\)/parent::",
               // After a second 'group by' it gives every group the last value of a former key.
               "\\$h := .* group by ",
               // The standard leaves open the order of groups, which these go on to use.
@@ -54,7 +57,7 @@ class EvaluatorAgainstSaxonTest {
               // A quotient such as 15.95 is no tie as a double.
               "round\\(.*(avg| div ).*, 1\\)",
               // It sorts //a ! ../a and drops the duplicates.
-              " ! ",
+              " ! (?!concat|count|number|tokenize|xs:)",
               // It gives nothing, not false, for 1 > (a/(text() intersect a))[1]/1.
               "text\\(\\) intersect"));
 
