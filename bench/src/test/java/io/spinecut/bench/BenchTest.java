@@ -3,6 +3,7 @@ package io.spinecut.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.cli.Execution;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.JvmSizing;
@@ -10,6 +11,8 @@ import io.spinecut.cli.launch.TemporaryCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchTest {
   @TempDir Path folder;
@@ -38,6 +43,24 @@ class BenchTest {
         "full-size --workers 12 --documents 5 --chunks 200 --rates 20 --seconds 1 --seed 1";
     assertThat(Bench.run(terminal, line.split(" "))).isZero();
     assertThat(out.toString(UTF_8)).contains("12 workers: ").containsPattern("\\n *20 +20 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "matrix --megabytes 1 --runs 0",
+        "matrix --shapes square",
+        "chunks --shapes square",
+        "ingest --shapes square",
+        "designs pairing --items 100 --runs 0",
+        "designs generated-code --shapes square"
+      })
+  void aBadOptionIsAUsageError(String line) {
+    var ignored = OutputStream.nullOutputStream();
+    var terminal =
+        new Terminal(
+            InputStream.nullInputStream(), ignored, new PrintStream(ignored), Map.of(), false);
+    assertThat(Bench.run(terminal, line.split(" "))).isEqualTo(Execution.USAGE);
   }
 
   @Test

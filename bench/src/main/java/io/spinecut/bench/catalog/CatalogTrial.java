@@ -49,7 +49,7 @@ final class CatalogTrial implements AutoCloseable {
     catalog =
         RemoteCatalog.connect(channels::get, config.catalogAddresses(), Duration.ofMinutes(1));
     admin = new CatalogAdmin(channels, config.catalogAddresses());
-    var document = SyntheticDocument.ofSize(Shape.named("balanced"), Notation.XML, 1_000, 0, 1);
+    var document = SyntheticDocument.ofSize(Shape.BALANCED, Notation.XML, 1_000, 0, 1);
     new Specimen(NAME, document).ingest(cluster.client());
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.bench.designs;
 
+import io.spinecut.bench.load.Waits;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -16,6 +17,6 @@ record Cost(double workerMillis, double serialMillis, long bytes) {
   }
 
   static double median(List<Cost> costs, ToDoubleFunction<Cost> figure) {
-    return costs.stream().mapToDouble(figure).sorted().toArray()[costs.size() / 2];
+    return new Waits(costs.stream().mapToDouble(figure)).median();
   }
 }

@@ -1,6 +1,7 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.bench.engine.Answers;
+import io.spinecut.bench.engine.Cpu;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;

@@ -2,6 +2,7 @@ package io.spinecut.bench.designs;
 
 import io.spinecut.bench.designs.ContiguousChunks.Match;
 import io.spinecut.bench.engine.Answers;
+import io.spinecut.bench.engine.Cpu;
 import io.spinecut.reference.workload.CheckedQuery;
 import java.util.ArrayDeque;
 import java.util.List;

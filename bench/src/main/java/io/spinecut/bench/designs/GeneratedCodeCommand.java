@@ -1,12 +1,14 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.bench.engine.Answers;
+import io.spinecut.bench.engine.Cpu;
+import io.spinecut.bench.engine.Documents;
+import io.spinecut.bench.engine.RunsOption;
+import io.spinecut.bench.engine.SeedOption;
+import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
-import io.spinecut.formats.Format;
-import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
-import io.spinecut.formats.LocalIngest;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.reference.workload.Workload;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code spinecut bench designs generated-code}. */
@@ -44,13 +47,11 @@ final class GeneratedCodeCommand extends BaseCommand {
       split = ",",
       paramLabel = "SHAPE",
       description = "Of the first six. Default: balanced,random,caterpillar.")
-  private List<String> shapes = List.of("balanced", "random", "caterpillar");
+  private List<Shape> shapes = List.of(Shape.BALANCED, Shape.RANDOM, Shape.CATERPILLAR);
 
-  @Option(names = "--runs", paramLabel = "N", description = "Queries a cell. Default: 9.")
-  private int runs = 9;
+  @Mixin private RunsOption runs = new RunsOption(9);
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
-  private long seed = System.nanoTime();
+  @Mixin private SeedOption seed = new SeedOption();
 
   GeneratedCodeCommand(Terminal terminal) {
     super(terminal);
@@ -61,16 +62,14 @@ final class GeneratedCodeCommand extends BaseCommand {
     terminal.println(
         "Median CPU milliseconds on one thread. Every text is new and every answer is checked.");
     terminal.println(
-        "JIT is the compiler threads' elapsed time during a first run. Seed " + seed + ".");
+        "JIT is the compiler threads' elapsed time during a first run. Seed " + seed.value() + ".");
     terminal.println("shape           MB     kernels  first run     JIT  second run  reused class");
     for (int megabytes : sizes) {
-      for (String shape : shapes) {
+      for (Shape shape : shapes) {
         SyntheticDocument source =
-            SyntheticDocument.ofSize(
-                Shape.named(shape), Notation.XML, megabytes * 1_000_000L, 0, seed);
+            SyntheticDocument.ofSize(shape, Notation.XML, megabytes * 1_000_000L, 0, seed.value());
         Workload workload = Workload.of(source);
-        try (LocalDocument document =
-            LocalIngest.onDisk(source.open(0, 1), IngestOptions.of(Format.XML))) {
+        try (LocalDocument document = Documents.onDisk(source)) {
           for (QueryClass queryClass : List.of(QueryClass.Q1, QueryClass.Q3, QueryClass.Q5)) {
             terminal.println(
                 "%-12s %5d %s".formatted(shape, megabytes, queryClass)
@@ -86,8 +85,8 @@ final class GeneratedCodeCommand extends BaseCommand {
     Engine engine = new Engine(document.manifest(), document.chunks());
     TileLayout tiles = new TileLayout(document.manifest(), document.chunks());
     Generator generator = new Generator(queryClass);
-    double[][] columns = new double[5][WARM_UPS + runs];
-    for (int run = 0; run < WARM_UPS + runs; run++) {
+    double[][] columns = new double[5][WARM_UPS + runs.count()];
+    for (int run = 0; run < WARM_UPS + runs.count(); run++) {
       CheckedQuery query = workload.query(queryClass, run);
       columns[0][run] = engine.measure(query).millis();
       long compiled = compiler.getTotalCompilationTime();
@@ -100,7 +99,7 @@ final class GeneratedCodeCommand extends BaseCommand {
     }
     Object[] medians =
         Arrays.stream(columns)
-            .map(column -> Arrays.stream(column).skip(WARM_UPS).sorted().toArray()[runs / 2])
+            .map(column -> new Waits(Arrays.stream(column).skip(WARM_UPS)).median())
             .toArray();
     return String.format(Locale.ROOT, " %8.1f %10.1f %7.0f %11.1f %13.1f", medians);
   }

@@ -1,6 +1,8 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.bench.designs.ContiguousChunks.Match;
+import io.spinecut.bench.engine.RunsOption;
+import io.spinecut.bench.engine.SeedOption;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.formats.IngestOptions;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code spinecut bench designs pairing}. */
@@ -35,7 +38,7 @@ final class PairingCommand extends BaseCommand {
       split = ",",
       paramLabel = "SHAPE",
       description = "Default: chain,left-comb,caterpillar.")
-  private List<String> shapes = List.of("chain", "left-comb", "caterpillar");
+  private List<Shape> shapes = List.of(Shape.CHAIN, Shape.LEFT_COMB, Shape.CATERPILLAR);
 
   @Option(
       names = "--depths",
@@ -47,14 +50,9 @@ final class PairingCommand extends BaseCommand {
   @Option(names = "--chunk-bytes", paramLabel = "N", description = "Of source. Default: 8388608.")
   private int chunkBytes = IngestOptions.DEFAULT_CHUNK_BYTES;
 
-  @Option(
-      names = "--runs",
-      paramLabel = "N",
-      description = "Queries a cell, after one to warm up. Default: 3.")
-  private int runs = 3;
+  @Mixin private RunsOption runs = new RunsOption(3);
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
-  private long seed = System.nanoTime();
+  @Mixin private SeedOption seed = new SeedOption();
 
   PairingCommand(Terminal terminal) {
     super(terminal);
@@ -63,10 +61,10 @@ final class PairingCommand extends BaseCommand {
   @Override
   protected void run() throws IOException {
     terminal.println(
-        "Medians of CPU time on one thread. Every answer is checked. Seed " + seed + ".");
-    for (String shape : shapes) {
+        "Medians of CPU time on one thread. Every answer is checked. Seed " + seed.value() + ".");
+    for (Shape shape : shapes) {
       for (long depth : depths) {
-        measure(new SyntheticDocument(Shape.named(shape), Notation.XML, items, depth, seed));
+        measure(new SyntheticDocument(shape, Notation.XML, items, depth, seed.value()));
       }
     }
   }
@@ -90,7 +88,7 @@ final class PairingCommand extends BaseCommand {
     List<Match> matches = ContiguousChunks.of(document, chunkBytes);
     for (QueryClass queryClass : List.of(QueryClass.Q1, QueryClass.Q3)) {
       Map<String, List<Cost>> costs = new LinkedHashMap<>();
-      for (int run = 0; run <= runs; run++) {
+      for (int run = 0; run <= runs.count(); run++) {
         CheckedQuery query = workload.query(queryClass, run + 1);
         costs.computeIfAbsent("SPINECUT", _ -> new ArrayList<>()).add(engine.measure(query));
         for (Exchange.Design design : Exchange.Design.values()) {
@@ -100,7 +98,7 @@ final class PairingCommand extends BaseCommand {
         }
       }
       for (var design : costs.entrySet()) {
-        List<Cost> warm = design.getValue().subList(1, runs + 1);
+        List<Cost> warm = design.getValue().subList(1, runs.count() + 1);
         terminal.println(
             String.format(
                 Locale.ROOT,

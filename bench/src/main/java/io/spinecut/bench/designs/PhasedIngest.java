@@ -1,5 +1,6 @@
 package io.spinecut.bench.designs;
 
+import io.spinecut.bench.engine.Cpu;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.Splitter;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.bench.load.Arrival;
 import io.spinecut.bench.load.StandardHour;
+import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.trial.Specimen;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,11 +90,8 @@ final class Replay {
 
   private String line(String period, Predicate<Served> within) {
     List<Served> queries = served.stream().filter(within).toList();
-    double[] waits =
-        queries.stream()
-            .mapToDouble(query -> 1e3 * (query.end - query.arrival.time()))
-            .sorted()
-            .toArray();
+    Waits waits =
+        new Waits(queries.stream().mapToDouble(query -> 1e3 * (query.end - query.arrival.time())));
     return String.format(
         Locale.ROOT,
         "%11d  %-6s %8d %11.0f%% %7.2f %15.1f %12.0f %9.0f",
@@ -103,7 +101,7 @@ final class Replay {
         100.0 * queries.stream().filter(Served::overlapped).count() / queries.size(),
         queries.size() / queries.stream().mapToDouble(query -> 1.0 / query.company).sum(),
         1e3 * queries.stream().mapToDouble(Served::cpuSeconds).average().orElseThrow(),
-        waits[waits.length / 2],
-        waits[Math.ceilDiv(99 * waits.length, 100) - 1]);
+        waits.median(),
+        waits.percentile(99));
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.bench.designs;
 
+import io.spinecut.bench.engine.Cpu;
 import io.spinecut.query.Superstep;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.reference.workload.CheckedQuery;

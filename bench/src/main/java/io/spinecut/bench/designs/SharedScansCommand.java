@@ -2,15 +2,14 @@ package io.spinecut.bench.designs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.bench.engine.Documents;
+import io.spinecut.bench.engine.SeedOption;
 import io.spinecut.bench.load.Arrival;
 import io.spinecut.bench.load.StandardHour;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.trial.Specimen;
-import io.spinecut.formats.Format;
-import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
-import io.spinecut.formats.LocalIngest;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code spinecut bench designs shared-scans}. */
@@ -51,8 +51,7 @@ final class SharedScansCommand extends BaseCommand {
       description = "The most queries in one scan, for each design. Default: 1,16.")
   private List<Integer> limits = List.of(1, 16);
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
-  private long seed = System.nanoTime();
+  @Mixin private SeedOption seed = new SeedOption();
 
   SharedScansCommand(Terminal terminal) {
     super(terminal);
@@ -64,9 +63,9 @@ final class SharedScansCommand extends BaseCommand {
     try {
       Map<Specimen, SharedScan> scans = new LinkedHashMap<>();
       Map<Specimen, Engine> engines = new LinkedHashMap<>();
-      for (SyntheticDocument source : StandardHour.documents(megabytes * 1_000_000L, seed)) {
-        IngestOptions options = IngestOptions.of(Format.parse(source.notation().toString()));
-        LocalDocument document = LocalIngest.onDisk(source.open(0, 1), options);
+      for (SyntheticDocument source :
+          StandardHour.documents(megabytes * 1_000_000L, seed.value())) {
+        LocalDocument document = Documents.onDisk(source);
         documents.add(document);
         Specimen specimen = new Specimen(source.shape().toString(), source);
         scans.put(specimen, new SharedScan(new TileLayout(document.manifest(), document.chunks())));
@@ -84,7 +83,7 @@ final class SharedScansCommand extends BaseCommand {
    */
   private void calibrate(Map<Specimen, SharedScan> scans, Map<Specimen, Engine> engines)
       throws IOException {
-    List<Arrival> arrivals = StandardHour.arrivals(List.copyOf(scans.keySet()), seed);
+    List<Arrival> arrivals = StandardHour.arrivals(List.copyOf(scans.keySet()), seed.value());
     double byChunk = 0;
     double byTile = 0;
     for (int at = 0; at < 2 * WARM_UP_QUERIES; at++) {
@@ -108,7 +107,7 @@ final class SharedScansCommand extends BaseCommand {
   private void compare(Map<Specimen, SharedScan> scans) throws IOException {
     List<Specimen> specimens = List.copyOf(scans.keySet());
     for (int round = 0; round < shares.size(); round++) {
-      List<Arrival> arrivals = StandardHour.arrivals(specimens, seed + 1 + round);
+      List<Arrival> arrivals = StandardHour.arrivals(specimens, seed.value() + 1 + round);
       double scale = (double) shares.get(round) / megabytes;
       List<Replay> replays =
           limits.stream().map(limit -> new Replay(scans, arrivals, limit, scale)).toList();
@@ -118,7 +117,7 @@ final class SharedScansCommand extends BaseCommand {
               Locale.ROOT,
               "\n%d MB a core, seed %d. Every answer is checked.",
               shares.get(round),
-              seed));
+              seed.value()));
       terminal.println(Replay.HEADINGS);
       for (Replay replay : replays) {
         terminal.println(replay.report());

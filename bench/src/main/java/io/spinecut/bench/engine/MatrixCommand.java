@@ -1,11 +1,9 @@
 package io.spinecut.bench.engine;
 
+import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
-import io.spinecut.formats.Format;
-import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
-import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
@@ -16,9 +14,6 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
-import java.io.InputStream;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -32,13 +27,12 @@ import picocli.CommandLine.Option;
     description = "Time every query class on every shape and format, on one core with no cluster.",
     footer = "  spinecut bench matrix --formats json --shapes balanced,chain --queries Q3,Q6")
 public final class MatrixCommand extends BaseCommand {
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
   @Option(names = "--megabytes", paramLabel = "N", description = "Of each document. Default: 256.")
   private int megabytes = 256;
 
   @Option(names = "--shapes", split = ",", paramLabel = "SHAPE", description = "Default: all.")
-  private List<String> shapes = Arrays.stream(Shape.values()).map(Shape::toString).toList();
+  private List<Shape> shapes = List.of(Shape.values());
 
   @Option(
       names = "--formats",
@@ -49,11 +43,9 @@ public final class MatrixCommand extends BaseCommand {
 
   @Mixin private ClassOptions classes = new ClassOptions();
 
-  @Option(names = "--runs", paramLabel = "N", description = "Queries a cell. Default: 9.")
-  private int runs = 9;
+  @Mixin private RunsOption runs = new RunsOption(9);
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
-  private long seed = System.nanoTime();
+  @Mixin private SeedOption seed = new SeedOption();
 
   public MatrixCommand(Terminal terminal) {
     super(terminal);
@@ -67,21 +59,21 @@ public final class MatrixCommand extends BaseCommand {
         " ".repeat(17)
             + classes.chosen().stream().map("%11.10s"::formatted).collect(Collectors.joining()));
     for (Notation notation : notations) {
-      for (String shape : shapes) {
-        measure(
-            SyntheticDocument.ofSize(
-                Shape.named(shape), notation, megabytes * 1_000_000L, 0, seed));
+      for (Shape shape : shapes) {
+        if (shape.supports(notation)) {
+          measure(
+              SyntheticDocument.ofSize(shape, notation, megabytes * 1_000_000L, 0, seed.value()));
+        }
       }
     }
   }
 
   private void measure(SyntheticDocument source) throws IOException {
     Workload workload = Workload.of(source);
-    IngestOptions options = IngestOptions.of(Format.parse(source.notation().toString()));
+
     StringBuilder line =
         new StringBuilder("%-12s%-5s".formatted(source.shape(), source.notation()));
-    try (InputStream bytes = source.open();
-        LocalDocument document = LocalIngest.onDisk(bytes, options)) {
+    try (LocalDocument document = Documents.onDisk(source)) {
       SerialExecutor oneCore = new SerialExecutor(document.chunks());
       for (QueryClass queryClass : classes.chosen()) {
         line.append(
@@ -95,20 +87,23 @@ public final class MatrixCommand extends BaseCommand {
 
   private String cell(
       LocalDocument document, SerialExecutor oneCore, Workload workload, QueryClass queryClass) {
-    double[] millis = new double[runs];
+    double[] millis = new double[runs.count()];
     int supersteps = 0;
-    for (int run = 0; run < runs; run++) {
+    for (int run = 0; run < millis.length; run++) {
       CheckedQuery query = workload.query(queryClass, run);
-      long start = threads.getCurrentThreadCpuTime();
+      double start = Cpu.millis();
       Query.Result result =
           Query.parse(query.text())
               .run(document.manifest(), new Page(0, CheckedQuery.ROWS), oneCore);
-      millis[run] = (threads.getCurrentThreadCpuTime() - start) / 1e6;
+      millis[run] = Cpu.millis() - start;
       supersteps = result.supersteps();
       Answers.check(query, result.answer());
     }
-    Arrays.sort(millis);
+
     return String.format(
-        Locale.ROOT, "%8.1f/%-2d", millis[runs / 2] * 1000 / megabytes, supersteps);
+        Locale.ROOT,
+        "%8.1f/%-2d",
+        new Waits(Arrays.stream(millis)).median() * 1000 / megabytes,
+        supersteps);
   }
 }

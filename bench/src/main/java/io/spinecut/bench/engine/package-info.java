@@ -1,2 +1,2 @@
-/** Measures the engine alone, with no cluster around it. */
+/** Measures the engine alone, and holds what the benchmarks of one process share. */
 package io.spinecut.bench.engine;

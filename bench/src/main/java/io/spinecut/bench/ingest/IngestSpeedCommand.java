@@ -1,5 +1,8 @@
 package io.spinecut.bench.ingest;
 
+import io.spinecut.bench.engine.Cpu;
+import io.spinecut.bench.engine.Documents;
+import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
@@ -13,8 +16,6 @@ import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.tree.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Parameters;
       "  spinecut bench ingest dump.xml"
     })
 public final class IngestSpeedCommand extends BaseCommand {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final int WARM_UP_ROUNDS = 2;
   private static final int ROUNDS = 7;
 
@@ -50,7 +51,7 @@ public final class IngestSpeedCommand extends BaseCommand {
   long bytes = 128_000_000;
 
   @Option(names = "--shapes", paramLabel = "SHAPE", split = ",", description = "Default: all.")
-  List<String> shapes = Arrays.stream(Shape.values()).map(Shape::toString).toList();
+  List<Shape> shapes = List.of(Shape.values());
 
   @Parameters(paramLabel = "FILE", description = "Files to time instead of the shapes.")
   List<Path> files = List.of();
@@ -72,10 +73,10 @@ public final class IngestSpeedCommand extends BaseCommand {
       measure(
           file.getFileName() + "", Format.ofFileName(file.toString()), Files.readAllBytes(file));
     }
-    for (String shape : files.isEmpty() ? shapes : List.<String>of()) {
+    for (Shape shape : files.isEmpty() ? shapes : List.<Shape>of()) {
       for (Notation notation : List.of(Notation.XML, Notation.JSON)) {
-        var document = SyntheticDocument.ofSize(Shape.named(shape), notation, bytes, 0, seed);
-        measure(shape, Format.parse(notation.toString()), document.toBytes());
+        var document = SyntheticDocument.ofSize(shape, notation, bytes, 0, seed);
+        measure(shape.toString(), Documents.format(document), document.toBytes());
       }
     }
     terminal.println(String.format(Locale.ROOT, "worst ingest / peer: %.2f", worstRatio));
@@ -123,16 +124,16 @@ public final class IngestSpeedCommand extends BaseCommand {
     double[][] rounds = new double[contenders.size()][ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
       for (int i = 0; i < contenders.size(); i++) {
-        long start = THREADS.getCurrentThreadCpuTime();
+        double start = Cpu.millis();
         peers.characters += contenders.get(i).call();
-        rounds[i][Math.max(0, round)] = 1e3 * bytes / (THREADS.getCurrentThreadCpuTime() - start);
+        rounds[i][Math.max(0, round)] = bytes / 1e3 / (Cpu.millis() - start);
       }
     }
     return rounds;
   }
 
   private static double median(double[] rounds) {
-    return Arrays.stream(rounds).sorted().toArray()[ROUNDS / 2];
+    return new Waits(Arrays.stream(rounds)).median();
   }
 
   private static long split(byte[] source, IngestOptions options) throws IOException {

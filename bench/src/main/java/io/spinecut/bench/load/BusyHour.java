@@ -60,8 +60,7 @@ public final class BusyHour {
   }
 
   void run() throws IOException, InterruptedException {
-    long largest =
-        options.bytes != null ? options.bytes : Math.min(10, testbed.cores()) * 100_000_000L;
+    long largest = options.bytes != null ? options.bytes : testbed.defaultBytes();
     if (!options.faults.isEmpty()) {
       testbed.processes().awaitReady();
     }

@@ -1,6 +1,7 @@
 package io.spinecut.bench.load;
 
 import io.spinecut.bench.engine.ClassOptions;
+import io.spinecut.bench.engine.RunsOption;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.UsageException;
@@ -54,8 +55,7 @@ final class ShapesOptions {
 
   @Mixin ClassOptions classes = new ClassOptions();
 
-  @Option(names = "--runs", paramLabel = "N", description = "Timed queries a cell. Default: 7.")
-  int runs = 7;
+  @Mixin RunsOption runs = new RunsOption(7);
 
   @Option(names = "--warmups", paramLabel = "N", description = "Untimed ones before. Default: 3.")
   int warmups = 3;
@@ -64,8 +64,8 @@ final class ShapesOptions {
   @Nullable Path traceFile;
 
   void run(Testbed testbed, Terminal terminal) throws IOException, InterruptedException {
-    if (runs < 1 || warmups < 0) {
-      throw new UsageException("--runs is at least 1, and --warmups at least 0");
+    if (warmups < 0) {
+      throw new UsageException("--warmups is at least 0");
     }
     List<Specimen> specimens = testbed.store(documents(testbed));
     if (testbed.ingestOnly()) {
@@ -74,14 +74,14 @@ final class ShapesOptions {
     Trace trace = new Trace();
     var comparison = new ShapeComparison(testbed, warmups, trace);
     for (QueryClass queryClass : classes.chosen()) {
-      comparison.measure(specimens, queryClass, runs);
+      comparison.measure(specimens, queryClass, runs.count());
     }
     comparison.report(terminal);
     trace.write(traceFile);
   }
 
   private List<SyntheticDocument> documents(Testbed testbed) {
-    long size = bytes != null ? bytes : Math.min(10, testbed.cores()) * 100_000_000L;
+    long size = bytes != null ? bytes : testbed.defaultBytes();
     List<SyntheticDocument> documents = new ArrayList<>();
     for (Notation notation : notations) {
       for (Shape shape : shapes) {

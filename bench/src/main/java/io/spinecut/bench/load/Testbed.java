@@ -100,6 +100,11 @@ public final class Testbed implements AutoCloseable {
     return temporary == null ? sizing.cores() : Math.min(threads, JvmSizing.forThisHost().cores());
   }
 
+  /** 100 MB a core, and 1 GB at most. */
+  long defaultBytes() {
+    return Math.min(10, cores()) * 100_000_000L;
+  }
+
   /** The node processes, to inject faults. */
   public LocalCluster processes() {
     if (local == null) {

@@ -1,5 +1,6 @@
 package io.spinecut.bench.peers;
 
+import io.spinecut.bench.engine.RunsOption;
 import io.spinecut.bench.load.DepthOption;
 import io.spinecut.bench.load.Testbed;
 import io.spinecut.bench.load.TestbedOptions;
@@ -76,8 +77,7 @@ public final class PeersCommand extends BaseCommand {
       description = "Default: duckdb,saxon,basex.")
   List<Engine> engines = List.of(Engine.values());
 
-  @Option(names = "--runs", paramLabel = "N", description = "Timed queries a cell. Default: 5.")
-  int runs = 5;
+  @Mixin RunsOption runs = new RunsOption(5);
 
   @Option(
       names = "--limit",
@@ -109,9 +109,8 @@ public final class PeersCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
-    if (runs < 1 || limitSeconds < 1 || shapes.stream().anyMatch(Shape::isRealistic)) {
-      throw new UsageException(
-          "--runs and --limit are at least 1, and shapes are of the first six");
+    if (limitSeconds < 1 || shapes.stream().anyMatch(Shape::isRealistic)) {
+      throw new UsageException("--limit is at least 1, and shapes are of the first six");
     }
     double bandwidth = MemoryBandwidth.bytesPerSecond();
     try (Testbed testbed = new Testbed(terminal, cluster)) {
@@ -127,7 +126,7 @@ public final class PeersCommand extends BaseCommand {
   }
 
   private void compare(Testbed testbed, Specimen specimen, double bandwidth) throws IOException {
-    Race race = new Race(specimen.workload(), runs, limitSeconds);
+    Race race = new Race(specimen.workload(), runs.count(), limitSeconds);
     var table = new TextTable("engine", "query", "ms", "M nodes/s", "× Spinecut", "note");
     Map<QueryClass, Double> ours = new EnumMap<>(QueryClass.class);
     for (QueryClass queryClass : CLASSES) {

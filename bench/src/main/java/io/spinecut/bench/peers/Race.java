@@ -1,5 +1,7 @@
 package io.spinecut.bench.peers;
 
+import io.spinecut.bench.engine.Answers;
+import io.spinecut.bench.load.Waits;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.reference.workload.Workload;
@@ -22,12 +24,10 @@ record Race(Workload workload, int runs, int limitSeconds) {
 
   /** The median of the waits that {@code millis} reports. */
   double median(QueryClass queryClass, ToDoubleFunction<CheckedQuery> millis) {
-    double[] waits =
-        IntStream.rangeClosed(WARMUPS + 1, WARMUPS + runs)
-            .mapToDouble(variant -> millis.applyAsDouble(workload.query(queryClass, variant)))
-            .sorted()
-            .toArray();
-    return waits[runs / 2];
+    return new Waits(
+            IntStream.rangeClosed(WARMUPS + 1, WARMUPS + runs)
+                .mapToDouble(variant -> millis.applyAsDouble(workload.query(queryClass, variant))))
+        .median();
   }
 
   /** Nothing, if no formulation finishes within the time limit and the peer's memory. */
@@ -56,9 +56,8 @@ record Race(Workload workload, int runs, int limitSeconds) {
     long start = System.nanoTime();
     Optional<String> answer = peer.run(text, limitSeconds);
     double millis = (System.nanoTime() - start) / 1e6;
-    if (answer.isPresent() && !answer.get().equals(query.expected())) {
-      throw new IllegalStateException(text + " gave " + answer.get() + ", not " + query.expected());
-    }
+    answer.ifPresent(value ->
+        Answers.check(new CheckedQuery(query.queryClass(), text, query.expected()), value));
     return answer.isPresent() ? millis : Double.POSITIVE_INFINITY;
   }
 }

@@ -19,7 +19,6 @@ import io.spinecut.tree.ValueColumn;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
@@ -43,7 +42,7 @@ public final class ChunksCommand extends BaseCommand {
   private int megabytes = 256;
 
   @Option(names = "--shapes", split = ",", paramLabel = "SHAPE", description = "Default: all.")
-  private List<String> shapes = Arrays.stream(Shape.values()).map(Shape::toString).toList();
+  private List<Shape> shapes = List.of(Shape.values());
 
   @Option(names = "--json", description = "JSON in place of XML.")
   private boolean json;
@@ -69,8 +68,8 @@ public final class ChunksCommand extends BaseCommand {
         "Reads are in billions of rows a second, each with opening the tile and its checksums.");
     terminal.println(
         "shape        MB/s  ns/row  stored%  bits/row  tiles  rows/tile  open-ns  parens  select  between    sum  unscaled");
-    for (String shape : shapes) {
-      measure(Shape.named(shape));
+    for (Shape shape : shapes) {
+      measure(shape);
     }
   }
 

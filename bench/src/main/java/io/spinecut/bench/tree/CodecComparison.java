@@ -1,5 +1,6 @@
 package io.spinecut.bench.tree;
 
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.ChunkFile;
 import io.spinecut.tree.Draft;
@@ -95,11 +96,7 @@ final class CodecComparison {
                 tile -> {
                   ValueColumn column = Objects.requireNonNull(tile.attribute("w"));
                   column.between(THRESHOLD + 1, Long.MAX_VALUE, mask);
-                  long count = 0;
-                  for (int word = 0; word < (tile.rows() + 63) / 64; word++) {
-                    count += Long.bitCount(mask[word]);
-                  }
-                  return count;
+                  return Bits.count(mask, tile.rows());
                 }));
   }
 

@@ -27,8 +27,7 @@ final class TextCodecComparison {
 
   private TextCodecComparison() {
     byte[] source =
-        SyntheticDocument.ofSize(Shape.named("threads"), Notation.XML, SOURCE_BYTES, 0, 1)
-            .toBytes();
+        SyntheticDocument.ofSize(Shape.THREADS, Notation.XML, SOURCE_BYTES, 0, 1).toBytes();
     text =
         Pattern.compile("<text>([^<]*)")
             .matcher(new String(source, UTF_8))

@@ -1,0 +1,24 @@
+package io.spinecut.bench.engine;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.synthetic.SyntheticDocument;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Generated documents for benchmarks that run in one process. */
+public final class Documents {
+  private Documents() {}
+
+  public static Format format(SyntheticDocument source) {
+    return Format.parse(source.notation().toString());
+  }
+
+  public static LocalDocument onDisk(SyntheticDocument source) throws IOException {
+    try (InputStream bytes = source.open()) {
+      return LocalIngest.onDisk(bytes, IngestOptions.of(format(source)));
+    }
+  }
+}
