@@ -26,6 +26,7 @@
     <!-- -Dlint.strictness=-g lists every warning, where -Werror stops at the first file with one. -->
     <lint.strictness>-Werror</lint.strictness>
     <test.jvm.flags>-Xmx2g -Djdk.xml.maxElementDepth=0 --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</test.jvm.flags>
+    <test.vector.flags/>
   </properties>
 
   <dependencyManagement>
@@ -208,7 +209,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm.flags}</argLine>
+          <argLine>${test.jvm.flags} ${test.vector.flags}</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -94,7 +94,7 @@ class PackingTest {
   }
 
   /** One byte in thirty is any byte at all. The others are spread over all 256 too. */
-  private static ByteWriter prose(int length, int common) {
+  static ByteWriter prose(int length, int common) {
     Random random = new Random(1);
     byte[] bytes = new byte[length];
     for (int at = 0; at < length; at++) {

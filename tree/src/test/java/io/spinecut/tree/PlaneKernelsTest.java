@@ -75,6 +75,8 @@ class PlaneKernelsTest {
             .filter(row -> Bits.get(chosen, row))
             .mapToLong(row -> values[row])
             .toArray();
+    kernels.pack(Arrays.copyOf(values, count + 128), chosen, planes.words(), unpacked);
+    assertThat(Arrays.copyOf(unpacked, dense.length)).isEqualTo(dense);
     kernels.spread(Arrays.copyOf(dense, dense.length + 64), chosen, planes.words(), unpacked);
     assertThat(Arrays.copyOf(unpacked, count)).isEqualTo(kept);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,8 @@ class LanesTest {
     long[] filled = Lanes.choose(mask, left, 5, new long[rows + 128], rows);
     long[] constants = Lanes.choose(mask, 4, 5, new long[rows + 128], rows);
     long[] differences = Lanes.add(left, -1, right, new long[rows], rows);
+    long[] flagged = left.clone();
+    Lanes.orWhere(mask, Long.MIN_VALUE | 6, flagged, rows);
     byte[] bytes = Lanes.toBytes(mask, new byte[rows + 128], rows);
 
     for (int row = 0; row < rows; row++) {
@@ -53,6 +56,7 @@ class LanesTest {
       assertThat(filled[row]).isEqualTo(marked ? left[row] : 5);
       assertThat(constants[row]).isEqualTo(marked ? 4 : 5);
       assertThat(differences[row]).isEqualTo(left[row] - right[row]);
+      assertThat(flagged[row]).isEqualTo(marked ? left[row] | Long.MIN_VALUE | 6 : left[row]);
       assertThat(bytes[row]).isEqualTo((byte) (marked ? 1 : 0));
     }
     assertThat(Lanes.havingBit(bytes, 0, new long[mask.length], rows)).isEqualTo(mask);
@@ -167,6 +171,16 @@ class LanesTest {
         assertThat(needle.test(new Slice().set(bytes, start, end)))
             .isEqualTo(text.substring(start, end).contains(part));
       }
+    }
+  }
+
+  @Test
+  void aNeedleOfAnyCaseFindsWhatLowerCaseFinds() {
+    for (int trial = 0; trial < 300; trial++) {
+      String text = letters(random.nextInt(400)).replace("ab", "Ab").replace("bb", "bB");
+      String part = letters(random.nextInt(12)).replace("ba", "Ba");
+      assertThat(new Needle(Slice.of(part), true).find(Slice.of(text).bytes(), 0, text.length()))
+          .isEqualTo(text.toLowerCase(Locale.ROOT).indexOf(part.toLowerCase(Locale.ROOT)));
     }
   }
 

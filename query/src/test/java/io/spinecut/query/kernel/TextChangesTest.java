@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.tree.Slice;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -44,6 +45,25 @@ class TextChangesTest {
       check(TextChanges.translate("aaZ", "xy"), text, text.replace('a', 'x').replace("Z", ""));
       check(TextChanges.translate("a😀", "é"), text, text.replace('a', 'é').replace("😀", ""));
     }
+  }
+
+  @Test
+  void lowerCaseInPlaceAgreesOrDeclines() {
+    for (int trial = 0; trial < 1000; trial++) {
+      String text =
+          random.ints(random.nextInt(90), 0, ANY.size()).mapToObj(ANY::get).collect(joining());
+      Slice slice = withRoom(text);
+      assertThat(TextChanges.LOWER_CASE.applyInPlace(slice)).isTrue();
+      assertThat(slice).hasToString(text.toLowerCase(Locale.ROOT).replace('ς', 'σ'));
+    }
+    // The lower case of these is longer, and shorter.
+    assertThat(TextChanges.LOWER_CASE.applyInPlace(withRoom("aİ"))).isFalse();
+    assertThat(TextChanges.LOWER_CASE.applyInPlace(withRoom("aẞ"))).isFalse();
+  }
+
+  private static Slice withRoom(String text) {
+    Slice slice = Slice.of(text);
+    return slice.set(Arrays.copyOf(slice.bytes(), slice.end() + 128), 0, slice.end());
   }
 
   private void check(TextChange change, String text, String expected) {
