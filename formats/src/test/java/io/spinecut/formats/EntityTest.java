@@ -29,6 +29,27 @@ class EntityTest {
   }
 
   @Test
+  void aDefaultThatNeedsAnUndeclaredEntityIsRefused() {
+    String list = "<!ATTLIST a k CDATA 'caf&e;s &amp;x;'>";
+    String declared = "<!ENTITY e '&#233;'>";
+    for (String dtd :
+        new String[] {
+          list,
+          list + declared,
+          "<!ENTITY inner '&e;'><!ATTLIST a k CDATA '&inner;'>",
+          "<!ENTITY % k \"k CDATA '&e;'\"><!ATTLIST a %k;>"
+        }) {
+      assertThat(Outcome.of(bytes("<a/>"), XML.withDtd(bytes(dtd))))
+          .startsWith("!MALFORMED_DTD")
+          .contains("&e;");
+    }
+    String doctype = "<!DOCTYPE a [<!ENTITY % module SYSTEM 'm.ent'>%module;";
+    assertThat(Outcome.of(bytes(doctype + list + "]><a/>"), XML)).startsWith("!MALFORMED_DTD");
+    assertThat(Outcome.of(bytes(doctype + declared + list + "]><a/>"), XML))
+        .isEqualTo("(a @k='cafés &x;')");
+  }
+
+  @Test
   void aSuppliedDtdServesWithOrWithoutADoctypeAndYieldsToTheInternalSubset() {
     String dtd =
         "<!ENTITY % v '\"d\"'><!ENTITY u '&#252;'><![IGNORE[<!ENTITY w 'no'>]]><!ENTITY w 'out'>"
