@@ -56,6 +56,18 @@ class DifferentialTest {
 
   @ParameterizedTest
   @EnumSource
+  void aLongValueAnywhereInASampleHasOneOutcome(Format format) {
+    for (String sample : Samples.of(format)) {
+      for (int at = 0; at < sample.length(); at += 3) {
+        String source =
+            sample.substring(0, at) + TokenizerProperties.STRETCH + sample.substring(at);
+        TokenizerProperties.check(source.getBytes(UTF_8), format);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void everyShapeMatchesThePeerAndItsGuessesHold(Shape shape) {
     for (Format format : Format.values()) {
       Notation notation = Notation.valueOf(format.name());
