@@ -86,7 +86,8 @@ final class TileEncoder {
     int rowLabels = codes.size();
     codes.encode(rows.cellLabels, firstCell, cells, cellCodes, 0);
     classifyLabels();
-    clearDepths(from, to);
+    Arrays.fill(elementsAtDepth, 0, to - from, 0);
+    depths = 0;
     byte[] opens = marks.begin(2 * (to - from));
 
     int cellsBefore = rows.firstCell(split) - firstCell;
@@ -164,17 +165,6 @@ final class TileEncoder {
     }
   }
 
-  private void clearDepths(int from, int to) {
-    int[] rowDepths = rows.depths;
-    int top = rowDepths[from];
-    int deepest = top;
-    for (int row = from; row < to; row++) {
-      deepest = Math.max(deepest, rowDepths[row]);
-    }
-    depths = deepest - top + 1;
-    Arrays.fill(elementsAtDepth, 0, depths, 0);
-  }
-
   /**
    * Counts some of the tile's rows by label and by depth, and marks where they open. Row i at depth
    * d opens at 2i - d, so the parentheses need no branch on shape.
@@ -184,14 +174,17 @@ final class TileEncoder {
     int top = rowDepths[firstRow];
     int[] codeOfRow = rowCodes;
     int next = rowDepths[Math.min(to, endRow - 1)];
+    int deepest = top;
     for (int row = to - 1; row >= from; row--) {
       int code = codeOfRow[row - firstRow];
       int depth = rowDepths[row];
       rowCounts[code] += 1 | (long) ((depth - next) >>> 31) << 32;
       elementsAtDepth[depth - top] += flags[code] >>> 2;
       opens[2 * (row - firstRow) - (depth - top)] = 1;
+      deepest = Math.max(deepest, depth);
       next = depth;
     }
+    depths = Math.max(depths, deepest - top + 1);
   }
 
   private void countCells(int from, int to) {
