@@ -42,8 +42,7 @@ record Recipe(Plan plan, byte[] bytes) {
         }));
   }
 
-  static Plan follow(byte[] bytes) throws IOException {
-    DataInput in = Messages.reader(bytes);
+  static Plan follow(DataInput in) throws IOException {
     if (Wire.readLong(in) != ENGINE_VERSION) {
       throw SpinecutException.unavailable(
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");

@@ -12,9 +12,6 @@ import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
 import java.io.DataInput;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Map;
@@ -27,30 +24,22 @@ import java.util.function.Supplier;
 
 /** Runs tasks on a worker. One instance serves every thread; all that it keeps is a cache. */
 public final class TaskRunner {
-  private static final int MAX_PLANS = 128;
-  private static final int MAX_SHARED_BYTES = 4 << 20;
   private static final long MAX_KEPT_SCRATCH_BYTES = 16 << 20;
-  private static final Duration LIFETIME = Duration.ofSeconds(30);
 
   /** A plan, and the tile summaries that its passes have left on this worker. */
-  private record Planned(Plan plan, Map<Chunk, Sweep.TileSummaries> summaries) {}
+  private record Planned(byte[] recipe, Plan plan, Map<Chunk, Sweep.TileSummaries> summaries) {
+    Planned(byte[] recipe) {
+      this(
+          recipe,
+          Messages.decode(recipe, Recipe::follow),
+          Collections.synchronizedMap(new WeakHashMap<>()));
+    }
+  }
 
   private record Prepared(Planned planned, Sweep sweep) {}
 
-  private final Cache<ByteBuffer, Planned> plans =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_PLANS)
-          .expireAfterAccess(LIFETIME)
-          .executor(Runnable::run)
-          .build();
-  private final Cache<ByteBuffer, Prepared> sweeps =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_SHARED_BYTES)
-          .<ByteBuffer, Prepared>weigher((key, _) ->
-              Math.clamp(key.capacity(), MAX_SHARED_BYTES / MAX_PLANS, MAX_SHARED_BYTES / 2))
-          .expireAfterAccess(LIFETIME)
-          .executor(Runnable::run)
-          .build();
+  private final RecentlyUsed<Planned> plans = new RecentlyUsed<>();
+  private final RecentlyUsed<Prepared> sweeps = new RecentlyUsed<>();
   private final Deque<Scratch> idleScratch = new ConcurrentLinkedDeque<>();
 
   /** Tasks share the heap, until one finds it full and asks to have it alone. */
@@ -103,8 +92,8 @@ public final class TaskRunner {
 
   /** Drops all that it keeps. */
   public void forget() {
-    sweeps.invalidateAll();
-    plans.invalidateAll();
+    sweeps.clear();
+    plans.clear();
     idleScratch.clear();
   }
 
@@ -114,7 +103,9 @@ public final class TaskRunner {
       throw new SpinecutException(
           refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
     }
-    Prepared prepared = sweeps.get(ByteBuffer.wrap(shared), _ -> prepare(shared));
+    Prepared prepared = sweeps.get(shared, () -> Messages.decode(shared, this::prepare));
+    // However long this pass takes, the next must find its summaries.
+    var _ = plans.get(prepared.planned.recipe, prepared::planned);
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
     Sweep.TileSummaries kept = summaries.computeIfAbsent(chunk, _ -> new Sweep.TileSummaries());
     Scratch idle = idleScratch.pollFirst();
@@ -132,19 +123,9 @@ public final class TaskRunner {
     }
   }
 
-  private Prepared prepare(byte[] shared) {
-    try {
-      DataInput in = Messages.reader(shared);
-      byte[] recipe = Wire.readBytes(in);
-      Planned planned = plans.getIfPresent(ByteBuffer.wrap(recipe));
-      if (planned == null) {
-        planned =
-            new Planned(Recipe.follow(recipe), Collections.synchronizedMap(new WeakHashMap<>()));
-        plans.put(ByteBuffer.wrap(recipe), planned);
-      }
-      return new Prepared(planned, new Sweep(planned.plan, in));
-    } catch (IOException e) {
-      throw new UncheckedIOException("a superstep's message is malformed", e);
-    }
+  private Prepared prepare(DataInput shared) throws IOException {
+    byte[] recipe = Wire.readBytes(shared);
+    Planned planned = plans.get(recipe, () -> new Planned(recipe));
+    return new Prepared(planned, new Sweep(planned.plan, shared));
   }
 }

@@ -41,6 +41,20 @@ public final class Messages {
     return bytes.toByteArray();
   }
 
+  /** Reads a message. */
+  @FunctionalInterface
+  public interface Reader<T> {
+    T read(DataInput in) throws IOException;
+  }
+
+  public static <T> T decode(byte[] message, Reader<T> reader) {
+    try {
+      return reader.read(reader(message));
+    } catch (IOException e) {
+      throw new UncheckedIOException("a superstep's message is malformed", e);
+    }
+  }
+
   public static DataInput reader(byte[] message) {
     return reader(message, 0, message.length);
   }
