@@ -100,8 +100,12 @@ public interface Catalog extends AutoCloseable {
    */
   Version commit(String uploadId, int attempt, Placement placement, ByteString info);
 
-  /** Aborts the upload if it is open under this attempt, and returns it as it then is. */
-  Upload abortUpload(String uploadId, int attempt);
+  /**
+   * Aborts the upload if it is open under this attempt, and returns it as it then is.
+   *
+   * @param reason kept with the upload; it may be empty
+   */
+  Upload abortUpload(String uploadId, int attempt, ByteString reason);
 
   Optional<Upload> upload(String uploadId);
 

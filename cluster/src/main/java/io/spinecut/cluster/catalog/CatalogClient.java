@@ -123,8 +123,8 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Upload abortUpload(String uploadId, int attempt) {
-    return send(command().setAbortUpload(attempt(uploadId, attempt))).getUpload();
+  public Upload abortUpload(String uploadId, int attempt, ByteString reason) {
+    return send(command().setAbortUpload(attempt(uploadId, attempt).setRecord(reason))).getUpload();
   }
 
   @Override

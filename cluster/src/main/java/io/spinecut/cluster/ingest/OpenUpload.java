@@ -7,11 +7,14 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
+import io.spinecut.cluster.scheduler.Failures;
+import io.spinecut.cluster.scheduler.proto.Failure;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.SpinecutException;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
@@ -88,8 +91,24 @@ final class OpenUpload {
    * later.
    */
   void abort() {
+    abort(ByteString.EMPTY);
+  }
+
+  /** The same, and keeps the error for {@link #refusal}. */
+  void refuse(SpinecutException error) {
+    abort(ByteString.copyFrom(Envelope.wrap(Failures.encode(error))));
+  }
+
+  /** The error with which an upload was refused, if it was. */
+  static Optional<SpinecutException> refusal(Upload upload) {
+    return Optional.of(upload.getReason())
+        .filter(reason -> !reason.isEmpty())
+        .map(reason -> Failures.decode(Envelope.unwrap(reason.toByteArray(), Failure.parser())));
+  }
+
+  private void abort(ByteString reason) {
     try {
-      catalog.abortUpload(id, ownAttempt);
+      catalog.abortUpload(id, ownAttempt, reason);
     } catch (SpinecutException e) {
       if (!e.retryable()) {
         throw e;

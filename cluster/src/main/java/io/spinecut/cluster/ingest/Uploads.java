@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's entry point for ingest: a whole document in one call, or ranges of it in many. It
  * keeps nothing between calls, so each may go to another coordinator. A malformed source is refused
- * with its first error, and its upload is aborted.
+ * with its first error, and its upload is aborted. An upload in ranges gives that error from then
+ * on.
  */
 public final class Uploads {
   /** An upload without a key can't be resumed, so its drafts aren't kept long after a crash. */
@@ -97,7 +98,11 @@ public final class Uploads {
         upload.abort();
         throw e;
       }
-      Optional<Version> rival = settle(upload, e);
+      if (isFinal(e)) {
+        upload.abort();
+      }
+      Optional<Version> rival =
+          catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
       if (rival.isEmpty()) {
         throw e;
       }
@@ -217,9 +222,7 @@ public final class Uploads {
     } catch (RangeInput.Exhausted tooShort) {
       // It held no whole prolog or no window to guess in, so there is nothing to save.
     } catch (SpinecutException e) {
-      if (settle(upload, e).isEmpty()) {
-        throw e;
-      }
+      return UploadStatus.committed(settle(upload, e));
     }
     return status(user, id);
   }
@@ -289,7 +292,11 @@ public final class Uploads {
   /** Gives up an open upload and frees its drafts. Its key can then start afresh. */
   public void abort(String user, String id) {
     Upload record = find(user, id);
-    if (catalog.abortUpload(id, record.getAttempt()).getState() != Upload.State.ABORTED) {
+    if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
+      throw closed();
+    }
+    Upload after = catalog.abortUpload(id, record.getAttempt(), ByteString.EMPTY);
+    if (after.getState() != Upload.State.ABORTED) {
       throw new SpinecutException(
           Kind.CONFLICT, "UPLOAD_IN_USE", "the upload has committed, or was just resumed");
     }
@@ -314,35 +321,38 @@ public final class Uploads {
     try {
       return work.apply(upload);
     } catch (SpinecutException e) {
-      return UploadStatus.committed(settle(upload, e).orElseThrow(() -> e));
+      return UploadStatus.committed(settle(upload, e));
     }
   }
 
   /**
-   * After a failure: aborts an upload that can never commit, and returns the version if another
-   * request has made it meanwhile, which also takes away the drafts that this one was using. If the
-   * catalog can't say which, that is the error to give, since it is retryable.
+   * After a failure of an upload in ranges: returns the version if another request has made it
+   * meanwhile, which also takes away the drafts that this one was using, and otherwise throws. If
+   * the catalog can't say which, that is the error to give, since it is retryable.
    */
-  private Optional<Version> settle(OpenUpload upload, Exception failure) {
-    if (failure instanceof SpinecutException refusal
-        && (refusal.kind() == Kind.INVALID || refusal.code().equals("VERSION_MISMATCH"))) {
-      upload.abort();
+  private Version settle(OpenUpload upload, SpinecutException failure) {
+    if (isFinal(failure)) {
+      upload.refuse(failure);
     }
-    return catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
+    Upload record = catalog.upload(upload.id()).orElseThrow(() -> failure);
+    if (!record.hasVersion()) {
+      throw OpenUpload.refusal(record).orElse(failure);
+    }
+    return record.getVersion();
   }
 
-  /** An upload of this user's that is open or has committed. */
+  /** Whether the failure shows that the upload can never commit. */
+  private static boolean isFinal(Exception failure) {
+    return failure instanceof SpinecutException refusal
+        && (refusal.kind() == Kind.INVALID || refusal.code().equals("VERSION_MISMATCH"));
+  }
+
   private Upload find(String user, String id) {
-    Upload record =
-        catalog
-            .upload(id)
-            .filter(found -> found.getUser().equals(user))
-            .orElseThrow(() ->
-                new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_UPLOAD", "there is no such upload"));
-    if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
-      throw closed();
-    }
-    return record;
+    return catalog
+        .upload(id)
+        .filter(found -> found.getUser().equals(user))
+        .orElseThrow(() ->
+            new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_UPLOAD", "there is no such upload"));
   }
 
   private static SpinecutException closed() {

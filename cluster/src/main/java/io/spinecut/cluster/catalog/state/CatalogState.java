@@ -130,10 +130,7 @@ public final class CatalogState {
       case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> result.addVersions(uploads.commit(command.getCommit()));
-      case ABORT_UPLOAD -> {
-        Command.Progress upload = command.getAbortUpload();
-        result.setUpload(uploads.abort(upload.getUploadId(), upload.getAttempt()));
-      }
+      case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
       case GET_UPLOAD -> uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
       case GET_UPLOAD_STATES ->
           command

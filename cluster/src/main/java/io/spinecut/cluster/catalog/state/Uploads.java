@@ -110,10 +110,11 @@ final class Uploads {
     return documents.add(closed, commit.getPlacement(), commit.getInfo());
   }
 
-  Upload abort(String id, int attempt) {
-    Upload upload = existing(id);
-    boolean applies = upload.getState() == Upload.State.OPEN && upload.getAttempt() == attempt;
-    return applies ? close(upload, Upload.State.ABORTED) : upload;
+  Upload abort(Command.Progress request) {
+    Upload upload = existing(request.getUploadId());
+    return upload.getState() == Upload.State.OPEN && upload.getAttempt() == request.getAttempt()
+        ? close(upload.toBuilder().setReason(request.getRecord()).build(), Upload.State.ABORTED)
+        : upload;
   }
 
   void leaseEnded(String id) {

@@ -44,7 +44,8 @@ class UploadsTest {
     assertThat(second.getId()).isEqualTo(first.getId());
     assertThat(catalog.progress(second.getId())).containsEntry("range", bytes("10"));
     assertRefused("UPLOAD_SUPERSEDED", () -> commit(catalog, first));
-    assertThat(catalog.abortUpload(first.getId(), 1).getState()).isEqualTo(Upload.State.OPEN);
+    assertThat(catalog.abortUpload(first.getId(), 1, ByteString.EMPTY).getState())
+        .isEqualTo(Upload.State.OPEN);
 
     Version version = commit(catalog, second);
     assertThat(commit(catalog, second)).isEqualTo(version);

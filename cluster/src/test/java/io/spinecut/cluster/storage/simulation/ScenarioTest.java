@@ -352,6 +352,41 @@ final class ScenarioTest {
     assertThat(send(ids.getFirst(), 0, SAMPLE.source().length).complete()).isTrue();
   }
 
+  @Test
+  void aRefusalOfRangesIsGivenAgainUntilTheKeyStartsAfresh() {
+    addWorkers(3);
+    Uploads uploads = coordinator.uploads();
+    Sample malformed = Sample.xml("<r><s>" + "<a/>".repeat(20_000) + "</t></r>");
+    String id = call(() -> uploads.begin(REQUEST)).upload();
+    Io<UploadStatus> range =
+        () ->
+            uploads.send(
+                "ada",
+                id,
+                0,
+                OptionalLong.empty(),
+                null,
+                new ByteArrayInputStream(malformed.source()));
+    assertThat(call(range).complete()).isTrue();
+    Io<Version> commit = () -> uploads.commit("ada", id);
+    for (Io<?> request : List.<Io<?>>of(commit, commit, () -> uploads.status("ada", id), range)) {
+      assertThatThrownBy(() -> call(request)).hasMessage(malformed.outcome());
+      heal();
+    }
+    assertThat(workers).allMatch(worker -> files(worker, "holdings") == 0);
+    invariants.exact(ingest(), SAMPLE);
+  }
+
+  @Test
+  void aWholeBodysErrorIsNotGivenToTheRangesUnderItsKey() {
+    addWorkers(3);
+    String id = sendHalf().upload();
+    var body = new ByteArrayInputStream(Sample.xml("<a></b>").source());
+    assertRefused(
+        "MISMATCHED_TAG", () -> call(() -> coordinator.uploads().put(REQUEST, null, body)));
+    assertRefused("UPLOAD_CLOSED", () -> call(() -> coordinator.uploads().status("ada", id)));
+  }
+
   private UploadStatus sendHalf() {
     return send(
         call(() -> coordinator.uploads().begin(REQUEST)).upload(), 0, SAMPLE.source().length / 2);
