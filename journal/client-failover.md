@@ -18,6 +18,11 @@ one duplicate run and no waiting; the ledger keeps it to one answer.
 A query that gets 202 goes back to the same coordinator. Taking turns there would have each
 coordinator adopt it in turn.
 
+Patience was at first counted for each request. A query is one request a second, and an error starts it again, so a
+query that always failed after more than a second was repeated without end. With every worker paused and a patience of 2 s, the
+command ran for 30.7 s, until the connections to the workers timed out. A query's requests now share one deadline for each error
+code. One deadline for all would make a long query give up at its second, unrelated fault.
+
 `rm` is the one request that isn't safe to repeat: a late duplicate could remove a version stored
 after the first had been acknowledged. It fails over only if the connection was never made.
 

@@ -160,7 +160,8 @@ class Client:
         return self._cluster.send(Request("GET", "/v1/status"))
 
     def _finish(self, request: Request, on_progress: Callable[[Json], object] | None) -> Result:
-        while (reply := self._cluster.send(request))["state"] == "running":
+        deadlines: dict[str, float] = {}
+        while (reply := self._cluster.send(request, deadlines=deadlines))["state"] == "running":
             if on_progress:
                 on_progress(reply["progress"])
         return read_result(reply)

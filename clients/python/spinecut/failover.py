@@ -21,8 +21,17 @@ class Failover:
         self._patience = patience
         self._current = random.randrange(len(coordinators))
 
-    def send(self, request: Request, patience: float | None = None) -> Json:
-        """Tries every coordinator, and goes on until `patience` seconds after the first failure."""
+    def send(
+        self,
+        request: Request,
+        patience: float | None = None,
+        deadlines: dict[str, float] | None = None,
+    ) -> Json:
+        """Tries every coordinator, and goes on until `patience` seconds after the first failure.
+
+        The polls of one query share `deadlines`, which has one for each code that a coordinator has
+        replied with. An error starts the query again, so progress must not renew the patience.
+        """
         patience = self._patience if patience is None else patience
         count = len(self._coordinators)
         index = self._current
@@ -37,9 +46,13 @@ class Failover:
                     raise
                 index = self._current = (index + 1) % count
                 failures += 1
+                now = time.monotonic()
                 if failures == 1:
-                    deadline = time.monotonic() + patience
-                if failures >= count and time.monotonic() >= deadline:
+                    deadline = now + patience
+                if failures >= count and now >= deadline:
                     raise
+                if deadlines is not None and error.status != 0:
+                    if now > deadlines.setdefault(error.code, now + patience):
+                        raise
             if failures >= count:
                 time.sleep(random.uniform(0.5, 1) * min(0.05 * failures, _LONGEST_PAUSE_SECONDS))

@@ -1,5 +1,6 @@
-"""A proxy in front of a real coordinator that loses replies, and can speak TLS."""
+"""A proxy in front of a real coordinator that loses or replaces replies, and can speak TLS."""
 
+import json
 import ssl
 import threading
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ from urllib.parse import urlsplit
 class Proxy:
     url: str = ""
     replies_to_lose: int = 0
+    false_replies: list[tuple[int, object]] = field(default_factory=list)
     paths: list[str] = field(default_factory=list)
 
 
@@ -27,13 +29,16 @@ def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
             with closing(HTTPConnection(urlsplit(url).netloc)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
-                reply = response.read()
+                status, reply = response.status, response.read()
             if self.path != "/health":
                 proxy.paths.append(self.path)
                 if proxy.replies_to_lose > 0:
                     proxy.replies_to_lose -= 1
                     return
-            self.send_response_only(response.status)
+                if proxy.false_replies:
+                    status, false_reply = proxy.false_replies.pop(0)
+                    reply = json.dumps(false_reply).encode()
+            self.send_response_only(status)
             self.send_header("Content-Length", str(len(reply)))
             self.end_headers()
             self.wfile.write(reply)

@@ -59,6 +59,14 @@ class FailoverTest(unittest.TestCase):
         with self.assertRaisesRegex(SpinecutError, "QUERY_CANCELLED"):
             self.client.query("pair", "count(//r[a])", id="interrupted")
 
+    def test_gives_up_a_query_that_runs_and_fails_in_turn(self) -> None:
+        error = {"error": {"code": "CHUNK_UNAVAILABLE", "message": "why", "retryable": True}}
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.false_replies = [(202, {"state": "running"}), (503, error)] * 50
+            with self.assertRaisesRegex(SpinecutError, "CHUNK_UNAVAILABLE"):
+                Client(proxy.url, cluster().token, patience=0.3).query("pair", "count(//a)")
+        self.assertGreater(len(proxy.paths), 2)
+
     def test_trusts_only_the_given_authority(self) -> None:
         key, certificate = cluster().folder / "proxy.key", cluster().folder / "proxy.pem"
         options = "-x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"

@@ -36,10 +36,11 @@ export async function answerOf(api, id, request, onProgress, signal) {
   const submit = () => api.call("PUT", path, signal, { ...request, limit: PAGE_ROWS });
   // Polling with GET keeps the audit log to a line at each end of the query.
   const poll = () => api.call("GET", path, signal);
-  let reply = await patiently(request ? submit : poll, signal);
+  const deadlines = new Map();
+  let reply = await patiently(request ? submit : poll, deadlines, signal);
   while (reply.state === "running") {
     onProgress(reply);
-    reply = await patiently(poll, signal);
+    reply = await patiently(poll, deadlines, signal);
   }
   return reply;
 }
@@ -56,28 +57,32 @@ export async function answerOf(api, id, request, onProgress, signal) {
  */
 export async function pageOf(api, id, offset, limit, signal) {
   const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}`;
+  const deadlines = new Map();
   for (;;) {
-    const reply = await patiently(() => api.call("GET", path, signal), signal);
+    const reply = await patiently(() => api.call("GET", path, signal), deadlines, signal);
     if (reply.state === "done") return reply.answer;
   }
 }
 
 /**
+ * An error starts a query again, so its polls share their deadlines. A lost connection doesn't.
+ *
  * @template Reply
  * @param {() => Promise<Reply>} attempt
+ * @param {Map<string, number>} deadlines by the code of each error so far
  * @param {AbortSignal} signal
  */
-async function patiently(attempt, signal) {
-  let deadline;
+async function patiently(attempt, deadlines, signal) {
+  deadlines.delete("UNREACHABLE");
   for (let delay = 100; ; delay = Math.min(2 * delay, 2000)) {
     try {
       return await attempt();
     } catch (error) {
-      deadline ??= performance.now() + PATIENCE_MILLIS;
       const retryable = error instanceof ApiError && error.retryable;
-      if (!retryable || error.code === "DEADLINE_EXCEEDED" || performance.now() > deadline) {
-        throw error;
-      }
+      if (!retryable || error.code === "DEADLINE_EXCEEDED") throw error;
+      const deadline = deadlines.get(error.code) ?? performance.now() + PATIENCE_MILLIS;
+      if (performance.now() > deadline) throw error;
+      deadlines.set(error.code, deadline);
       await pause(delay, signal);
     }
   }

@@ -2,6 +2,7 @@ package io.spinecut.client;
 
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +66,9 @@ public final class SpinecutClient {
   /** Stays with the coordinator that runs the query, since any other would adopt it. */
   private QueryResult await(Request request, Consumer<Progress> progress) {
     request.parameter("wait", WAIT_MILLIS);
+    Map<String, Long> errorNanos = new HashMap<>();
     while (true) {
-      JsonObject reply = transport.call(request);
+      JsonObject reply = transport.call(request, errorNanos);
       if (!reply.text("state").equals("running")) {
         return new QueryResult(reply);
       }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -45,8 +47,19 @@ final class Transport {
   }
 
   JsonObject call(Request request) {
+    return call(request, new HashMap<>());
+  }
+
+  /**
+   * For a request that is sent until its work ends. An error starts that work again, so replies in
+   * between must not renew the patience.
+   *
+   * @param errorNanos when a coordinator first replied with each code
+   */
+  JsonObject call(Request request, Map<String, Long> errorNanos) {
     return new Call<>(
             request,
+            errorNanos,
             body -> {
               try (body) {
                 byte[] json = body.readAllBytes();
@@ -58,7 +71,7 @@ final class Transport {
 
   /** Fails over only until the reply begins. The caller closes the stream. */
   InputStream download(Request request) {
-    return new Call<>(request, body -> body).run();
+    return new Call<>(request, new HashMap<>(), body -> body).run();
   }
 
   private record Outcome<T>(Attempt attempt, Supplier<T> result) {}
@@ -66,6 +79,7 @@ final class Transport {
   /** The attempts of one request. */
   private final class Call<T> {
     private final Request request;
+    private final Map<String, Long> errorNanos;
     private final Attempt.Reader<T> reader;
     private final BlockingQueue<Outcome<T>> outcomes = new LinkedBlockingQueue<>();
     private final List<Attempt> running = new ArrayList<>();
@@ -75,7 +89,8 @@ final class Transport {
     private long troubleNanos;
     private @Nullable ApiException failure;
 
-    Call(Request request, Attempt.Reader<T> reader) {
+    Call(Request request, Map<String, Long> errorNanos, Attempt.Reader<T> reader) {
+      this.errorNanos = errorNanos;
       this.request = request;
       this.reader = reader;
       int last = endpoints.indexOf(request.answeredBy);
@@ -130,7 +145,9 @@ final class Transport {
 
     /** Notes a failure, and throws it unless the request may be tried again. */
     private void fail(Attempt attempt, ApiException cause) {
-      if (!cause.retryable() || (!request.repeatable && attempt.connected())) {
+      if (!cause.retryable()
+          || (!request.repeatable && attempt.connected())
+          || outlastsPatience(cause)) {
         throw cause;
       }
       if (failure == null) {
@@ -140,6 +157,13 @@ final class Transport {
       if (failure == null || failure.status() == 0 || cause.status() != 0) {
         failure = cause;
       }
+    }
+
+    private boolean outlastsPatience(ApiException error) {
+      long now = System.nanoTime();
+      return error.status() != 0
+          && now - errorNanos.computeIfAbsent(error.code(), _ -> now)
+              > settings.patience().toNanos();
     }
 
     private void startAnother() {

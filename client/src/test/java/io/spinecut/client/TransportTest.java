@@ -89,6 +89,21 @@ class TransportTest {
   }
 
   @Test
+  void givesUpAQueryThatRunsAndFailsInTurn() throws IOException {
+    Reply running = new Reply(202, "{\"state\":\"running\"}");
+    try (var server =
+        new FakeCoordinator((self, _) ->
+            self.requests.size() % 2 == 1 ? running : error(503, "CHUNK_UNAVAILABLE", true))) {
+      var settings = ClientSettings.of(List.of(server.url()), "token");
+      var client = new SpinecutClient(settings.withPatience(Duration.ofMillis(300)));
+      assertThatExceptionOfType(ApiException.class)
+          .isThrownBy(() -> client.query("d", "1"))
+          .matches(e -> e.code().equals("CHUNK_UNAVAILABLE") && e.retryable());
+      assertThat(server.requests).hasSizeGreaterThan(2);
+    }
+  }
+
+  @Test
   void passesOverAPausedCoordinator() throws IOException {
     // Like a stopped process, this socket completes connections and never reads them.
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
