@@ -3,6 +3,7 @@ package io.spinecut.cli;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.api.ApiServer;
+import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -79,7 +80,7 @@ final class StorageRig implements AutoCloseable {
       Routes routes = new Routes();
       storage.addRoutes(routes);
       AuditLog audit = new AuditLog(dir.resolve("audit" + i), InstantSource.system());
-      var guard = new ApiServer.Guard(token -> Optional.of(new Caller(token, Role.WRITE)), audit);
+      var guard = new Guard(token -> Optional.of(new Caller(token, Role.WRITE)), audit);
       ApiServer server =
           new ApiServer(new ApiServer.Listener("127.0.0.1", 0, null), guard, routes, () -> true);
       closers.addAll(List.of(audit::close, storage::close, server::close));

@@ -65,7 +65,7 @@ public final class AdminRoutes {
     Role role = Role.parse(Requests.text(body, "role"));
     String secret = Tokens.generate();
     Token token = catalog.addToken(user, Token.Role.valueOf(role.name()), Tokens.hash(secret));
-    ApiServer.audit(context, "token", describe(token));
+    Guard.audit(context, "token", describe(token));
     Json.reply(context, 201, describe(token).put("token", secret));
   }
 
@@ -128,7 +128,7 @@ public final class AdminRoutes {
     if (!ADDRESS.matcher(address).matches()) {
       throw SpinecutException.invalid("BAD_REQUEST", "'address' is written host:port");
     }
-    ApiServer.audit(context, "voter", name + "@" + address);
+    Guard.audit(context, "voter", name + "@" + address);
     voters.replace(name, address);
     Json.reply(context, 200, Json.object().put("name", name).put("address", address));
   }

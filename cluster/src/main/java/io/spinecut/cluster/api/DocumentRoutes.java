@@ -94,7 +94,7 @@ public final class DocumentRoutes {
     } else {
       catalog.removeDocument(name(context)).forEach(each -> versions.add(each.getNumber()));
     }
-    ApiServer.audit(context, "versions", versions);
+    Guard.audit(context, "versions", versions);
     Json.reply(context, 200, body);
   }
 
@@ -104,7 +104,7 @@ public final class DocumentRoutes {
             .orElseThrow(
                 () -> SpinecutException.invalid("BAD_REQUEST", "'keepVersions' is missing"));
     catalog.setRetention(name(context), (int) keep);
-    ApiServer.audit(context, "keepVersions", keep);
+    Guard.audit(context, "keepVersions", keep);
     Json.reply(
         context, 200, Json.object().put("document", name(context)).put("keepVersions", keep));
   }

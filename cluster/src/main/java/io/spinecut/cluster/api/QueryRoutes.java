@@ -59,8 +59,8 @@ public final class QueryRoutes {
             Duration.ofMillis(
                 Requests.number(body, "timeoutMillis", 1, MAX_TIMEOUT_MILLIS)
                     .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())));
-    ApiServer.audit(context, "document", request.document());
-    ApiServer.audit(context, "query", request.text());
+    Guard.audit(context, "document", request.document());
+    Guard.audit(context, "query", request.text());
     reply(context, queries.submit(caller.user(), id(context), request, waitOf(context)));
   }
 
@@ -110,8 +110,8 @@ public final class QueryRoutes {
   private static void reply(Context context, QueryState state) {
     boolean done = state instanceof QueryState.Done;
     if (done) {
-      ApiServer.audit(context, "document", state.entry().getDocument());
-      ApiServer.audit(context, "version", state.entry().getVersion().getNumber());
+      Guard.audit(context, "document", state.entry().getDocument());
+      Guard.audit(context, "version", state.entry().getVersion().getNumber());
     }
     Json.reply(context, done ? 200 : 202, QueryJson.of(state));
   }

@@ -53,8 +53,8 @@ public final class UploadRoutes {
     String document = Requests.parameter(context, "document").orElse("");
     int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", 0xffff_ffffL).orElse(0);
     UploadStatus status = uploads.begin(request(context, caller, document, 0), dtdChecksum);
-    ApiServer.audit(context, "document", document);
-    ApiServer.audit(context, "upload", status.upload());
+    Guard.audit(context, "document", document);
+    Guard.audit(context, "upload", status.upload());
     Json.reply(context, 200, json(status));
   }
 
@@ -149,8 +149,8 @@ public final class UploadRoutes {
   }
 
   private static void replySaved(Context context, Version version) {
-    ApiServer.audit(context, "document", version.getDocument());
-    ApiServer.audit(context, "version", version.getNumber());
+    Guard.audit(context, "document", version.getDocument());
+    Guard.audit(context, "version", version.getNumber());
     Json.reply(context, 201, Json.of(version));
   }
 

@@ -4,6 +4,7 @@ import io.grpc.ClientInterceptors;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.DocumentRoutes;
+import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
 import io.spinecut.cluster.api.QueryRoutes;
 import io.spinecut.cluster.api.Routes;
@@ -98,7 +99,7 @@ final class Coordinator {
           parts.add(
               new ApiServer(
                   new ApiServer.Listener(config.apiHost(), config.apiPort(), key),
-                  new ApiServer.Guard(this::caller, audit),
+                  new Guard(this::caller, audit),
                   routes,
                   () -> System.nanoTime() - refreshedNanos < OUT_OF_TOUCH.toNanos()));
     } finally {

@@ -37,7 +37,7 @@ class ApiServerTest {
     BooleanSupplier ready = () -> entered.complete(true) && released.join();
     var listener = new ApiServer.Listener("127.0.0.1", FreePorts.next(), null);
     try (AuditLog audit = new AuditLog(folder, InstantSource.system())) {
-      var guard = new ApiServer.Guard(_ -> Optional.empty(), audit);
+      var guard = new Guard(_ -> Optional.empty(), audit);
       var starting =
           CompletableFuture.supplyAsync(() -> new ApiServer(listener, guard, routes, ready));
       entered.get(60, TimeUnit.SECONDS);
@@ -123,8 +123,7 @@ class ApiServerTest {
     var listener = new ApiServer.Listener("127.0.0.1", 0, null);
     Optional<Caller> caller = Optional.of(new Caller("ada", Role.READ));
     try (AuditLog audit = new AuditLog(folder, InstantSource.system());
-        var server =
-            new ApiServer(listener, new ApiServer.Guard(_ -> caller, audit), routes, () -> false);
+        var server = new ApiServer(listener, new Guard(_ -> caller, audit), routes, () -> false);
         Socket client = new Socket(listener.host(), server.url().getPort())) {
       String head =
           request
