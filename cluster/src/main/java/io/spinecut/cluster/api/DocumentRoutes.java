@@ -49,7 +49,7 @@ public final class DocumentRoutes {
   }
 
   private void describe(Context context) {
-    long number = version(context).orElse(Catalog.LATEST);
+    long number = Requests.version(context).orElse(Catalog.LATEST);
     Version version = catalog.resolve(name(context), number, HOLD_WHILE_READING);
     ObjectNode body = summary(version);
     ArrayNode versions = body.putArray("versions");
@@ -85,7 +85,7 @@ public final class DocumentRoutes {
 
   private void remove(Context context) {
     Requests.allowOnly(context, "version");
-    OptionalLong version = version(context);
+    OptionalLong version = Requests.version(context);
     ObjectNode body = Json.object().put("document", name(context)).put("removed", true);
     ArrayNode versions = body.putArray("versions");
     if (version.isPresent()) {
@@ -114,16 +114,8 @@ public final class DocumentRoutes {
         .put("created", Instant.ofEpochMilli(version.getCommittedAt()).toString());
   }
 
-  private static OptionalLong version(Context context) {
-    OptionalLong version = Requests.number(context, "version", Long.MAX_VALUE);
-    if (version.orElse(1) == 0) {
-      throw SpinecutException.invalid("BAD_REQUEST", "versions start at 1");
-    }
-    return version;
-  }
-
   private static String name(Context context) {
-    return Requests.name("a document's name", context.pathParam("name"));
+    return Requests.document(context.pathParam("name"));
   }
 
   private static @Nullable String plain(@Nullable BigDecimal number) {

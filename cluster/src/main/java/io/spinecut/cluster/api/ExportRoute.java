@@ -27,8 +27,8 @@ public final class ExportRoute {
   }
 
   private void export(Context context) throws IOException {
-    String document = Requests.name("a document's name", context.pathParam("name"));
-    long number = Requests.number(context, "version", Long.MAX_VALUE).orElse(Catalog.LATEST);
+    String document = Requests.document(context.pathParam("name"));
+    long number = Requests.version(context).orElse(Catalog.LATEST);
     Version version = exports.resolve(document, number);
     Format format =
         Format.parse(

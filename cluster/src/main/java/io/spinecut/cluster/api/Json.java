@@ -14,7 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.Locale;
 
 /** Builds and sends JSON replies. */
-public final class Json {
+final class Json {
   static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -23,7 +23,7 @@ public final class Json {
 
   private Json() {}
 
-  public static ObjectNode object() {
+  static ObjectNode object() {
     return MAPPER.createObjectNode();
   }
 
@@ -45,7 +45,7 @@ public final class Json {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  public static void reply(Context context, int status, JsonNode body) {
+  static void reply(Context context, int status, JsonNode body) {
     try {
       context.status(status).contentType("application/json").result(MAPPER.writeValueAsBytes(body));
     } catch (JsonProcessingException e) {

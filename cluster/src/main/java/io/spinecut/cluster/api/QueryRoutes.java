@@ -104,7 +104,7 @@ public final class QueryRoutes {
   }
 
   private static String document(JsonNode body) {
-    return Requests.name("a document's name", Requests.text(body, "document"));
+    return Requests.document(Requests.text(body, "document"));
   }
 
   private static void reply(Context context, QueryState state) {

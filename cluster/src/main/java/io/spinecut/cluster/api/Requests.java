@@ -14,7 +14,7 @@ import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
 
 /** Reads and checks the parts of a request. */
-public final class Requests {
+final class Requests {
   static final int MAX_BODY_BYTES = 256 << 10;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
@@ -23,7 +23,7 @@ public final class Requests {
   private Requests() {}
 
   /** Returns {@code value} if it can be a document's name, an ID or a user's name. */
-  public static String name(String what, String value) {
+  static String name(String what, String value) {
     if (!NAME.matcher(value).matches()) {
       throw SpinecutException.invalid(
           "BAD_NAME",
@@ -34,8 +34,21 @@ public final class Requests {
     return value;
   }
 
+  static String document(String name) {
+    return name("a document's name", name);
+  }
+
+  /** The parameter that names one version of a document, if it is there. */
+  static OptionalLong version(Context context) {
+    OptionalLong version = number(context, "version", Long.MAX_VALUE);
+    if (version.orElse(1) == 0) {
+      throw bad("versions start at 1");
+    }
+    return version;
+  }
+
   /** A query parameter, if it is there. */
-  public static Optional<String> parameter(Context context, String name) {
+  static Optional<String> parameter(Context context, String name) {
     List<String> values = parameters(context).getValuesOrEmpty(name);
     if (values.size() > 1) {
       throw bad("'" + name + "' is given more than once");
@@ -44,7 +57,7 @@ public final class Requests {
   }
 
   /** For a request that would do harm if a misspelt parameter were taken for an absent one. */
-  public static void allowOnly(Context context, String parameter) {
+  static void allowOnly(Context context, String parameter) {
     for (String name : parameters(context).getNames()) {
       if (!name.equals(parameter)) {
         throw bad("unknown parameter '" + name + "'; expected " + parameter);
@@ -65,7 +78,7 @@ public final class Requests {
   }
 
   /** A query parameter from 0 to {@code most}, if it is there. */
-  public static OptionalLong number(Context context, String parameter, long most) {
+  static OptionalLong number(Context context, String parameter, long most) {
     String value = parameter(context, parameter).orElse(null);
     if (value == null) {
       return OptionalLong.empty();
@@ -75,7 +88,7 @@ public final class Requests {
   }
 
   /** The body, which must be a JSON object with no fields but these. */
-  public static JsonNode body(Context context, String... fields) throws IOException {
+  static JsonNode body(Context context, String... fields) throws IOException {
     byte[] bytes = context.bodyInputStream().readNBytes(MAX_BODY_BYTES + 1);
     if (bytes.length > MAX_BODY_BYTES) {
       throw SpinecutException.invalid(
@@ -99,7 +112,7 @@ public final class Requests {
   }
 
   /** A required string field. */
-  public static String text(JsonNode body, String field) {
+  static String text(JsonNode body, String field) {
     if (!body.path(field).isTextual()) {
       throw bad("'" + field + "' must be a string");
     }
@@ -107,7 +120,7 @@ public final class Requests {
   }
 
   /** An optional whole-number field. */
-  public static OptionalLong number(JsonNode body, String field, long least, long most) {
+  static OptionalLong number(JsonNode body, String field, long least, long most) {
     if (!body.hasNonNull(field)) {
       return OptionalLong.empty();
     }

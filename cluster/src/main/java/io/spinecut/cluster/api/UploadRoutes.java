@@ -92,7 +92,7 @@ public final class UploadRoutes {
     String key = context.header("Idempotency-Key");
     return new Uploads.Request(
         caller.user(),
-        Requests.name("a document's name", name),
+        Requests.document(name),
         key == null ? "" : Requests.name("an Idempotency-Key", key),
         ifMatch(context),
         Format.parse(Requests.parameter(context, "format").orElse("xml")),
@@ -138,12 +138,8 @@ public final class UploadRoutes {
 
   private static void drain(Context context) {
     try {
-      InputStream body = context.req().getInputStream();
-      byte[] buffer = new byte[64 << 10];
-      for (long left = DRAIN_BYTES; left > 0 && body.readNBytes(buffer, 0, buffer.length) > 0; ) {
-        left -= buffer.length;
-      }
-    } catch (IOException clientGone) {
+      context.req().getInputStream().skipNBytes(DRAIN_BYTES);
+    } catch (IOException endOfBody) {
       // The reply is ready, whether or not anyone is left to read it.
     }
   }

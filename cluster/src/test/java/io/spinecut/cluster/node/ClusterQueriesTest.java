@@ -250,6 +250,7 @@ class ClusterQueriesTest {
         first.post("/v1/explain", Map.of("query", "count(//a)", "document", "kept")).expect(200);
     assertThat(plan.path("plan").asText()).containsIgnoringCase("superstep");
 
+    first.get("/v1/documents/kept/content?version=0").refusal(400);
     first.delete("/v1/documents/kept?version=0").refusal(400);
     first.delete("/v1/documents/kept?versions=2").refusal(400);
     first.delete("/v1/documents/kept?version=2").expect(200);
