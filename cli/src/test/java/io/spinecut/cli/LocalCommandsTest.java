@@ -6,6 +6,7 @@ import static io.spinecut.cli.Execution.WRONG_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -77,6 +78,26 @@ class LocalCommandsTest {
     assertThat(shell().error(WRONG_INPUT, "explain", "count(//a[")).contains("^");
     assertThat(shell().error(WRONG_INPUT, "eval", folder.resolve("absent").toString(), "1"))
         .contains("no such file");
+  }
+
+  @Test
+  void refusesInputPastALimitBeforeItAsksTheCluster() throws IOException {
+    String file = Files.writeString(folder.resolve("a.xml"), "<a/>").toString();
+    Path dtd = folder.resolve("huge.dtd");
+    try (var sparse = new RandomAccessFile(dtd.toFile(), "rw")) {
+      sparse.setLength(3L << 30);
+    }
+    try (Socket reserved = new Socket()) {
+      reserved.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      String url = "http://127.0.0.1:" + reserved.getLocalPort();
+      var shell = new Shell(Map.of("SPINECUT_URL", url, "SPINECUT_TOKEN", "any"), "");
+      assertThat(shell.error(WRONG_INPUT, "ingest", "d", file, "--dtd", dtd.toString()))
+          .contains("TOO_LONG", "16 MiB");
+      assertThat(shell.withInput("€".repeat(2 << 20)).error(WRONG_INPUT, "query", "d", "-"))
+          .contains("QUERY_TOO_LONG");
+      assertThat(shell.error(WRONG_INPUT, "ingest", "d", file, "--id", "a\nb"))
+          .contains("BAD_NAME");
+    }
   }
 
   @Test

@@ -51,6 +51,9 @@ public final class Request {
   /** Adds a header, unless its value is null. */
   public Request header(String name, @Nullable Object value) {
     if (value != null) {
+      if (value.toString().chars().anyMatch(Character::isISOControl)) {
+        throw new ApiException(0, "BAD_NAME", name + " has a control character", false, null);
+      }
       headers.put(name, value.toString());
     }
     return this;

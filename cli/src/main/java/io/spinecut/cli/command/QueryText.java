@@ -1,6 +1,7 @@
 package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
+import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,8 +12,8 @@ import java.nio.charset.StandardCharsets;
 final class QueryText {
   static final String HELP = "XPath 3.1, or - to read it from standard input.";
 
-  /** Past any query that the parser accepts, so that it is the one to refuse. */
-  private static final int MOST_BYTES = 4 << 20;
+  /** A character takes at most four. */
+  private static final int MOST_BYTES = 4 * Parser.MAX_LENGTH;
 
   private QueryText() {}
 
@@ -26,7 +27,11 @@ final class QueryText {
     if (!argument.equals("-")) {
       return argument;
     }
-    ByteBuffer bytes = ByteBuffer.wrap(terminal.in().readNBytes(MOST_BYTES));
+    ByteBuffer bytes = ByteBuffer.wrap(terminal.in().readNBytes(MOST_BYTES + 1));
+    if (bytes.remaining() > MOST_BYTES) {
+      throw SpinecutException.invalid(
+          "QUERY_TOO_LONG", "a query has at most " + Parser.MAX_LENGTH + " characters");
+    }
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
     } catch (CharacterCodingException e) {

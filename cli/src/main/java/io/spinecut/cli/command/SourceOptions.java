@@ -3,8 +3,10 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.Terminal;
 import io.spinecut.client.Source;
 import io.spinecut.formats.Format;
+import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -41,6 +43,16 @@ final class SourceOptions {
   }
 
   byte @Nullable [] dtd() throws IOException {
-    return dtd == null ? null : Files.readAllBytes(dtd);
+    if (dtd == null) {
+      return null;
+    }
+    try (InputStream in = Files.newInputStream(dtd)) {
+      byte[] bytes = in.readNBytes(Limits.MARKUP_BYTES + 1);
+      if (bytes.length > Limits.MARKUP_BYTES) {
+        throw SpinecutException.invalid(
+            "TOO_LONG", "a DTD has at most " + (Limits.MARKUP_BYTES >> 20) + " MiB");
+      }
+      return bytes;
+    }
   }
 }

@@ -23,7 +23,10 @@ public record ClusterPlan(
   public static final int DEFAULT_PORT = 7_400;
 
   public ClusterPlan {
-    if ((workers != null && workers < 3) || coordinators < 0) {
+    if (coordinators < 0) {
+      throw new UsageException("the number of coordinators can't be negative");
+    }
+    if (workers != null && workers < 3) {
       throw new UsageException("a cluster needs 3 workers or more, since each chunk has 3 copies");
     }
     if (port != null && (port < 0 || port > 65_535)) {
