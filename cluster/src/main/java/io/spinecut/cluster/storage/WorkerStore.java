@@ -4,7 +4,6 @@ import static io.spinecut.tree.SpinecutException.Kind.CORRUPT;
 import static io.spinecut.tree.SpinecutException.Kind.UNAVAILABLE;
 
 import io.spinecut.cluster.rpc.Buffers;
-import io.spinecut.cluster.storage.proto.DiskLabel;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.Target;
@@ -46,14 +45,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerStore.class);
-  private static final String LABEL = "disk-id";
   private static final String HOLDINGS = "holdings";
   private static final String PARTIAL = "partial-";
   private static final String CORRUPT_SUFFIX = ".corrupt";
-  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int CHECK_BYTES = 256 << 10;
 
   private final Disk disk;
-  private final long diskId;
+  private final DiskLabelFile label;
   private final long reserveBytes;
   private final MappedChunks chunks;
   private final AtomicLong partials = new AtomicLong();
@@ -81,70 +79,38 @@ public final class WorkerStore implements AutoCloseable {
     FileWriter open(String partial) throws IOException;
   }
 
-  private WorkerStore(Disk disk, long diskId, long reserveBytes) {
+  private WorkerStore(Disk disk, DiskLabelFile label, long reserveBytes) {
     this.disk = disk;
-    this.diskId = diskId;
+    this.label = label;
     this.reserveBytes = reserveBytes;
     this.chunks = new MappedChunks(this);
   }
 
   /**
-   * Opens a worker's disk. One without a readable label gets a new id, so that the catalog counts
-   * nothing on it.
+   * Opens a worker's disk.
    *
    * @param reserveBytes the free space below which the store takes no new files
    */
   public static WorkerStore open(Disk disk, RandomGenerator random, long reserveBytes) {
     try {
       disk.createFolder(HOLDINGS);
-      long diskId = readLabel(disk).orElse(0L);
-      if (diskId == 0) {
-        diskId = random.nextLong(1, Long.MAX_VALUE);
-        writeLabel(disk, diskId);
-      }
-      disk.syncFolder("");
-      return new WorkerStore(disk, diskId, reserveBytes);
+      DiskLabelFile label = DiskLabelFile.open(disk, random);
+      return new WorkerStore(disk, label, reserveBytes);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the worker's disk", e);
     }
   }
 
-  private static Optional<Long> readLabel(Disk disk) throws IOException {
-    try (InputStream in = disk.read(LABEL, 0)) {
-      return Optional.of(Envelope.unwrap(in.readAllBytes(), DiskLabel.parser()).getId());
-    } catch (NoSuchFileException | SpinecutException unreadable) {
-      return Optional.empty();
-    }
-  }
-
-  private static void writeLabel(Disk disk, long id) throws IOException {
-    writeSynced(disk, LABEL, Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
-  }
-
-  /**
-   * A damaged label would cost every copy on the disk at the next start. A missing one stays so.
-   */
   void mendLabel() {
     try {
-      if (hasLabel() && readLabel(disk).isEmpty()) {
-        writeLabel(disk, diskId);
-        disk.syncFolder("");
-      }
+      label.mend();
     } catch (IOException e) {
       throw failure(e);
     }
   }
 
-  private static void writeSynced(Disk disk, String file, byte[] content) throws IOException {
-    try (Disk.Output out = disk.create(PARTIAL + file)) {
-      out.write(content);
-      out.sync();
-    }
-    disk.move(PARTIAL + file, file);
-  }
-
   public long diskId() {
-    return diskId;
+    return label.id();
   }
 
   /** The space left for new files: 0 if the disk is full or failing. It does not block for long. */
@@ -294,16 +260,8 @@ public final class WorkerStore implements AutoCloseable {
 
   /** Refuses a request meant for another disk, or for this one before it was emptied. */
   private void requireDisk(Target target) {
-    if (target.getDisk() != diskId || !hasLabel()) {
+    if (target.getDisk() != diskId() || !label.exists()) {
       throw SpinecutException.unavailable("WRONG_DISK", "the worker no longer has that disk");
-    }
-  }
-
-  private boolean hasLabel() {
-    try {
-      return disk.length(LABEL) > 0;
-    } catch (IOException e) {
-      return false;
     }
   }
 
@@ -371,7 +329,7 @@ public final class WorkerStore implements AutoCloseable {
       throw failure(e);
     }
     try (InputStream in = opened) {
-      byte[] block = new byte[Math.clamp(file.length(), 1, 4 * BUFFER_BYTES)];
+      byte[] block = new byte[Math.clamp(file.length(), 1, CHECK_BYTES)];
       for (int count = in.read(block); count > 0; count = in.read(block)) {
         checksum.update(block, 0, Math.clamp(file.length() - length, 0, count));
         length += count;
@@ -416,11 +374,11 @@ public final class WorkerStore implements AutoCloseable {
    * that has failed is tried again first.
    */
   Inventory inventory() {
-    if (failing || !hasLabel()) {
-      failing = !probe();
+    if (failing || !label.exists()) {
+      failing = !label.probe();
     }
     Inventory.Builder inventory =
-        Inventory.newBuilder().setDisk(diskId).setAcceptsData(acceptsData());
+        Inventory.newBuilder().setDisk(diskId()).setAcceptsData(acceptsData());
     for (Holding holding : holdings()) {
       List<String> names = list(folder(holding));
       if (!isDurable(holding)) {
@@ -447,16 +405,6 @@ public final class WorkerStore implements AutoCloseable {
       return true;
     } catch (IOException e) {
       LOG.debug("cannot sync {}", folder(holding), failure(e));
-      return false;
-    }
-  }
-
-  private boolean probe() {
-    try {
-      writeSynced(disk, "probe", new byte[BUFFER_BYTES]);
-      disk.delete("probe");
-      return hasLabel();
-    } catch (IOException e) {
       return false;
     }
   }

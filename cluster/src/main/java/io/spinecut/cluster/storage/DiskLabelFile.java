@@ -1,0 +1,90 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.storage.proto.DiskLabel;
+import io.spinecut.tree.SpinecutException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.random.RandomGenerator;
+
+/** The file with the id by which the catalog knows a worker's disk. */
+final class DiskLabelFile {
+  private static final String NAME = "disk-id";
+  private static final int PROBE_BYTES = 64 << 10;
+  private static final long NO_ID = 0;
+
+  private final Disk disk;
+  private final long id;
+
+  private DiskLabelFile(Disk disk, long id) {
+    this.disk = disk;
+    this.id = id;
+  }
+
+  /** A disk without a readable label gets a new id, so that the catalog counts nothing on it. */
+  static DiskLabelFile open(Disk disk, RandomGenerator random) throws IOException {
+    long found = read(disk);
+    var label =
+        new DiskLabelFile(disk, found != NO_ID ? found : random.nextLong(1, Long.MAX_VALUE));
+    if (found == NO_ID) {
+      label.write();
+    }
+    disk.syncFolder("");
+    return label;
+  }
+
+  long id() {
+    return id;
+  }
+
+  /** False once the disk has been emptied under a running worker. */
+  boolean exists() {
+    try {
+      return disk.length(NAME) > 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /**
+   * A damaged label would cost every copy on the disk at the next start. A missing one stays so.
+   */
+  void mend() throws IOException {
+    if (exists() && read(disk) == NO_ID) {
+      write();
+      disk.syncFolder("");
+    }
+  }
+
+  /** Whether this is still the labelled disk, and it takes a test write. */
+  boolean probe() {
+    try {
+      writeSynced("probe", new byte[PROBE_BYTES]);
+      disk.delete("probe");
+      return exists();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static long read(Disk disk) throws IOException {
+    try (InputStream in = disk.read(NAME, 0)) {
+      return Envelope.unwrap(in.readAllBytes(), DiskLabel.parser()).getId();
+    } catch (NoSuchFileException | SpinecutException unreadable) {
+      return NO_ID;
+    }
+  }
+
+  private void write() throws IOException {
+    writeSynced(NAME, Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
+  }
+
+  private void writeSynced(String file, byte[] content) throws IOException {
+    String partial = "partial-" + file;
+    try (Disk.Output out = disk.create(partial)) {
+      out.write(content);
+      out.sync();
+    }
+    disk.move(partial, file);
+  }
+}
