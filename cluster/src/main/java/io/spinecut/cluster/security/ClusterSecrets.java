@@ -2,13 +2,13 @@ package io.spinecut.cluster.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.cluster.catalog.state.DurableFiles;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -17,7 +17,6 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,6 +34,8 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 
 /** What {@code spinecut init} makes: a cluster's certificates and its first admin token. */
 public final class ClusterSecrets {
@@ -193,15 +194,15 @@ public final class ClusterSecrets {
   }
 
   private static void writePem(Path file, String type, byte[] encoded) throws IOException {
-    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded);
-    write(file, "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n");
+    StringWriter text = new StringWriter();
+    try (PemWriter pem = new PemWriter(text)) {
+      pem.writeObject(new PemObject(type, encoded));
+    }
+    write(file, text.toString());
   }
 
   private static void write(Path file, String text) throws IOException {
-    Files.deleteIfExists(file);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text, UTF_8, StandardOpenOption.SYNC);
+    DurableFiles.replace(file, out -> out.write(text.getBytes(UTF_8)));
   }
 
   private static SpinecutException unwritable(Path dir, Exception cause) {
