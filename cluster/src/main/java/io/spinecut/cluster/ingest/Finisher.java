@@ -75,7 +75,7 @@ final class Finisher {
     formGroups();
     SpinePlan plan = chain.plan();
     List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
-    int cores = services.roster().workers().stream().mapToInt(w -> Math.max(1, w.getCores())).sum();
+    int cores = Roster.cores(services.roster().workers());
     List<Replicator.Stored> sealed =
         concurrency.map(
             chunks, Math.max(1, SEALS_PER_CORE * cores), chunk -> seal(plan.chunk(chunk)));

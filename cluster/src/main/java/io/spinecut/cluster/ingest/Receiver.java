@@ -37,7 +37,7 @@ final class Receiver {
   private final OpenUpload upload;
   private final SliceSizes sizes;
   private final Dealer dealer;
-  private final long maxInFlight;
+  private final int maxInFlight;
   private final Queue<Job> jobs = new ArrayDeque<>();
   private final Queue<Pending<SavedSlice>> inFlight = new ArrayDeque<>();
   private final List<SavedSlice> saved = new ArrayList<>();
@@ -50,8 +50,7 @@ final class Receiver {
     this.dealer = new Dealer(upload.id(), workers);
     this.sizes =
         SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
-    long cores = workers.stream().mapToLong(w -> Math.max(1, w.getCores())).sum();
-    this.maxInFlight = Math.min(MOST_IN_FLIGHT, SLICES_PER_CORE * cores);
+    this.maxInFlight = Math.min(MOST_IN_FLIGHT, SLICES_PER_CORE * Roster.cores(workers));
   }
 
   SliceSizes sizes() {

@@ -104,6 +104,10 @@ final class Roster {
         .toList();
   }
 
+  static int cores(List<Member> workers) {
+    return workers.stream().mapToInt(worker -> Math.max(1, worker.getCores())).sum();
+  }
+
   static List<Long> disks(List<Member> workers) {
     return workers.stream().map(Member::getDiskId).toList();
   }

@@ -26,7 +26,7 @@ record SliceSizes(long sizeHint, long wanted, int most) {
   private static final int MANY_CHUNKS = 16_384;
 
   static SliceSizes of(long sizeHint, List<Member> workers, int most) {
-    long cores = workers.stream().mapToLong(Member::getCores).sum();
+    long cores = Roster.cores(workers);
     long wanted = Math.max((long) CHUNKS_PER_WORKER * workers.size(), CHUNKS_PER_CORE * cores);
     return new SliceSizes(sizeHint, Math.max(1, wanted), most);
   }

@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +85,7 @@ public final class Uploads {
 
   /** Stores a whole source, compressed or not, and returns once it is on three machines. */
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
-    Upload record = open(request, dtd == null ? 0 : checksum(dtd));
+    Upload record = open(request, dtd == null ? 0 : Envelope.checksum(dtd));
     if (record.hasVersion()) {
       return record.getVersion();
     }
@@ -132,20 +131,13 @@ public final class Uploads {
     }
   }
 
-  /** Opens the upload with the request's key, or finds it again. It has no external DTD. */
-  public UploadStatus begin(Request request) {
-    return begin(request, 0);
-  }
-
-  /** The same, given the CRC-32C of the external DTD, so that a resume can't bring another. */
+  /**
+   * Opens the upload with the request's key, or finds it again.
+   *
+   * @param dtdChecksum the CRC-32C of the external DTD, so that a resume can't bring another; or 0
+   */
   public UploadStatus begin(Request request, int dtdChecksum) {
     return status(open(request, dtdChecksum));
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 
   private Upload open(Request request, int dtdChecksum) {

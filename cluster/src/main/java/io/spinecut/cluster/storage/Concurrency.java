@@ -75,7 +75,7 @@ public interface Concurrency {
   }
 
   /** Waits for all of them, then throws the first failure if there was one. */
-  static void joinAll(Iterable<? extends Pending<?>> pending) {
+  private static void joinAll(Iterable<? extends Pending<?>> pending) {
     @Nullable RuntimeException failure = null;
     for (Pending<?> each : pending) {
       try {

@@ -29,7 +29,7 @@ public final class Envelope {
     return ByteBuffer.allocate(HEADER_BYTES + body.length)
         .putInt(MAGIC)
         .putInt(VERSION)
-        .putInt(checksum(body, 0))
+        .putInt(checksum(body))
         .put(body)
         .array();
   }
@@ -53,6 +53,11 @@ public final class Envelope {
     } catch (InvalidProtocolBufferException e) {
       throw corrupt();
     }
+  }
+
+  /** The CRC-32C of the bytes. */
+  public static int checksum(byte[] bytes) {
+    return checksum(bytes, 0);
   }
 
   private static int checksum(byte[] bytes, int from) {

@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
 /**
  * The name of a stored file, such as {@code chunk-12-183422-89abcdef}. It carries the file's length
@@ -34,9 +33,7 @@ public record FileName(Kind kind, long number, long length, int checksum) {
   }
 
   public static FileName of(Kind kind, long number, byte[] content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    return new FileName(kind, number, content.length, (int) checksum.getValue());
+    return new FileName(kind, number, content.length, Envelope.checksum(content));
   }
 
   /** Refuses any other text, so a name from the network can safely become part of a path. */

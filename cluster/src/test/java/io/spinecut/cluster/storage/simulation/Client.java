@@ -62,7 +62,7 @@ final class Client {
   }
 
   private Version sendRanges() {
-    UploadStatus status = call(uploads -> uploads.begin(request));
+    UploadStatus status = call(uploads -> uploads.begin(request, 0));
     String id = status.upload();
     if (!status.saved().isEmpty()) {
       cluster.count("resumed");

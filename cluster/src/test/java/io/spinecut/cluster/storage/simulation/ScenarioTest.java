@@ -213,7 +213,8 @@ final class ScenarioTest {
     workers.forEach(worker -> worker.disk.losePower(cluster.scheduler.random));
     workers.subList(2, 5).forEach(Worker::start);
     coordinator.start();
-    assertThat(call(() -> coordinator.uploads().begin(REQUEST)).saved()).isEqualTo(before.saved());
+    assertThat(call(() -> coordinator.uploads().begin(REQUEST, 0)).saved())
+        .isEqualTo(before.saved());
     send(before.upload(), (int) before.saved().getFirst().end(), SAMPLE.source().length);
     invariants.exact(call(() -> coordinator.uploads().commit("ada", before.upload())), SAMPLE);
   }
@@ -320,7 +321,7 @@ final class ScenarioTest {
           @Override
           public int read(byte[] into, int offset, int length) throws IOException {
             if (ids.isEmpty()) {
-              ids.add(uploads.begin(REQUEST).upload());
+              ids.add(uploads.begin(REQUEST, 0).upload());
               var whole = new ByteArrayInputStream(SAMPLE.source());
               uploads.send("ada", ids.getFirst(), 0, OptionalLong.empty(), null, whole);
             }
@@ -343,7 +344,7 @@ final class ScenarioTest {
         new FilterInputStream(new ByteArrayInputStream(Sample.xml("<a></b>").source())) {
           @Override
           public int read(byte[] into, int offset, int length) throws IOException {
-            ids.add(coordinator.uploads().begin(REQUEST).upload());
+            ids.add(coordinator.uploads().begin(REQUEST, 0).upload());
             return in.read(into, offset, length);
           }
         };
@@ -357,7 +358,7 @@ final class ScenarioTest {
     addWorkers(3);
     Uploads uploads = coordinator.uploads();
     Sample malformed = Sample.xml("<r><s>" + "<a/>".repeat(20_000) + "</t></r>");
-    String id = call(() -> uploads.begin(REQUEST)).upload();
+    String id = call(() -> uploads.begin(REQUEST, 0)).upload();
     Io<UploadStatus> range =
         () ->
             uploads.send(
@@ -389,7 +390,9 @@ final class ScenarioTest {
 
   private UploadStatus sendHalf() {
     return send(
-        call(() -> coordinator.uploads().begin(REQUEST)).upload(), 0, SAMPLE.source().length / 2);
+        call(() -> coordinator.uploads().begin(REQUEST, 0)).upload(),
+        0,
+        SAMPLE.source().length / 2);
   }
 
   private UploadStatus send(String id, int start, int end) {
