@@ -33,7 +33,7 @@
  *   stats: Stats}} Done
  *
  * @typedef {{id: string, role: string, machine: string, rack: string, address: string,
- *   state: string, voter?: string, freeBytes?: number}} Member
+ *   state: string, voter?: string, freeBytes: number}} Member
  * @typedef {{total: number, underReplicated: number, unavailable: number}} Chunks
  * @typedef {{summary: string, dataAtRisk: boolean, acceptsIngest: boolean, versions: number,
  *   catalog: {leader: string, voters: number, votersUp: number}, chunks: Chunks,

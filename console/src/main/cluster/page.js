@@ -69,7 +69,7 @@ function nodes(members) {
       node.voter ? `${node.role} · ${node.voter}` : node.role,
       node.rack ? `${node.machine} · ${node.rack}` : node.machine,
       element("code", {}, node.address),
-      node.role === "worker" && node.state !== "down" && bytes(node.freeBytes ?? 0),
+      node.role === "worker" && node.state !== "down" && bytes(node.freeBytes),
     ]);
   const list = table(["Node", "State", "Role", "Machine", "Address", "Free disk"], [5], rows);
   list.classList.add("whole");

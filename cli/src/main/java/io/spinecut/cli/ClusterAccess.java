@@ -63,7 +63,7 @@ public final class ClusterAccess {
   }
 
   private static ClientSettings local(Terminal terminal, @Nullable Path given) throws IOException {
-    Path dir = given != null ? given : ClusterFile.defaultDir(terminal);
+    Path dir = ClusterFile.dir(given, terminal);
     if (Files.notExists(ClusterFile.in(dir))) {
       throw new UsageException(
           "no cluster in " + dir + ": run 'spinecut up', or set SPINECUT_URL and SPINECUT_TOKEN");

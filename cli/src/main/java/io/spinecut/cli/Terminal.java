@@ -2,6 +2,7 @@ package io.spinecut.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.cli.output.Printable;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -39,6 +40,11 @@ public record Terminal(
   /** Prints one line of the result. */
   public void println(String line) throws IOException {
     out.write((line + "\n").getBytes(UTF_8));
+  }
+
+  /** Prints a remark beside the result. It may quote a document. */
+  public void hint(String text) {
+    err.println("hint: " + Printable.of(text));
   }
 
   /** An environment variable, unless it is unset or blank. */

@@ -80,7 +80,7 @@ final class DescribeCommand extends ClientCommand {
       case "element" -> name.text("name");
       case "attribute" -> "@" + name.text("name");
       case "document" -> "/";
-      default -> name.text("kind").replace('_', '-') + "(" + name.text("name") + ")";
+      default -> name.text("kind") + "(" + name.text("name") + ")";
     };
   }
 

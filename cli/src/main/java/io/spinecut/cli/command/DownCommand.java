@@ -23,7 +23,7 @@ final class DownCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
-    Path folder = dir != null ? dir : ClusterFile.defaultDir(terminal);
+    Path folder = ClusterFile.dir(dir, terminal);
     if (!NodeGroup.exists(folder)) {
       terminal.err().println("There is no cluster in " + folder + ".");
       return;

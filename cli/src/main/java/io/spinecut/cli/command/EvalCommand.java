@@ -4,7 +4,6 @@ import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.TemporaryCluster;
-import io.spinecut.cli.output.Printable;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
@@ -69,7 +68,7 @@ final class EvalCommand extends BaseCommand {
       var executor = new LocalExecutor(document.chunks());
       Query.Result first =
           query.run(document.manifest(), new Page(rows.offset, pageRows), executor);
-      first.hints().forEach(hint -> terminal.err().println("hint: " + Printable.of(hint)));
+      first.hints().forEach(terminal::hint);
       rows.print(
           terminal,
           LocalAnswers.convert(first.answer()),

@@ -2,7 +2,6 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.output.Meter;
-import io.spinecut.cli.output.Printable;
 import io.spinecut.client.Answer;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
@@ -62,7 +61,7 @@ final class QueryCommand extends ClientCommand {
         && (rows.offset > 0 || table.rows().size() > pageRows)) {
       result = client.page(request.id(), rows.offset, pageRows);
     }
-    result.hints().forEach(hint -> terminal.err().println("hint: " + Printable.of(hint)));
+    result.hints().forEach(terminal::hint);
     if (json) {
       terminal.println(result.json().toString());
     } else {

@@ -58,10 +58,8 @@ final class StatusCommand extends ClientCommand {
     table.print(terminal);
     if (status.json().objects("nodes").stream()
         .anyMatch(node -> node.text("state").equals("down"))) {
-      terminal
-          .err()
-          .println(
-              "hint: start the nodes that are down, even if their folders are lost; on a local cluster 'spinecut up' does that");
+      terminal.hint(
+          "start the nodes that are down, even if their folders are lost; on a local cluster 'spinecut up' does that");
     }
   }
 }

@@ -50,7 +50,7 @@ final class UpCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     var plan = new ClusterPlan(workers, coordinators, port, sizing.sizing(), true, !noWarmup);
-    var cluster = new LocalCluster(dir != null ? dir : ClusterFile.defaultDir(terminal), plan);
+    var cluster = new LocalCluster(ClusterFile.dir(dir, terminal), plan);
     int started = cluster.up().size();
     terminal
         .err()

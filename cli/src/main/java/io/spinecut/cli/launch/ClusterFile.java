@@ -13,13 +13,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** {@code cluster.json}, which tells clients and scripts about a local cluster. */
 public final class ClusterFile {
   private ClusterFile() {}
 
-  /** The folder of the cluster that commands mean when they are told of no other. */
-  public static Path defaultDir(Terminal terminal) {
+  /** The folder of the cluster that a command means: the one that it was given, or the default. */
+  public static Path dir(@Nullable Path given, Terminal terminal) {
+    if (given != null) {
+      return given;
+    }
     String home = terminal.variable("HOME").orElse(System.getProperty("user.home"));
     return Path.of(terminal.variable("SPINECUT_DIR").orElse(home + "/.spinecut"));
   }

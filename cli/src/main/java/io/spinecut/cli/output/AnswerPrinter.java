@@ -86,12 +86,10 @@ public final class AnswerPrinter {
           && (spreadNodes || format == OutputFormat.JSONL)
           && row.stream().anyMatch(AnswerPrinter::fillsItsText)) {
         noted = true;
-        terminal
-            .err()
-            .println(
-                "hint: a node shows only its first "
-                    + NODE_TEXT
-                    + " characters; end the path with /string() for all");
+        terminal.hint(
+            "a node shows only its first "
+                + NODE_TEXT
+                + " characters; end the path with /string() for all");
       }
     }
   }
