@@ -15,6 +15,7 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -101,6 +102,25 @@ class EndToEndTest {
     assertThat(shell().error(TRY_AGAIN, "ls")).contains("is down");
     shell().output("up", QUICK_START);
     assertThat(shell().output("export", "list").strip()).isEqualTo("[1,2]");
+  }
+
+  @Test
+  void upNeverStartsANodeBesideOneOfAnotherBuild() throws IOException, InterruptedException {
+    var group = new NodeGroup(dir());
+    String commandLine = Files.readString(Path.of("/proc/" + group.node("w2").pid() + "/cmdline"));
+    group.node("w2").kill();
+    Process other =
+        new ProcessBuilder(
+                commandLine.replace("-Dspinecut.build=", "-Dspinecut.build=x").split("\0"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.DISCARD)
+            .start();
+    Files.writeString(dir().resolve("run/w2.pid"), Long.toString(other.pid()));
+    assertThat(shell().run("up", QUICK_START).err()).contains("Started 0 of 8");
+
+    group.node("w3").kill();
+    assertThat(shell().run("up", QUICK_START).err()).contains("Started 2 of 8");
+    assertThat(pids()).doesNotContain(other.pid());
   }
 
   @Test

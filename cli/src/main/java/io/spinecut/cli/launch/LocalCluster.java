@@ -64,6 +64,7 @@ public final class LocalCluster {
     try (var _ = group.lock()) {
       define();
       Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
+      group.avoidMixingBuilds();
       List<NodeProcess> started = start(group.nodes());
       awaitReady();
       return started;

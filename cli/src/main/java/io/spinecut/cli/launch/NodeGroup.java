@@ -136,17 +136,36 @@ public final class NodeGroup {
 
   /** Stops every node, all at once, and returns how many were running. */
   public int stop() throws IOException, InterruptedException {
-    return stop(GRACE);
+    return stop(nodes(), GRACE);
+  }
+
+  /**
+   * Stops the nodes that run another build, if any node is down. Once that is started on this
+   * build, they could share neither a query nor an ingest with it.
+   */
+  void avoidMixingBuilds() throws IOException, InterruptedException {
+    List<NodeProcess> others = new ArrayList<>();
+    boolean anyDown = false;
+    for (NodeProcess node : nodes()) {
+      anyDown |= !node.isRunning();
+      if (node.runsAnotherBuild()) {
+        others.add(node);
+      }
+    }
+    if (anyDown) {
+      stop(others, GRACE);
+    }
   }
 
   /** Kills every node, all at once. */
   public void kill() throws IOException, InterruptedException {
-    stop(Duration.ZERO);
+    stop(nodes(), Duration.ZERO);
   }
 
-  private int stop(Duration grace) throws IOException, InterruptedException {
+  private static int stop(List<NodeProcess> nodes, Duration grace)
+      throws IOException, InterruptedException {
     List<Callable<NodeProcess>> stops = new ArrayList<>();
-    for (NodeProcess node : nodes()) {
+    for (NodeProcess node : nodes) {
       if (node.isRunning()) {
         stops.add(() -> {
           if (grace.isZero()) {

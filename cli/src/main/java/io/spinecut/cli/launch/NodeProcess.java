@@ -59,13 +59,27 @@ public final class NodeProcess {
     return handle().isPresent();
   }
 
+  /** Whether it was started from another folder of jars than this process. */
+  boolean runsAnotherBuild() throws IOException {
+    return handle().filter(process -> !hasArgument(process, buildMark())).isPresent();
+  }
+
   /** Process IDs are reused, so the process must also carry this node's mark. */
   private Optional<ProcessHandle> handle() throws IOException {
     return ProcessHandle.of(pid()).filter(this::isMarked);
   }
 
   private boolean isMarked(ProcessHandle process) {
-    return process.info().commandLine().orElse("").contains(mark() + " ");
+    return hasArgument(process, mark());
+  }
+
+  private static boolean hasArgument(ProcessHandle process, String argument) {
+    return process.info().commandLine().orElse("").contains(argument + " ");
+  }
+
+  private static String buildMark() {
+    String jar = Main.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    return "-Dspinecut.build=" + Integer.toHexString(new File(jar).getParentFile().hashCode());
   }
 
   private String mark() {
@@ -82,6 +96,7 @@ public final class NodeProcess {
     List<String> command = new ArrayList<>();
     command.add(java());
     command.add(mark());
+    command.add(buildMark());
     command.addAll(flags);
     command.addAll(List.of("-cp", classPath(), Main.class.getName()));
     command.addAll(List.of("node", "--config", configFile.toString()));
