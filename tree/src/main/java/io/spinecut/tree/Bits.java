@@ -134,7 +134,7 @@ public final class Bits {
     return into;
   }
 
-  static void clearAll(long[] mask, int rows) {
+  public static void clearAll(long[] mask, int rows) {
     Arrays.fill(mask, 0, words(rows), 0);
   }
 
@@ -143,7 +143,7 @@ public final class Bits {
     trim(mask, rows);
   }
 
-  static void copy(long[] mask, long[] into, int rows) {
+  public static void copy(long[] mask, long[] into, int rows) {
     System.arraycopy(mask, 0, into, 0, words(rows));
   }
 

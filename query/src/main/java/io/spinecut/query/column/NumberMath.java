@@ -273,6 +273,17 @@ public final class NumberMath {
     return Narrow.of(scratch, valid, values, scale, bound);
   }
 
+  /** A count on each row of a mask. */
+  public static Numbers counts(Scratch scratch, long[] rows, IntUnaryOperator count) {
+    long[] counts = scratch.longs();
+    long most = 0;
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      counts[row] = count.applyAsInt(row);
+      most = Math.max(most, counts[row]);
+    }
+    return Narrow.of(scratch, rows, counts, 0, most);
+  }
+
   /** About how much memory a number takes. */
   public static long footprint(BigDecimal number) {
     return 64L + number.precision() / 2;

@@ -1,5 +1,6 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.function.IntFunction;
@@ -60,6 +61,11 @@ public record Picks(
 
   /** A node and its values. */
   public record Picked(long position, Slice text, @Nullable BigDecimal number) {}
+
+  /** The positions on some valid rows. They aren't worked out for no rows. */
+  public Numbers positionsOn(Scratch scratch, long[] rows) {
+    return scratch.isEmpty(rows) ? Numbers.none(scratch) : positions.get().where(rows);
+  }
 
   /** The node of a valid row. */
   public Picked get(int row) {

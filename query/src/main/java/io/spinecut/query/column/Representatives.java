@@ -70,12 +70,11 @@ public final class Representatives {
 
   /** Writes the mask of the rows whose representative is marked. */
   private long[] spread(long[] marked, long[] into) {
-    int words = Bits.words(scratch.rows());
     if (scratch.isSame(marked, mask)) {
-      System.arraycopy(rows, 0, into, 0, words);
+      Bits.copy(rows, into, scratch.rows());
       return into;
     }
-    Arrays.fill(into, 0, words, 0);
+    Bits.clearAll(into, scratch.rows());
     for (int at = 0, end = scratch.isEmpty(marked) ? 0 : count; at < end; at++) {
       int row = listed[at];
       into[row >>> 6] |= (marked[of(row) >>> 6] >>> of(row) & 1) << row;

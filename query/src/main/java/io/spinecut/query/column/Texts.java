@@ -2,10 +2,10 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
+import io.spinecut.tree.Bits;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -169,7 +169,7 @@ public abstract class Texts {
     if (isConstant()) {
       read(0, slice);
       if (!test.test(slice)) {
-        Arrays.fill(rows, 0);
+        Bits.clearAll(rows, scratch.rows());
       }
       return;
     }

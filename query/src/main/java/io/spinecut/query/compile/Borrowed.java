@@ -5,10 +5,10 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.compile.Value.Parted;
+import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.ItemSet;
 import io.spinecut.query.operator.Ordering;
-import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import java.util.List;
@@ -71,7 +71,6 @@ final class Borrowed {
   static Field reference(Mask present, Operator<Cells<Datum>> nodes) {
     return Field.of(
         new Field.ReferenceCase(
-            present.operator(),
-            PartColumns.map("reference", nodes, it -> (Answer.Node) it.cell())));
+            present.operator(), Carrying.map("reference", nodes, it -> (Answer.Node) it.cell())));
   }
 }

@@ -3,9 +3,9 @@ package io.spinecut.query.compile;
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Grouping;
 import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.NumberCombiner;
 import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.operator.RowFunctions;
 import io.spinecut.query.operator.Strings;
@@ -150,7 +150,7 @@ final class Compilation {
       // An error names a node, and parts have no order across tiles.
       var parts = Parts.under(failing.operator());
       var ones = Carrying.ofNumbers(failing.indicator().operator());
-      var owners = Carrying.valid(PartColumns.toOwner(parts, Combiner.OfNumbers.MAX, ones));
+      var owners = Carrying.valid(PartColumns.toOwner(parts, NumberCombiner.MAX, ones));
       check(Mask.of(owners), code, message, null);
       return;
     }

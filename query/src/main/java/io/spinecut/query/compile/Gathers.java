@@ -5,10 +5,9 @@ import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.Arithmetic;
 import io.spinecut.query.operator.BarrierSum;
 import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Flanks;
-import io.spinecut.query.operator.Grouping;
 import io.spinecut.query.operator.NearestAncestor;
+import io.spinecut.query.operator.NumberCombiner;
 import io.spinecut.query.operator.Scans;
 import io.spinecut.query.operator.Totals;
 import java.math.BigDecimal;
@@ -90,7 +89,7 @@ final class Gathers {
 
     @Override
     public Mask grouped(Groups groups, Mask values) {
-      return groups.total(Grouping.Kind.MAX, values.indicator()).valid();
+      return groups.total(NumberCombiner.MAX, values.indicator()).valid();
     }
   }
 
@@ -106,7 +105,12 @@ final class Gathers {
       return values.where(rows);
     }
 
-    abstract Combiner<BigDecimal> combiner();
+    abstract NumberCombiner combiner();
+
+    @Override
+    public Amounts grouped(Groups groups, Amounts values) {
+      return groups.total(combiner(), values);
+    }
 
     @Override
     public Amounts carried(Carrier carrier, Amounts values) {
@@ -129,8 +133,8 @@ final class Gathers {
   /** The sum, which may be missing where it is 0. */
   private static final class Sum extends OfAmounts {
     @Override
-    Combiner<BigDecimal> combiner() {
-      return Combiner.OfNumbers.SUM;
+    NumberCombiner combiner() {
+      return NumberCombiner.SUM;
     }
 
     @Override
@@ -148,11 +152,6 @@ final class Gathers {
     @Override
     public Amounts whole(Amounts values) {
       return values.isConstant() ? values : Amounts.everywhere(Totals.sum(values.operator()));
-    }
-
-    @Override
-    public Amounts grouped(Groups groups, Amounts values) {
-      return groups.total(Grouping.Kind.SUM, values);
     }
 
     @Override
@@ -175,8 +174,8 @@ final class Gathers {
     }
 
     @Override
-    Combiner<BigDecimal> combiner() {
-      return greatest ? Combiner.OfNumbers.MAX : Combiner.OfNumbers.MIN;
+    NumberCombiner combiner() {
+      return greatest ? NumberCombiner.MAX : NumberCombiner.MIN;
     }
 
     @Override
@@ -198,11 +197,6 @@ final class Gathers {
       return values.isConstant()
           ? values
           : Amounts.of(greatest ? Totals.max(values.operator()) : Totals.min(values.operator()));
-    }
-
-    @Override
-    public Amounts grouped(Groups groups, Amounts values) {
-      return groups.total(greatest ? Grouping.Kind.MAX : Grouping.Kind.MIN, values);
     }
   }
 }

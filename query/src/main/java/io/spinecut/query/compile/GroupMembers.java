@@ -8,6 +8,7 @@ import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.ItemSet;
 import io.spinecut.query.operator.Lookup;
+import io.spinecut.query.operator.NumberCombiner;
 import io.spinecut.query.operator.Ordering;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
@@ -189,7 +190,7 @@ final class GroupMembers {
     Groups pairs = new Groups(rows.where(keys.getLast().present()), keys);
     Lookup<BigDecimal> counts =
         new Lookup<>(
-            Combiner.OfNumbers.SUM,
+            NumberCombiner.SUM,
             fields(rows, pairs.keys().subList(0, keys.size() - 1)),
             Carrying.ofNumbers(pairs.all().indicator().operator()));
     var found = counts.at(groups.all().operator(), fields(rows, groups.keys()));

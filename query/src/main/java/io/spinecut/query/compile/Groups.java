@@ -5,6 +5,7 @@ import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.operator.Grouping;
+import io.spinecut.query.operator.NumberCombiner;
 import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Field;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ final class Groups {
   }
 
   /** Each group's total of a column on the members' rows. */
-  Amounts total(Grouping.Kind kind, Amounts values) {
+  Amounts total(NumberCombiner kind, Amounts values) {
     if (values.valid().isNone()) {
       return values;
     }

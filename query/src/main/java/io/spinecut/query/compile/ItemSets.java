@@ -6,7 +6,6 @@ import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.ItemSet;
 import io.spinecut.query.operator.Ordering;
-import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import java.util.List;
@@ -93,7 +92,7 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   }
 
   Operator<Cells<Datum>> firstValues() {
-    return PartColumns.map("first", cells, set -> set.items().first().getLast());
+    return Carrying.map("first", cells, set -> set.items().first().getLast());
   }
 
   /** A part for the last value of each item. */
@@ -101,7 +100,7 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
     var wanted = Carrying.where(context.wanted().operator(), cells);
     return PartRows.of(
         context,
-        PartColumns.map("items", wanted, set -> set.items().stream().map(List::getLast).toList()));
+        Carrying.map("items", wanted, set -> set.items().stream().map(List::getLast).toList()));
   }
 
   /** The last values of each set's items, one after another. */

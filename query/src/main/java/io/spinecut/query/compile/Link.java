@@ -4,6 +4,7 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Claims;
 import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.operator.NumberCombiner;
 import io.spinecut.query.operator.Ordering;
 import io.spinecut.query.operator.PartColumns;
 import io.spinecut.query.operator.Ranks;
@@ -68,7 +69,7 @@ sealed interface Link {
 
     Mask targets(Mask starts) {
       var own = own(Carrying.<BigDecimal>none());
-      var fronts = among.backward(new Carried<>(ranks().fronts(Combiner.OfNumbers.MAX)), own);
+      var fronts = among.backward(new Carried<>(ranks().fronts(NumberCombiner.MAX)), own);
       Claims claims = new Claims(ranks());
       var arrived =
           among.spread(new Carried<>(claims), claims.of(Carrying.where(starts.operator(), fronts)));

@@ -111,7 +111,7 @@ abstract class MemoFrame implements Frame {
     }
     int id = graph.id(mask);
     if (isRuledOut(id)) {
-      Arrays.fill(rows, 0, Bits.words(scratch.rows()), 0);
+      Bits.clearAll(rows, scratch.rows());
       return;
     }
     if (!(graph.operator(id) instanceof Filter filter)) {

@@ -44,7 +44,7 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
   private final Matrix hole;
 
   private LinearFold(Matrices matrices, List<Operator<Numbers>> cells) {
-    super("fold", List.of(matrices.semiring(), matrices.products()), cells);
+    super(Looks.INSIDE, "fold", List.of(matrices.semiring(), matrices.products()), cells);
     this.matrices = matrices;
     this.cells = cells;
     this.empty = matrices.empty();
@@ -145,16 +145,6 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
   @Override
   public Matrix nest(Matrix outer, Matrix inner) {
     return matrices.nest(outer, inner);
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return false;
-  }
-
-  @Override
-  public boolean looksInside() {
-    return true;
   }
 
   @Override

@@ -42,7 +42,7 @@ public final class StateFold extends Homomorphism<Long, StateFold.States> {
   private final List<Operator<long[]>> terms;
 
   private StateFold(int totals, List<Operator<long[]>> terms) {
-    super("automaton", List.of(totals), terms);
+    super(Looks.INSIDE, "automaton", List.of(totals), terms);
     this.totals = totals;
     this.states = 1 << totals;
     this.terms = terms;
@@ -238,16 +238,6 @@ public final class StateFold extends Homomorphism<Long, StateFold.States> {
   @Override
   public Long nest(Long outer, Long inner) {
     return compose(outer, inner);
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return false;
-  }
-
-  @Override
-  public boolean looksInside() {
-    return true;
   }
 
   @Override

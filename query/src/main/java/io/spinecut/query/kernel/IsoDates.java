@@ -17,24 +17,18 @@ public final class IsoDates {
 
   private final byte[] bytes;
   private int at;
-  private int end;
+  private final int end;
   private boolean malformed;
 
   private IsoDates(Slice text) {
     bytes = text.bytes();
     at = text.start();
     end = text.end();
-    while (at < end && Utf8.isBlank(bytes[at])) {
-      at++;
-    }
-    while (at < end && Utf8.isBlank(bytes[end - 1])) {
-      end--;
-    }
   }
 
   /** The seconds since 1970, or null unless the text is a date in a form that is allowed. */
   public static @Nullable BigDecimal seconds(Slice text, boolean withoutTime, boolean withTime) {
-    return new IsoDates(text).read(withoutTime, withTime);
+    return new IsoDates(Utf8.trim(text, new Slice())).read(withoutTime, withTime);
   }
 
   private @Nullable BigDecimal read(boolean withoutTime, boolean withTime) {

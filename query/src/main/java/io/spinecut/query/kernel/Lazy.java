@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A value that is made on first use, by one thread. */
-public final class Lazy<T> {
+public final class Lazy<T> implements Supplier<T> {
   private final Supplier<T> supplier;
   private @Nullable T value;
 
@@ -12,6 +12,7 @@ public final class Lazy<T> {
     this.supplier = supplier;
   }
 
+  @Override
   public T get() {
     if (value == null) {
       value = supplier.get();

@@ -46,7 +46,10 @@ final class Roots {
     return Math.max(Math.max(first, second), Math.max(third, fourth));
   }
 
-  /** The opens at depth 0 of a word that starts at this depth and gets there, and stray closes. */
+  /**
+   * The opens at depth 0 of a word that starts at this depth and gets there, and stray closes. It
+   * pairs in rounds as {@link Spans} does, which would pair every word of the tile.
+   */
   private static long topOpens(long bits, int depth) {
     long unpaired = -1L;
     long inner = 0;

@@ -69,7 +69,7 @@ public final class Scratch {
 
   public long[] emptyMask() {
     long[] mask = mask();
-    Arrays.fill(mask, 0, Bits.words(rows), 0);
+    Bits.clearAll(mask, rows);
     return mask;
   }
 
@@ -135,7 +135,7 @@ public final class Scratch {
   /** A mask that the caller may change. */
   public long[] copy(long[] mask) {
     long[] copy = mask();
-    System.arraycopy(mask, 0, copy, 0, Bits.words(rows));
+    Bits.copy(mask, copy, rows);
     return copy;
   }
 

@@ -36,6 +36,11 @@ public final class SoleChildren {
         : null;
   }
 
+  /** The rows, less those at the top. */
+  public long[] members() {
+    return members;
+  }
+
   public long[] parents() {
     return parents;
   }

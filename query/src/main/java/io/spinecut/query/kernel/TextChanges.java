@@ -98,15 +98,7 @@ public final class TextChanges {
   }
 
   private static void normalizeSpace(Slice text) {
-    int start = text.start();
-    int end = text.end();
-    while (start < end && Utf8.isBlank(text.bytes()[start])) {
-      start++;
-    }
-    while (start < end && Utf8.isBlank(text.bytes()[end - 1])) {
-      end--;
-    }
-    if (hasOnlySingleSpaces(text.set(text.bytes(), start, end))) {
+    if (hasOnlySingleSpaces(Utf8.trim(text, text))) {
       return;
     }
     byte[] bytes = detach(text);

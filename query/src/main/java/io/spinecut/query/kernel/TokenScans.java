@@ -1,7 +1,6 @@
 package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Bits;
-import java.util.Arrays;
 
 /**
  * Boolean scans on masks of tokens, in which a node is its open. {@link Spans} does the nodes
@@ -13,14 +12,16 @@ final class TokenScans {
   private final Scratch scratch;
   private final long[] tokens;
   private final long[] unpaired;
+  private final int length;
   private final int words;
 
-  TokenScans(long[] tokens, int count, Scratch scratch) {
-    this.spans = new Spans(tokens, count, scratch);
+  TokenScans(long[] tokens, int length, Scratch scratch) {
+    this.spans = new Spans(tokens, length, scratch);
     this.scratch = scratch;
     this.tokens = tokens;
     this.unpaired = spans.unpaired;
-    this.words = Bits.words(count);
+    this.length = length;
+    this.words = Bits.words(length);
   }
 
   /** The marked opens and their closes, and no stray bits. */
@@ -99,7 +100,7 @@ final class TokenScans {
 
   long[] parentsOf(long[] marks) {
     long[] pending = scratch.parentheses();
-    System.arraycopy(marks, 0, pending, 0, words);
+    Bits.copy(marks, pending, length);
     long[] into = holders(pending, -1L);
     long[] stack = scratch.parentheses();
     // Backward. The stack says which of the open nodes below the top one have a marked child.
@@ -155,7 +156,7 @@ final class TokenScans {
   /** The paired nodes that hold a mark. With {@code taken} all ones, the innermost takes it. */
   private long[] holders(long[] marks, long taken) {
     long[] into = scratch.parentheses();
-    Arrays.fill(into, 0, words, 0);
+    Bits.clearAll(into, length);
     spans.addHolders(marks, taken, into);
     return into;
   }

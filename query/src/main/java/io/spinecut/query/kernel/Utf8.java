@@ -113,4 +113,17 @@ public final class Utf8 {
     }
     return true;
   }
+
+  /** Points a slice at a text without the whitespace at its ends. */
+  static Slice trim(Slice text, Slice into) {
+    int start = text.start();
+    int end = text.end();
+    while (start < end && isBlank(text.bytes()[start])) {
+      start++;
+    }
+    while (start < end && isBlank(text.bytes()[end - 1])) {
+      end--;
+    }
+    return into.set(text.bytes(), start, end);
+  }
 }

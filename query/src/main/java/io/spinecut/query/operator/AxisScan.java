@@ -39,7 +39,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   }
 
   AxisScan(String name, Axis axis, Monoid<C, V> monoid, Operator<C> input) {
-    super(name, List.of(axis), List.of(input));
+    super(looks(axis), name, List.of(axis), List.of(input));
     this.axis = axis;
     this.monoid = monoid;
     this.input = input;
@@ -50,6 +50,12 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
           case PARENT, CHILD, PRECEDING_SIBLING, FOLLOWING_SIBLING -> true;
           case ANCESTOR, DESCENDANT, BEFORE, AFTER -> false;
         };
+  }
+
+  private static Looks looks(Axis axis) {
+    return !axis.looksOutside()
+        ? Looks.INSIDE
+        : axis.looksInside() ? Looks.BOTH_WAYS : Looks.OUTSIDE;
   }
 
   @Override
@@ -120,16 +126,6 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     return inner.hole == Hole.AT_TOP
         ? new Summary<>(outer.hole, outward, monoid.combine(outer.inward, inner.inward))
         : new Summary<>(inner.hole, outward, inner.inward);
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return axis.looksOutside();
-  }
-
-  @Override
-  public boolean looksInside() {
-    return axis.looksInside();
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class BarrierSum extends Homomorphism<BarrierSum.Summary, Numbers> 
   private final Operator<Numbers> numbers;
 
   public BarrierSum(Operator<long[]> barriers, Operator<Numbers> numbers) {
-    super("sum to the nearest", List.of(), List.of(barriers, numbers));
+    super(Looks.INSIDE, "sum to the nearest", List.of(), List.of(barriers, numbers));
     this.barriers = barriers;
     this.numbers = numbers;
   }
@@ -103,16 +103,6 @@ public final class BarrierSum extends Homomorphism<BarrierSum.Summary, Numbers> 
   @Override
   public Summary nest(Summary outer, Summary inner) {
     return outer.open ? new Summary(inner.open, outer.sum.add(inner.sum)) : outer;
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return false;
-  }
-
-  @Override
-  public boolean looksInside() {
-    return true;
   }
 
   @Override

@@ -14,9 +14,9 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -91,6 +91,19 @@ public final class Carrying {
                 total.isPresent() ? scratch.all() : scratch.none(), _ -> total.orElseThrow()));
   }
 
+  /** Another object for each of some, by a pure function that the name tells apart. */
+  public static <V, W> Operator<Cells<W>> map(
+      String name, Operator<Cells<V>> input, Function<V, W> body) {
+    return Operator.local(
+        name,
+        List.of("cells of cells"),
+        List.of(input),
+        frame -> {
+          Cells<V> cells = frame.get(input);
+          return new Cells<>(cells.valid(), row -> body.apply(cells.values().apply(row)));
+        });
+  }
+
   public static Operator<long[]> valid(Operator<? extends Cells<?>> input) {
     return Operator.local(
         "present", List.of("cells"), List.of(input), frame -> frame.get(input).valid());
@@ -116,26 +129,36 @@ public final class Carrying {
         });
   }
 
-  /** The same for the rows that have two objects, which the test may get in either order. */
-  static <V> Operator<long[]> test(
-      String name, Operator<Cells<V>> left, Operator<Cells<V>> right, BiPredicate<V, V> test) {
+  /** The same for the rows that have two objects. */
+  static <V, W> Operator<long[]> test(
+      String name,
+      List<?> parameters,
+      Operator<Cells<V>> left,
+      Operator<Cells<W>> right,
+      BiPredicate<V, W> test) {
     return new Filter(
         name,
-        List.of(),
+        parameters,
         List.of(left, right),
         (frame, rows) -> {
           Scratch scratch = frame.scratch();
           Cells<V> first = frame.get(left);
           if (!scratch.isEmpty(Bits.and(rows, first.valid(), rows, scratch.rows()))) {
-            Cells<V> second = frame.get(right);
-            boolean coded = second.values() instanceof CodedCells<V>;
-            var passes = CodedCells.pairing(coded ? second : first, test::test);
-            IntFunction<V> others = (coded ? first : second).values();
+            Cells<W> second = frame.get(right);
+            var _ = Bits.and(rows, second.valid(), rows, scratch.rows());
             scratch.retain(
-                Bits.and(rows, second.valid(), rows, scratch.rows()),
-                row -> passes.apply(row, others.apply(row)));
+                rows,
+                second.values() instanceof CodedCells<W>
+                    ? paired(second, first, (own, other) -> test.test(other, own))
+                    : paired(first, second, test::test));
           }
         });
+  }
+
+  private static <V, W> IntPredicate paired(
+      Cells<V> own, Cells<W> others, BiFunction<V, W, Boolean> test) {
+    var passes = CodedCells.pairing(own, test);
+    return row -> passes.apply(row, others.values().apply(row));
   }
 
   public static Operator<Cells<BigDecimal>> ofNumbers(Operator<Numbers> input) {
@@ -160,18 +183,25 @@ public final class Carrying {
         });
   }
 
-  /** On each row of the mask, a pure function of a field, which the name and kind tell apart. */
-  static <V> Operator<Cells<V>> fromField(
-      String name, Object kind, Operator<long[]> mask, Field field, Function<Datum, V> body) {
-    List<Operator<?>> inputs = new ArrayList<>(List.of(mask));
-    inputs.addAll(FieldReader.inputs(List.of(field)));
+  /**
+   * On each row of the mask, a pure function of some fields, which the name and kind tell apart.
+   */
+  static <V> Operator<Cells<V>> fromFields(
+      String name,
+      Object kind,
+      Operator<long[]> mask,
+      List<Field> fields,
+      Function<List<Datum>, V> body) {
     return Operator.local(
         name,
-        List.of(kind, FieldReader.forms(List.of(field))),
-        inputs,
+        List.of(kind, FieldReader.forms(fields)),
+        FieldReader.inputs(fields, mask),
         frame -> {
           long[] rows = rows(frame, mask);
-          return new Cells<>(rows, new FieldReader(frame, field, rows).mapped(rows, body));
+          List<FieldReader> readers = FieldReader.all(frame, fields, rows);
+          IntFunction<V> ofRow = row -> body.apply(FieldReader.readAll(readers, row));
+          return new Cells<>(
+              rows, readers.size() == 1 ? readers.getFirst().onceEach(rows, ofRow) : ofRow);
         });
   }
 
@@ -184,7 +214,7 @@ public final class Carrying {
         List.of(input),
         frame -> {
           Cells<V> cells = frame.get(input);
-          return RowFunctions.counts(
+          return NumberMath.counts(
               frame.scratch(), cells.valid(), row -> body.applyAsInt(cells.values().apply(row)));
         });
   }

@@ -2,7 +2,6 @@ package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.memory.Heap;
-import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
@@ -30,7 +29,7 @@ public record Claims(Ranks ranks) implements Combiner<Claims.Best> {
 
   /** Each start's own claim, given the front of its targets. */
   public <V> Operator<Cells<Best>> of(Operator<Cells<Ranks.Front<V>>> fronts) {
-    return PartColumns.map(
+    return Carrying.map(
         "claim to positions " + ranks.low() + " to " + ranks.high(), fronts, this::claim);
   }
 
@@ -50,20 +49,13 @@ public record Claims(Ranks ranks) implements Combiner<Claims.Best> {
   /** The rows whose own keys are in one of the claims that have arrived there. */
   public <V> Operator<long[]> cover(
       Operator<Cells<Best>> arrived, Operator<Cells<Ranks.Front<V>>> own) {
-    return new Filter(
+    return Carrying.test(
         "is claimed",
         List.of(this),
-        List.of(arrived, own),
-        (frame, rows) ->
-            frame
-                .scratch()
-                .retain(
-                    rows,
-                    row ->
-                        frame.get(arrived).get(row) instanceof Best best
-                            && frame.get(own).get(row) instanceof Ranks.Front<V> self
-                            && best.claims.stream()
-                                .anyMatch(it -> covers(it, self.first().getFirst().keys()))));
+        arrived,
+        own,
+        (best, self) ->
+            best.claims.stream().anyMatch(it -> covers(it, self.first().getFirst().keys())));
   }
 
   private boolean covers(Interval claim, List<Datum> keys) {

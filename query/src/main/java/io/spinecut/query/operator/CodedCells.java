@@ -59,11 +59,11 @@ final class CodedCells<V> implements IntFunction<V> {
    * total such as a set soon stops changing, and then nothing is worked out again.
    */
   @SuppressWarnings("ReferenceEquality") // It only saves work.
-  static <V, R> Pairing<V, R> pairing(Cells<V> cells, BiFunction<V, V, R> body) {
+  static <V, W, R> Pairing<W, R> pairing(Cells<V> cells, BiFunction<V, W, R> body) {
     if (!(cells.values() instanceof CodedCells<V> coded)) {
       return (row, other) -> body.apply(cells.values().apply(row), other);
     }
-    List<@Nullable V> met = Cells.slots(coded.byCode.size());
+    List<@Nullable W> met = Cells.slots(coded.byCode.size());
     List<@Nullable R> results = Cells.slots(coded.byCode.size());
     return (row, other) -> {
       int code = coded.codes[row];

@@ -12,7 +12,6 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Reads a field on some rows of a frame. */
@@ -37,9 +36,9 @@ final class FieldReader {
     }
   }
 
-  /** Every operator that reading the fields needs. */
-  static List<Operator<?>> inputs(List<Field> fields) {
-    List<Operator<?>> inputs = new ArrayList<>();
+  /** Some operators, and then every one that reading the fields needs. */
+  static List<Operator<?>> inputs(List<Field> fields, Operator<?>... first) {
+    List<Operator<?>> inputs = new ArrayList<>(List.of(first));
     for (Field field : fields) {
       inputs.addAll(field.operators());
       if (field.showsNode()) {
@@ -61,6 +60,9 @@ final class FieldReader {
   }
 
   static List<Datum> readAll(List<FieldReader> readers, int row) {
+    if (readers.size() == 1) {
+      return List.of(readers.getFirst().read(row));
+    }
     Datum[] data = new Datum[readers.size()];
     for (int at = 0; at < data.length; at++) {
       data[at] = readers.get(at).read(row);
@@ -77,9 +79,8 @@ final class FieldReader {
     return Datum.Plain.EMPTY;
   }
 
-  /** A pure function of each row's value. Where the column has codes, it is applied once a code. */
-  <V> IntFunction<V> mapped(long[] rows, Function<Datum, V> body) {
-    IntFunction<V> ofRow = row -> body.apply(read(row));
+  /** Applies a pure function of each row's value once a code, where the column has codes. */
+  <V> IntFunction<V> onceEach(long[] rows, IntFunction<V> ofRow) {
     Scratch scratch = frame.scratch();
     if (masks.isEmpty() || scratch.isEmpty(rows) || !scratch.isWithin(rows, masks.getFirst())) {
       return ofRow;

@@ -15,7 +15,6 @@ import io.spinecut.tree.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -26,17 +25,7 @@ import java.util.function.BiFunction;
  */
 public final class Grouping extends Sink<GroupTable> {
   /** How the valid numbers of a group are totalled. */
-  public enum Kind {
-    MIN,
-    SUM,
-    MAX;
-
-    int sign() {
-      return ordinal() - 1;
-    }
-  }
-
-  public record Aggregate(Kind kind, Operator<Numbers> numbers) {}
+  public record Aggregate(NumberCombiner kind, Operator<Numbers> numbers) {}
 
   private final Operator<long[]> mask;
   private final List<Field> keys;
@@ -54,8 +43,7 @@ public final class Grouping extends Sink<GroupTable> {
 
   private static List<Operator<?>> inputs(
       Operator<long[]> mask, List<Field> keys, List<Aggregate> aggregates) {
-    List<Operator<?>> inputs = new ArrayList<>(List.of(mask));
-    inputs.addAll(FieldReader.inputs(keys));
+    List<Operator<?>> inputs = FieldReader.inputs(keys, mask);
     aggregates.forEach(aggregate -> inputs.add(aggregate.numbers));
     return inputs;
   }

@@ -3,13 +3,11 @@ package io.spinecut.query.operator;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Field;
-import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.pcollections.TreePSet;
 
@@ -41,21 +39,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
     /** On each row of the mask, the set of the one item that the fields make. */
     public Operator<Cells<ItemSet>> singletons(Operator<long[]> mask, List<Field> fields) {
       ItemSet empty = empty();
-      if (fields.size() == 1) {
-        return Carrying.fromField(
-            "item", this, mask, fields.getFirst(), value -> add(empty, List.of(value)));
-      }
-      List<Operator<?>> inputs = new ArrayList<>(List.of(mask));
-      inputs.addAll(FieldReader.inputs(fields));
-      return Operator.local(
-          "item",
-          List.of(this, FieldReader.forms(fields)),
-          inputs,
-          frame -> {
-            long[] rows = Carrying.rows(frame, mask);
-            List<FieldReader> readers = FieldReader.all(frame, fields, rows);
-            return new Cells<>(rows, row -> add(empty, FieldReader.readAll(readers, row)));
-          });
+      return Carrying.fromFields("item", this, mask, fields, item -> add(empty, item));
     }
 
     private ItemSet empty() {
@@ -143,25 +127,18 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
   /** The rows on which two sets have an item in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ItemSet>> left, Operator<Cells<ItemSet>> right) {
-    return Carrying.test("meet", left, right, ItemSet::meets);
+    return Carrying.test("meet", List.of(), left, right, ItemSet::meets);
   }
 
   /** The rows whose one item is the first of those in their set that start with the same values. */
   public static Operator<long[]> comesFirst(
       Operator<Cells<ItemSet>> own, Operator<Cells<ItemSet>> sets, int values) {
-    return new Filter(
+    return Carrying.test(
         "comes first",
         List.of(values),
-        List.of(own, sets),
-        (frame, rows) ->
-            frame
-                .scratch()
-                .retain(
-                    rows,
-                    row ->
-                        frame.get(own).get(row) instanceof ItemSet one
-                            && frame.get(sets).get(row) instanceof ItemSet set
-                            && set.startsRun(one.items.first(), values)));
+        own,
+        sets,
+        (one, set) -> set.startsRun(one.items.first(), values));
   }
 
   private boolean startsRun(List<Datum> item, int values) {

@@ -35,7 +35,7 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   private final Operator<long[]> marks;
 
   private NearestAncestor(Operator<long[]> candidates, Operator<long[]> marks) {
-    super("nearest ancestor", List.of(), List.of(candidates, marks));
+    super(Looks.OUTSIDE, "nearest ancestor", List.of(), List.of(candidates, marks));
     this.candidates = candidates;
     this.marks = marks;
   }
@@ -121,16 +121,6 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   @Override
   public Above nest(Above outer, Above inner) {
     return outer == Above.NO_HOLE || inner == Above.NO_CANDIDATE ? outer : inner;
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return true;
-  }
-
-  @Override
-  public boolean looksInside() {
-    return false;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.query.operator;
 
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.tree.Label;
@@ -41,7 +42,7 @@ final class NodeReader {
   }
 
   Datum read(int row) {
-    int at = Nodes.lastAtMost(expandedRanks, expandedRows, ranks[row]);
+    int at = Searches.lastAtMost(expandedRanks, expandedRows, ranks[row]);
     Label label = labels.get(codes[at]);
     var attributes = new LinkedHashMap<String, String>();
     Slice value = new Slice();

@@ -6,6 +6,7 @@ import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
@@ -141,34 +142,8 @@ public final class Nodes {
 
   /** The row of the node at a position within the tile. */
   static int rowAt(Frame frame, long position) {
-    return lastAtMost(((Narrow) frame.get(POSITION)).values(), frame.scratch().rows(), position);
-  }
-
-  /** Fragments and the hole share the position of the node after them, so a node is the last. */
-  static int lastAtMost(long[] ascending, int rows, long wanted) {
-    return search(ascending, 0, rows, wanted);
-  }
-
-  /** The same, in time that grows with the distance from a guess. */
-  static int lastAtMost(long[] ascending, int rows, long wanted, int guess) {
-    int from = guess;
-    for (int step = 1; from > 0 && ascending[from] > wanted; step *= 2) {
-      from = Math.max(from - step, 0);
-    }
-    int span = 1;
-    for (; from + span < rows && ascending[from + span] <= wanted; span *= 2) {
-      from += span;
-    }
-    return search(ascending, from, Math.min(span, rows - from), wanted);
-  }
-
-  private static int search(long[] ascending, int from, int count, long wanted) {
-    int row = from;
-    for (int left = count; left > 1; left -= left >>> 1) {
-      int probe = row + (left >>> 1);
-      row = ascending[probe] <= wanted ? probe : row;
-    }
-    return row;
+    return Searches.lastAtMost(
+        ((Narrow) frame.get(POSITION)).values(), frame.scratch().rows(), position);
   }
 
   static <C> Operator<C> stored(String name, List<?> parameters, Function<Frame, C> body) {

@@ -19,22 +19,12 @@ public final class PartColumns {
 
   /** On each row, those of the fields that aren't empty. */
   public static Operator<Cells<List<Datum>>> listOf(Operator<long[]> mask, List<Field> fields) {
-    List<Operator<?>> inputs = FieldReader.inputs(fields);
-    inputs.add(mask);
-    return Operator.local(
+    return Carrying.fromFields(
         "values",
-        FieldReader.forms(fields),
-        inputs,
-        frame -> {
-          long[] rows = frame.among(frame.real(), mask);
-          List<FieldReader> readers = FieldReader.all(frame, fields, rows);
-          return new Cells<>(
-              rows,
-              row ->
-                  FieldReader.readAll(readers, row).stream()
-                      .filter(value -> !value.equals(Datum.Plain.EMPTY))
-                      .toList());
-        });
+        "list",
+        mask,
+        fields,
+        values -> values.stream().filter(value -> !value.equals(Datum.Plain.EMPTY)).toList());
   }
 
   /** On each row of the mask, what a pure function that the name tells apart makes of its text. */
@@ -52,19 +42,6 @@ public final class PartColumns {
                 frame.get(text).read(row, value);
                 return body.apply(value);
               });
-        });
-  }
-
-  /** Another object for each of some, by a pure function that the name tells apart. */
-  public static <V, W> Operator<Cells<W>> map(
-      String name, Operator<Cells<V>> input, Function<V, W> body) {
-    return Operator.local(
-        name,
-        List.of("cells of cells"),
-        List.of(input),
-        frame -> {
-          Cells<V> cells = frame.get(input);
-          return new Cells<>(cells.valid(), row -> body.apply(cells.values().apply(row)));
         });
   }
 

@@ -121,10 +121,7 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
   public Ledger<Candidate> ledger(
       Scratch scratch, Cells<Candidate> cells, List<Candidate> visitors) {
     if (cells.values() instanceof PickCells(Picks picks)
-        && (scratch.isEmpty(cells.valid())
-                ? Numbers.none(scratch)
-                : picks.positions().get().where(cells.valid()))
-            instanceof Narrow positions) {
+        && picks.positionsOn(scratch, cells.valid()) instanceof Narrow positions) {
       Map<Long, Candidate> byPosition = new HashMap<>();
       visitors.forEach(visitor -> byPosition.put(visitor.position, visitor));
       return Ledger.Integers.of(

@@ -6,6 +6,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
@@ -17,8 +18,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -92,14 +91,14 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
               : picks.lookup().apply(position);
         };
     Supplier<Numbers> positions =
-        once(() -> {
-          Numbers own =
-              frame.scratch().isEmpty(picks.valid())
-                  ? Numbers.none(frame.scratch())
-                  : picks.positions().get().where(picks.valid());
-          return NumberTotals.extremes(
-              frame.shape(), axis, sign, own, position(outside), position(inside));
-        });
+        new Lazy<>(() ->
+            NumberTotals.extremes(
+                frame.shape(),
+                axis,
+                sign,
+                picks.positionsOn(frame.scratch(), picks.valid()),
+                position(outside),
+                position(inside)));
     Picks.Provenance provenance = picks.provenance();
     LongStream visitors =
         Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position);
@@ -159,16 +158,6 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
       values[row] = (long) sign * row;
     }
     return Narrow.of(scratch, valid, values, 0, scratch.rows());
-  }
-
-  private static <T> Supplier<T> once(Supplier<T> supplier) {
-    List<T> made = new ArrayList<>(1);
-    return () -> {
-      if (made.isEmpty()) {
-        made.add(supplier.get());
-      }
-      return made.getFirst();
-    };
   }
 
   private static Optional<BigDecimal> position(Optional<Picked> picked) {

@@ -7,6 +7,7 @@ import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
@@ -83,9 +84,7 @@ public final class Picking {
         List.of(input),
         frame -> {
           Picks picks = frame.get(input);
-          return frame.scratch().isEmpty(picks.valid())
-              ? Numbers.none(frame.scratch())
-              : picks.positions().get().where(picks.valid());
+          return picks.positionsOn(frame.scratch(), picks.valid());
         });
   }
 
@@ -148,7 +147,7 @@ public final class Picking {
     int rows = frame.scratch().rows();
     return row -> {
       int visitor = provenance.visitor(picked[row]);
-      return visitor >= 0 ? ~visitor : Nodes.lastAtMost(own, rows, picked[row], row);
+      return visitor >= 0 ? ~visitor : Searches.lastAtMost(own, rows, picked[row], row);
     };
   }
 }

@@ -35,12 +35,11 @@ public record Ranks(Ordering order, int width, int low, int high) {
   /** On each row of the mask, the front of just that node, whether or not it has an object. */
   public <V> Operator<Cells<Front<V>>> singletons(
       Operator<long[]> mask, List<Field> keys, Operator<Cells<V>> input) {
-    List<Operator<?>> inputs = new ArrayList<>(List.of(mask, input));
-    inputs.addAll(FieldReader.inputs(keys));
+
     return Operator.local(
         "candidates",
         FieldReader.forms(keys),
-        inputs,
+        FieldReader.inputs(keys, mask, input),
         frame -> {
           Cells<V> cells = frame.get(input);
           long[] rows = Carrying.rows(frame, mask);

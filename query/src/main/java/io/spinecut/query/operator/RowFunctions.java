@@ -1,6 +1,5 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
@@ -17,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -168,16 +166,5 @@ public final class RowFunctions {
           return NumberMath.compute(
               frame.scratch(), frame.get(guard), row -> body.apply(values.at(row)));
         });
-  }
-
-  /** A count on each row of a mask. */
-  static Numbers counts(Scratch scratch, long[] rows, IntUnaryOperator count) {
-    long[] counts = scratch.longs();
-    long most = 0;
-    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      counts[row] = count.applyAsInt(row);
-      most = Math.max(most, counts[row]);
-    }
-    return Narrow.of(scratch, rows, counts, 0, most);
   }
 }

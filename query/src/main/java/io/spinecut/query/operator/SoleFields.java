@@ -6,6 +6,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.kernel.SoleChildren;
 import io.spinecut.tree.Bits;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +17,15 @@ final class SoleFields {
 
   /** On the row of each parent, that of its marked child. Null if some parent has two. */
   static int @Nullable [] byParent(Shape shape, long[] marks) {
-    Scratch scratch = shape.scratch();
-    int[] parents = scratch.ints();
-    int count = Bits.list(shape.seeing(Axis.CHILD, marks), shape.rows(), parents);
-    long[] members = scratch.count(marks) == count ? marks : scratch.andNot(marks, shape.roots());
-    int[] children = scratch.ints();
-    if (Bits.list(members, shape.rows(), children) != count) {
+    SoleChildren sole = SoleChildren.of(shape, marks, /* holeGives= */ false);
+    if (sole == null) {
       return null;
     }
+    Scratch scratch = shape.scratch();
+    int[] parents = scratch.ints();
+    int[] children = scratch.ints();
+    int count = Bits.list(sole.parents(), shape.rows(), parents);
+    var _ = Bits.list(sole.members(), shape.rows(), children);
     // If the field comes before any nested record, parents and children take turns and pair off.
     int[] byParent = scratch.ints();
     parents[count] = shape.rows();
@@ -36,7 +38,7 @@ final class SoleFields {
       for (int at = 0; at < count; at++) {
         own[children[at]] = children[at];
       }
-      Numbers numbered = Narrow.of(scratch, members, own, 0, shape.rows());
+      Numbers numbered = Narrow.of(scratch, sole.members(), own, 0, shape.rows());
       Numbers found =
           NumberTotals.extremes(shape, Axis.CHILD, 1, numbered, Optional.empty(), Optional.empty());
       long[] rows = ((Narrow) found).values();

@@ -1,6 +1,7 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.ChosenTexts;
+import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Needle;
@@ -157,7 +158,7 @@ public final class Strings {
             return Numbers.constant(scratch, BigDecimal.valueOf(body.applyAsInt(only))).where(rows);
           }
           Slice slice = new Slice();
-          return RowFunctions.counts(
+          return NumberMath.counts(
               scratch,
               rows,
               row -> {

@@ -37,6 +37,7 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
 
   TextScan(String name, Object parameter, Source source, T nothing) {
     super(
+        Looks.INSIDE,
         name,
         List.of(parameter),
         List.of(source.holders, source.values, source.wanted, source.covered));
@@ -104,16 +105,6 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
     return inner.hasHole
         ? new Summary<>(true, before, append(inner.after, outer.after))
         : new Summary<>(false, append(before, outer.after), nothing);
-  }
-
-  @Override
-  public final boolean looksOutside() {
-    return false;
-  }
-
-  @Override
-  public final boolean looksInside() {
-    return true;
   }
 
   @Override

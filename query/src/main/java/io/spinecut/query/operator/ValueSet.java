@@ -75,12 +75,13 @@ public final class ValueSet {
   public static Operator<Cells<ValueSet>> singletons(Operator<long[]> mask, Field field) {
     // Tiles share their leaves, or each tile's summary would be about as large as the tile.
     Map<Datum, ValueSet> shared = new ConcurrentHashMap<>();
-    return Carrying.fromField(
+    return Carrying.fromFields(
         "item",
         "unordered",
         mask,
-        field,
-        value -> {
+        List.of(field),
+        item -> {
+          Datum value = item.getFirst();
           ValueSet leaf = shared.get(value);
           if (leaf == null) {
             leaf = of(value);
@@ -95,7 +96,7 @@ public final class ValueSet {
   /** The rows on which two sets have a value in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ValueSet>> left, Operator<Cells<ValueSet>> right) {
-    return Carrying.test("meet", left, right, (one, other) -> one.meets(other, 0));
+    return Carrying.test("meet", List.of(), left, right, (one, other) -> one.meets(other, 0));
   }
 
   private boolean meets(ValueSet other, int level) {

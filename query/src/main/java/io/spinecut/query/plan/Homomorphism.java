@@ -19,8 +19,19 @@ import java.util.List;
  * <p>{@link #evaluate} gives the column from the tile and its {@link Frame#boundary}.
  */
 public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S> {
-  protected Homomorphism(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+  /** The sides of a boundary that matter. */
+  public enum Looks {
+    OUTSIDE,
+    INSIDE,
+    BOTH_WAYS
+  }
+
+  private final Looks looks;
+
+  protected Homomorphism(
+      Looks looks, String name, List<?> parameters, List<? extends Operator<?>> inputs) {
     super(Scope.DOCUMENT, name, parameters, inputs);
+    this.looks = looks;
   }
 
   /** Summarizes the frame's tile, without asking for this operator's own boundary. */
@@ -39,13 +50,17 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
   public abstract S nest(S outer, S inner);
 
   /** If false, a boundary's outside is always {@link #hole}. */
-  public abstract boolean looksOutside();
+  public final boolean looksOutside() {
+    return looks != Looks.INSIDE;
+  }
 
   /**
    * If false, a forest without a hole matters to no row beyond it: a boundary's inside is always
    * {@link #empty}, and its outside leaves out the forests beside the path to the root.
    */
-  public abstract boolean looksInside();
+  public final boolean looksInside() {
+    return looks != Looks.OUTSIDE;
+  }
 
   /**
    * Whether it doesn't look outside, and a forest whose hole lies below a root has the same summary

@@ -1,6 +1,7 @@
 package io.spinecut.query.walk;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.Combiner;
 import io.spinecut.query.operator.Ledger;
@@ -11,7 +12,6 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.query.walk.Circuit.Passage;
 import io.spinecut.query.walk.Circuit.Share;
-import io.spinecut.tree.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -70,6 +70,7 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
       Combiner<V> combiner,
       Operator<Cells<V>> input) {
     super(
+        Looks.BOTH_WAYS,
         combiner.title() + " over a walk along " + path,
         List.of(walker, combiner),
         Stream.<Operator<?>>concat(Stream.of(input), guards.stream()).toList());
@@ -114,12 +115,7 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
     long[] rows = frame.scratch().longs();
     Arrays.fill(rows, 0, count, 0);
     for (int guard = 0; guard < guards.size(); guard++) {
-      long[] mask = frame.get(guards.get(guard));
-      for (int word = 0; word < Bits.words(count); word++) {
-        for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
-          rows[word << 6 | Long.numberOfTrailingZeros(bits)] |= 1L << guard;
-        }
-      }
+      Lanes.orWhere(frame.get(guards.get(guard)), 1L << guard, rows, count);
     }
     board.putRows(rows, count, frame.scratch().and(frame.get(input).valid(), frame.real()));
     return rows;
@@ -240,16 +236,6 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
     return outer == hole || inner == hole
         ? outer == hole ? inner : outer
         : connect(Layout.NEST, outer, inner);
-  }
-
-  @Override
-  public boolean looksOutside() {
-    return true;
-  }
-
-  @Override
-  public boolean looksInside() {
-    return true;
   }
 
   @Override
