@@ -15,6 +15,9 @@ The probe starts after 0.2 s of silence, and repeats every 0.3 s (it was 0.1 s, 
 next coordinator. The first attempt stays open, so a false alarm, such as a long collection pause, costs
 one duplicate run and no waiting; the ledger keeps it to one answer.
 
+Both times grow with how long the request has already waited, from 0.8 s on, up to a probe a second and 2.2 s of silence. In an overloaded
+busy hour, 250 clients' probes had been the coordinators' largest cost, and false alarms ran 231 extra copies of 242 queries.
+
 A query that gets 202 goes back to the same coordinator. Taking turns there would have each
 coordinator adopt it in turn.
 

@@ -35,6 +35,8 @@ tasks got 37% of the CPU, and the p99 was 71 s. Without the ingest, tasks got 74
 
 Starting all nodes in one session, so that niceness counts between them, changed nothing in one pair of runs on new
 nodes: tasks got 49 CPU seconds of 160, against 48. The JIT took 50 in both, which is why new nodes fall behind.
+They do share one now: Linux gives each session an equal share, so a coordinator's one compiler thread outweighed each of a worker's two task threads.
+That was reasoned, and not measured apart.
 
 ## A bug that it uncovered
 
@@ -42,14 +44,4 @@ Slices could take a third of the heap and idle buffers a quarter, which together
 generation. Three of 495 ordinary queries were refused for good as too large: see
 [running out of heap](running-out-of-heap.md).
 
-## The JIT
-
-Each JVM compiles for itself: 2,800 methods in a worker's first 100 s, a fifth of the time going to Netty.
-
-- **An AOT cache with profiles.** With the Vector API's incubator module, JDK 25 makes one without the module graph. One
-  worker did 30 rounds of its warm-up in 20 s with it, and 18 without, beside an ingest. It needs a training run of 25 s
-  after each build. Not adopted.
-- **No C2 for libraries,** by compiler directives. It saved each catalog node 5 CPU seconds at its start, but doubled the
-  coordinators' network CPU under load (16 against 7 s). Rejected.
-- **A longer and wider warm-up,** kept. With nine JVMs on eight cores, its limit of 20 s had ended it after 3 to 9 of 40 rounds.
-  Even the full one leaves each worker about 10 s of C2 for its first real queries.
+What the JIT took, and how that was cut, is in [the JIT](the-jit.md).

@@ -105,8 +105,44 @@ the row of slow spells: 174 and 451 ms, against 149 and 360.
 **Heavy queries are the p99.** A call with over 200 ms of work left used to yield to later ones. At 1 GB a core that is every
 query that sets the p99, so the limit is now 1 s. This was reasoned, not measured apart.
 
-## A limit that was loosened
+## Relief, and a limit put back
 
-`aLineOfQueriesOnHealthyWorkersIsHardlyHedged` first allowed 0.2% of a simulated backlog's tasks to be hedged. It was raised to 1% in the
-commit that let idle workers relieve a lagging one sooner. The scheduler hedges 0.7% there, so it doesn't meet the first limit.
-The policy should be mended and the limit put back.
+`aLineOfQueriesOnHealthyWorkersIsHardlyHedged` allowed 0.2% of a simulated backlog's tasks to be hedged, and was loosened to 1% when
+the scheduler reached 0.7%. By our reading the cause was the projection. A new call runs one task at once and then waits in line, so its "rate" was one task
+for the whole wait, and it looked hopelessly late. The limit is 0.2% again, and counts relieved tasks as well: 16 of 25,600.
+
+The wrong guess above was wrong for a reason that we had missed: the late worker was never told. It ran its tasks in order, so it got past
+one that nobody could take only by redoing those that others had. And its last results waited up to 20 ms for a batch. `Relief` now projects from
+the tasks' own times, and a hint makes the worker run the taken tasks last and report at once. We chose a hint over withdrawing the tasks since
+it may be lost or late, and a helper that stalls costs nothing.
+
+Simulated, by the command above. The lone queries are on 64 workers 2 ms apart, 40 tasks each, with speeds drawn anew for each query (σ = 0.2).
+
+| ms | No relief | Idle helpers only | Any that is done |
+|---|---|---|---|
+| lone, tasks of 0.3 ms: p50 | 21 | 21 | 21 |
+| lone, 1.2 ms | 78 | 59 | 59 |
+| lone, 3 ms | 190 | 138 | 138 |
+| 16 queries/s, spells of 10× slower: p99 | 1,126 | 455 | 358 |
+| 16 queries/s, one worker 2× slower, speeds not learned: p99 | | 743 | 466 |
+| 16 queries/s, all speeds change twice a second: p50, p99 | 151, 530 | | 76, 415 |
+
+The extra work is 1% at most. A superstep under 20 ms gains nothing, since no batch has told of its progress.
+
+- **Only when the coordinator is otherwise idle** was the first version. It left the row of spells at 1,146 ms.
+- **Only idle helpers** was the second. Real traces then showed workers 2 s apart, the quick ones working ahead on later queries. Since
+  every worker serves the oldest query first, a busy helper is as good as an idle one.
+- **Sick is relative.** Real VMs differ by 2.6 times, so a usually slow one was often "3 times the median" and hedged. The test now allows for its learned speed.
+
+## A short query that waited for everyone
+
+A trace had a query whose first superstep needed 172 ms of CPU, and whose four workers ended it after 166, 2,290, 7,597 and 8,106 ms. A call's
+work was estimated from its first task. When that task met the JIT or lost its core, 150 tasks looked like several seconds, the call yielded,
+and since it then ran nothing the estimate was never corrected. It waited until the line was empty. The three worst waits of that run were all
+of this kind. A call now yields only in proportion to the time that it has really had, past 0.5 s.
+
+## Rarer batches in a line of queries
+
+To spare an overloaded coordinator, we tried asking for batches up to 80 ms apart once it ran over four queries. Relief then learned of a lagging
+worker too late: with wandering speeds the simulated p99 was 413 ms, against 507 with no relief at all, and `HedgePolicyTest` failed. It was dropped.
+Only calls that wait in line, and so have no progress to tell of, report less often.

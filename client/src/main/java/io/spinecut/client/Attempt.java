@@ -140,7 +140,11 @@ final class Attempt {
 
   /** How long the coordinator has shown no sign of life since this attempt began. */
   long silentNanos() {
-    return Math.min(endpoint.silentNanos(), System.nanoTime() - startNanos);
+    return Math.min(endpoint.silentNanos(), ageNanos());
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - startNanos;
   }
 
   /** Whether the coordinator may have seen the request. */

@@ -28,6 +28,7 @@ final class Transport {
   private static final long TICK_MILLIS = 50;
   private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(600);
+  private static final long LONGEST_GRACE_NANOS = MILLISECONDS.toNanos(800);
 
   /** Starting a streamed body again is costly, so it waits longer for a silent coordinator. */
   private static final long STREAM_SILENT_AFTER_NANOS = MILLISECONDS.toNanos(10_000);
@@ -129,10 +130,11 @@ final class Transport {
       boolean alive = false;
       for (Attempt attempt : running) {
         long silent = attempt.silentNanos();
-        if (silent > PROBE_AFTER_NANOS) {
+        long grace = graceNanos(attempt.ageNanos() - silent);
+        if (silent > PROBE_AFTER_NANOS + grace) {
           attempt.endpoint.probe(threads);
         }
-        if (silent <= silentAfterNanos) {
+        if (silent <= silentAfterNanos + 2 * grace) {
           alive = true;
         } else {
           attempt.endpoint.markSuspect();
@@ -141,6 +143,14 @@ final class Transport {
         }
       }
       return alive;
+    }
+
+    /**
+     * A coordinator that was alive this long into a request has a backlog. Hundreds of clients'
+     * probes would add to it, and a false alarm would have the query run twice.
+     */
+    private static long graceNanos(long aliveNanos) {
+      return Math.min(Math.max(0, aliveNanos / 4 - PROBE_AFTER_NANOS), LONGEST_GRACE_NANOS);
     }
 
     /** Notes a failure, and throws it unless the request may be tried again. */

@@ -27,9 +27,8 @@ final class Jvm {
   private Jvm() {}
 
   /**
-   * Keeps the optimizing compiler off code that runs once a query, and from inlining its way
-   * through the network's layers: the kernels wait in the same queue. Methods that pass vectors are
-   * always inlined, since the launchers lower the limits for that.
+   * Keeps the optimizing compiler off code that runs once a query, since the kernels wait in the
+   * same queue. Methods that pass vectors are always inlined, whatever limits the launcher sets.
    */
   static void spareCompiler() {
     try (InputStream directives = Jvm.class.getResourceAsStream("compiler-directives.json")) {

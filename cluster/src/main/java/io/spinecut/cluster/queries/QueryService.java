@@ -47,7 +47,7 @@ public final class QueryService implements AutoCloseable {
   private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);
 
   /** Each is a catalog write, and a backlog of queries must not add to the load that made it. */
-  private static final int RENEWALS_A_SECOND = 4;
+  private static final int RENEWALS_A_SECOND = 1;
 
   private static final Duration RENEW_QUEUED = Duration.ofSeconds(15);
   private static final Duration UPKEEP = Duration.ofMillis(50);

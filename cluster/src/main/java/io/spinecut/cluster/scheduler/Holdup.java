@@ -8,7 +8,7 @@ package io.spinecut.cluster.scheduler;
  * host, are still at its tasks, and its next superstep may follow.
  */
 final class Holdup {
-  private static final long LONGEST_NANOS = 2_000_000_000;
+  private static final long LONGEST_NANOS = 4_000_000_000L;
   private static final long TURN_NANOS = 25_000_000;
   private static final long LONGEST_LINGER_NANOS = 60_000_000;
 

@@ -19,10 +19,10 @@ final class Relief {
    */
   private static final double SHARE_OF_TIME_LEFT = 0.6;
 
-  /**
-   * A call lags once it has been open for this many times the median call's time, and two batches.
-   */
+  /** A call lags once it has been open for this many times the median call's time, and a margin. */
   private static final double LAG_FACTOR = 1.25;
+
+  private static final long LAG_MARGIN_NANOS = 40_000_000;
 
   private final HedgeBudget budget;
 
@@ -41,6 +41,9 @@ final class Relief {
       return List.of();
     }
     run.relievedNanos = now;
+    if (run.shares.values().stream().noneMatch(Share::isDone)) {
+      return List.of();
+    }
     boolean idleHands =
         alone && run.shares.values().stream().anyMatch(each -> each.worker.isIdle());
     return run.open.stream()
@@ -77,7 +80,7 @@ final class Relief {
   private static boolean lags(Call call, long now) {
     SuperstepRun.Median median = call.run.median;
     return median != null
-        && now - call.sentNanos > LAG_FACTOR * median.callNanos() + 2 * call.batchNanos();
+        && now - call.sentNanos > LAG_FACTOR * median.callNanos() + LAG_MARGIN_NANOS;
   }
 
   /** By its tasks' own times, since a wait in line says nothing about its speed. */

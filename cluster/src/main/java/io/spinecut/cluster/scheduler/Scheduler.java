@@ -301,6 +301,7 @@ public final class Scheduler {
             .filter(slot -> slot.outcome == null && slot.lateness() != Lateness.ON_TIME)
             .toList();
     long costUpTo = late.stream().mapToLong(slot -> slot.cost).sum();
+    List<Integer> taken = new ArrayList<>();
     for (Slot slot : late.reversed()) {
       int next = slot.bestUntried();
       if (next < 0 && slot.lateness() == Lateness.HOPELESS) {
@@ -310,9 +311,13 @@ public final class Scheduler {
       if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, now)) {
         SuperstepStats.Worker.Builder stats = attempt(run, slot, next, now);
         stats.setHedges(stats.getHedges() + 1);
+        taken.add(slot.index);
         run.hedged++;
       }
       costUpTo -= slot.cost;
+    }
+    if (!taken.isEmpty()) {
+      network.defer(call, taken);
     }
   }
 

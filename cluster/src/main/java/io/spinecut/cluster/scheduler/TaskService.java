@@ -39,7 +39,10 @@ public final class TaskService extends TasksGrpc.TasksImplBase
    */
   public static final long BATCH_NANOS = 20_000_000;
 
-  /** The same for a call that only waits in line, while another shows that the worker is alive. */
+  /** The same for a call that only waits in line. */
+  static final long VOUCHING_BATCH_NANOS = 3 * BATCH_NANOS;
+
+  /** The same while another call shows its coordinator that the worker is alive. */
   static final long WAITING_BATCH_NANOS = 1_000_000_000;
 
   private static final int BATCH_BYTES = 1 << 20;
@@ -290,10 +293,13 @@ public final class TaskService extends TasksGrpc.TasksImplBase
       }
       long interval = Math.max(BATCH_NANOS, request.getBatchNanos());
       long sender = request.getSender();
+      boolean inLine = batch.getResultsCount() == 0 && runningTasks.get() == 0;
       if (sender == 0 || paceBySender.getOrDefault(sender, Long.MAX_VALUE) > interval) {
         paceBySender.put(sender, interval);
-      } else if (batch.getResultsCount() == 0 && runningTasks.get() == 0) {
-        interval = WAITING_BATCH_NANOS;
+        interval = inLine ? Math.max(interval, VOUCHING_BATCH_NANOS) : interval;
+      } else if (inLine) {
+        // They all fall due at the same moment, and so share a write.
+        interval = WAITING_BATCH_NANOS - Math.floorMod(sentNanos, WAITING_BATCH_NANOS);
       }
       if (System.nanoTime() - sentNanos >= interval) {
         send(false);

@@ -342,8 +342,8 @@ final class SimulatedCluster implements Network {
 
     boolean hasSomethingToSay() {
       Served oldest = worker.calls.getFirst();
-      return equals(oldest)
-          || oldest.call.batchNanos() > call.batchNanos()
+      boolean vouches = equals(oldest) || oldest.call.batchNanos() > call.batchNanos();
+      return (vouches && now - sent >= TaskService.VOUCHING_BATCH_NANOS)
           || started > ended
           || !batch.isEmpty()
           || now - sent >= TaskService.WAITING_BATCH_NANOS;
