@@ -37,7 +37,7 @@ Each JVM compiles for itself: 2,800 methods in a worker's first 100 s, a fifth o
 | **and `FreqInlineSize=100`** | **14** | **58** |
 
 We had refused lower limits before, since a helper that isn't inlined allocates every vector that it is passed. That did happen: text search in XML went
-from 187 and 252 ms a GB to about 290. So a directive forces those helpers inline, and `CompilerDirectivesTest` finds any that it misses. With that,
+from 187 and 252 ms a GB to about 290. So those helpers live in classes named `*Vectors`, which a flag forces inline, and `CompilerDirectivesTest` finds any that don't. (At first nodes had a list of them in a directive as well, and the two drifted apart.) With that,
 four JVMs of each kind side by side took 10 to 13 s of C2 against 34 to 38 with the defaults, and 48 to 59 s in all against 78 to 89. Once warm, the cells were
 within the noise, but for text search, which is about a tenth slower.
 

@@ -146,14 +146,17 @@ final class Alphabet {
       byte[] text, int block, byte[] codeOf, int bits, byte[] into, int at, int stripe, int s) {
     long rare = 0;
     for (int lane = 0; lane < 64; lane += BYTES.length()) {
-      ByteVector codes = lookUp(ByteVector.fromArray(BYTES, text, block + lane), codeOf, 256);
+      ByteVector codes =
+          Vectors.lookUp(ByteVector.fromArray(BYTES, text, block + lane), codeOf, 256);
       rare |= codes.eq((byte) escape(bits)).toLong() << lane;
       if (s < bits) {
         codes.intoArray(into, at + s * stripe + lane);
       } else {
         for (int k = 0; k < bits; k++) {
           int place = at + k * stripe + lane;
-          moveBit(codes, k, s).or(ByteVector.fromArray(BYTES, into, place)).intoArray(into, place);
+          Vectors.moveBit(codes, k, s)
+              .or(ByteVector.fromArray(BYTES, into, place))
+              .intoArray(into, place);
         }
       }
     }
@@ -172,10 +175,12 @@ final class Alphabet {
       } else {
         for (int k = 0; k < bits; k++) {
           codes =
-              codes.or(moveBit(ByteVector.fromArray(BYTES, stored, at + k * stripe + lane), s, k));
+              codes.or(
+                  Vectors.moveBit(
+                      ByteVector.fromArray(BYTES, stored, at + k * stripe + lane), s, k));
         }
       }
-      lookUp(codes, byteOf, 1 << bits).intoArray(text, block + lane);
+      Vectors.lookUp(codes, byteOf, 1 << bits).intoArray(text, block + lane);
       rare |= codes.eq((byte) escape(bits)).toLong() << lane;
     }
     return rare;
@@ -210,25 +215,28 @@ final class Alphabet {
     }
   }
 
-  /** One bit of each byte, in another place. Processors shift words, where few shift bytes. */
-  private static ByteVector moveBit(ByteVector bytes, int from, int to) {
-    LongVector words = bytes.reinterpretAsLongs();
-    return words
-        .lanewise(VectorOperators.LSHR, from)
-        .and(ONES)
-        .lanewise(VectorOperators.LSHL, to)
-        .reinterpretAsBytes();
-  }
-
-  /** A vector looks up as many entries at once as it has lanes. */
-  private static ByteVector lookUp(ByteVector keys, byte[] table, int entries) {
-    ByteVector found = keys.selectFrom(ByteVector.fromArray(BYTES, table, 0));
-    for (int first = BYTES.length(); first < entries; first += BYTES.length()) {
-      found =
-          found.blend(
-              keys.selectFrom(ByteVector.fromArray(BYTES, table, first)),
-              keys.and((byte) -BYTES.length()).eq((byte) first));
+  /** The launcher has the JIT inline these, by the class's name. */
+  private static final class Vectors {
+    /** One bit of each byte, in another place. Processors shift words, where few shift bytes. */
+    static ByteVector moveBit(ByteVector bytes, int from, int to) {
+      LongVector words = bytes.reinterpretAsLongs();
+      return words
+          .lanewise(VectorOperators.LSHR, from)
+          .and(ONES)
+          .lanewise(VectorOperators.LSHL, to)
+          .reinterpretAsBytes();
     }
-    return found;
+
+    /** A vector looks up as many entries at once as it has lanes. */
+    static ByteVector lookUp(ByteVector keys, byte[] table, int entries) {
+      ByteVector found = keys.selectFrom(ByteVector.fromArray(BYTES, table, 0));
+      for (int first = BYTES.length(); first < entries; first += BYTES.length()) {
+        found =
+            found.blend(
+                keys.selectFrom(ByteVector.fromArray(BYTES, table, first)),
+                keys.and((byte) -BYTES.length()).eq((byte) first));
+      }
+      return found;
+    }
   }
 }

@@ -28,7 +28,7 @@ final class Jvm {
 
   /**
    * Keeps the optimizing compiler off code that runs once a query, since the kernels wait in the
-   * same queue. Methods that pass vectors are always inlined, whatever limits the launcher sets.
+   * same queue. A directive about inlining would override the launcher's flag for vectors.
    */
   static void spareCompiler() {
     try (InputStream directives = Jvm.class.getResourceAsStream("compiler-directives.json")) {

@@ -2,12 +2,12 @@ package io.spinecut.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spinecut.formats.Splitter;
 import io.spinecut.query.Query;
 import io.spinecut.tree.Chunk;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class CompilerDirectivesTest {
@@ -29,22 +28,17 @@ class CompilerDirectivesTest {
     for (Class<?> inModule : List.of(Chunk.class, Splitter.class, Query.class)) {
       methods.addAll(methodsWithVectors(inModule));
     }
-    JsonNode directives =
-        new ObjectMapper().readTree(Jvm.class.getResource("compiler-directives.json").openStream());
-    List<Pattern> inlined =
-        directives
-            .get(directives.size() - 1)
-            .at("/c2/inline")
-            .valueStream()
-            .map(each -> each.asText().substring(1))
-            .map(each -> each.contains("(") ? each : each + "(")
-            .map(each -> Pattern.compile(Pattern.quote(each).replace("*", "\\E.*\\Q")))
-            .toList();
     assertThat(methods)
+        .as("the launchers force inlining only in classes named *Vectors")
         .isNotEmpty()
-        .filteredOn(method -> inlined.stream().noneMatch(each -> each.matcher(method).lookingAt()))
-        .as("methods to add to the last list in compiler-directives.json")
-        .isEmpty();
+        .allMatch(method -> method.contains("Vectors."));
+  }
+
+  @Test
+  void noDirectiveOverridesTheLaunchersInlining() throws IOException {
+    try (InputStream directives = Jvm.class.getResourceAsStream("compiler-directives.json")) {
+      assertThat(new ObjectMapper().readTree(directives).findValues("inline")).isEmpty();
+    }
   }
 
   private static List<String> methodsWithVectors(Class<?> inModule)

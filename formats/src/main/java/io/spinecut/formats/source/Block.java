@@ -40,7 +40,7 @@ public final class Block {
    */
   public static int nextSpecial(byte[] bytes, int from, char first, char second, char third) {
     for (int at = from; ; at += LANES) {
-      long found = special(ByteVector.fromArray(SPECIES, bytes, at), first, second, third);
+      long found = Vectors.special(ByteVector.fromArray(SPECIES, bytes, at), first, second, third);
       if (found != 0) {
         return at + Long.numberOfTrailingZeros(found);
       }
@@ -67,7 +67,7 @@ public final class Block {
     for (; at < limit; at += LANES) {
       ByteVector next = ByteVector.fromArray(SPECIES, bytes, at);
       next.intoArray(into, at + shift);
-      long found = special(next, first, second, third);
+      long found = Vectors.special(next, first, second, third);
       if (lines) {
         found &= ~next.eq((byte) '\n').or(next.eq((byte) '\t')).toLong();
       }
@@ -76,14 +76,6 @@ public final class Block {
       }
     }
     return at;
-  }
-
-  private static long special(ByteVector bytes, char first, char second, char third) {
-    return bytes
-        .lt((byte) ' ')
-        .or(bytes.eq((byte) first))
-        .or(bytes.eq((byte) second).or(bytes.eq((byte) third)))
-        .toLong();
   }
 
   /** The mask of a block's bytes that lie before {@code to}. */
@@ -97,5 +89,16 @@ public final class Block {
       count += Long.bitCount(mask(bytes, at, value) & before(at, to));
     }
     return count;
+  }
+
+  /** The launcher has the JIT inline these, by the class's name. */
+  private static final class Vectors {
+    static long special(ByteVector bytes, char first, char second, char third) {
+      return bytes
+          .lt((byte) ' ')
+          .or(bytes.eq((byte) first))
+          .or(bytes.eq((byte) second).or(bytes.eq((byte) third)))
+          .toLong();
+    }
   }
 }

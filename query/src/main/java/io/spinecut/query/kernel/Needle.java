@@ -44,7 +44,9 @@ public final class Needle implements WordTest.Word {
     int at = from;
     for (; at < starts && at + last + BYTES.length() <= bytes.length; at += BYTES.length()) {
       VectorMask<Byte> alike =
-          equal(bytes, at, 0).and(equal(bytes, at, middle)).and(equal(bytes, at, last));
+          Vectors.equal(bytes, at, ignored, part[0])
+              .and(Vectors.equal(bytes, at + middle, ignored, part[middle]))
+              .and(Vectors.equal(bytes, at + last, ignored, part[last]));
       for (long candidates = alike.toLong(); candidates != 0; candidates &= candidates - 1) {
         int start = at + Long.numberOfTrailingZeros(candidates);
         if (start >= starts || occursAt(bytes, start)) {
@@ -56,10 +58,6 @@ public final class Needle implements WordTest.Word {
       at++;
     }
     return at < starts ? at : -1;
-  }
-
-  private VectorMask<Byte> equal(byte[] bytes, int start, int offset) {
-    return ByteVector.fromArray(BYTES, bytes, start + offset).or(ignored).eq(part[offset]);
   }
 
   private boolean occursAt(byte[] bytes, int start) {
@@ -109,5 +107,12 @@ public final class Needle implements WordTest.Word {
         return clearTo < starts;
       }
     };
+  }
+
+  /** The launcher has the JIT inline these, by the class's name. */
+  private static final class Vectors {
+    static VectorMask<Byte> equal(byte[] bytes, int at, byte ignored, byte wanted) {
+      return ByteVector.fromArray(BYTES, bytes, at).or(ignored).eq(wanted);
+    }
   }
 }
