@@ -33,4 +33,4 @@ On the workers, calls were first ranked by their estimated work. Workers disagre
 ## What overload taught
 
 A running query renews its hold on the version with a catalog write. Under a backlog, those renewals, the batches of waiting calls and clients' probes took more CPU than the tasks.
-Renewals are now paced to about four a second on each coordinator. The cost is that a cancellation sent to another coordinator can take 15 s to arrive.
+Renewals are now paced on each coordinator. The cost is that a cancellation sent to another coordinator can take 15 s to arrive.
