@@ -101,6 +101,22 @@ final class UploadTest {
     assertStored(source, Format.XML);
   }
 
+  /** More of the value is left than a coordinator reads out before it replies. */
+  @Test
+  void aRangeThatStartsInsideAHugeValueIsSavedFromItsEnd() throws IOException {
+    String before = "<r>" + ITEMS + "x".repeat(80 * MB);
+    byte[] source = (before + ITEMS + "</r>").getBytes(UTF_8);
+    Request range = new Request("PUT", "uploads", interrupt(source, 4 * MB));
+    byte[] body = Arrays.copyOfRange(source, 5 * MB, source.length);
+    JsonObject status = client.call(range.parameter("offset", 5 * MB).bytes(body));
+
+    JsonObject last = status.objects("saved").getLast();
+    assertThat(last.number("start")).isBetween((long) before.length(), before.length() + 20L);
+    assertThat(last.number("end")).isEqualTo(source.length);
+    client.ingest(Upload.of("d", "xml", new Counted(source, _ -> {})).withId("key"));
+    assertStored(source, Format.XML);
+  }
+
   @Test
   void aSourceThatCannotBeSplitGoesByOneConnection() throws IOException {
     byte[] source = ("<r>" + ITEMS + "é</r>").getBytes(UTF_16);

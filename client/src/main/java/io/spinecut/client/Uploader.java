@@ -37,6 +37,9 @@ final class Uploader {
   /** How far past its stop a range is sent, to reach a cut. The last exceeds the longest token. */
   private static final long[] OVERRUNS = {2 << 20, 10 << 20, 50 << 20};
 
+  /** If nothing of a longer range is saved, it lies inside one value, and no overrun will help. */
+  private static final long LONGEST_SLICE_BYTES = 128 << 20;
+
   private static final long SMALL_GAP_BYTES = 8 << 20;
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration STALL = Duration.ofSeconds(20);
@@ -215,7 +218,8 @@ final class Uploader {
       withBody(request, from, stops ? range.end() + OVERRUNS[overrun] : END, position);
       try {
         saved = new SavedRanges(transport.call(request.once()));
-        overrun += saved.resumePoint(range) > from ? 0 : stops ? 1 : OVERRUNS.length;
+        boolean mayLackACut = stops && range.end() - from < LONGEST_SLICE_BYTES;
+        overrun += saved.resumePoint(range) > from ? 0 : mayLackACut ? 1 : OVERRUNS.length;
       } catch (ApiException e) {
         retries.allow(e, from);
         saved = status(saved);

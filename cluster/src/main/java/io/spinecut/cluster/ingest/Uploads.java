@@ -188,8 +188,8 @@ public final class Uploads {
   /**
    * Saves the whole slices in a range of an uncompressed source, and returns the status afterwards.
    * At the end of a saved stretch it goes on from there. Anywhere else it guesses where a token
-   * starts, which the slices before it later prove or refute; with no ground for a guess it saves
-   * nothing.
+   * starts, which the slices before it later prove or refute; it passes over bytes that give no
+   * ground for a guess.
    *
    * @param stop it stops at the first cut at or after this, and the body must go on somewhat
    *     further; if absent, the body's end is the source's end
@@ -228,7 +228,7 @@ public final class Uploads {
       Splitter splitter =
           input.check().start() == 0
               ? Splitter.open(uncompressed(input), upload.format(), dtd, most)
-              : resume(work, input, most);
+              : resume(work, input, stop, most);
       if (splitter != null) {
         Checkpointer checkpointer = checkpointer(upload, work.series(), splitter);
         try {
@@ -251,7 +251,7 @@ public final class Uploads {
     return peeked;
   }
 
-  private static @Nullable Splitter resume(SavedWork work, RangeInput input, int most)
+  private static @Nullable Splitter resume(SavedWork work, RangeInput input, long stop, int most)
       throws IOException {
     long offset = input.check().start();
     Prolog prolog =
@@ -263,14 +263,20 @@ public final class Uploads {
     if (known.isPresent()) {
       return Splitter.resume(input, prolog, known.get(), most);
     }
-    byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
-    Boundary guess = prolog.guess(window, offset);
-    if (guess == null) {
-      return null;
+    // A reply in mid-body would break the connection, so a long value is read to its end.
+    for (long at = offset; at < stop; at += Prolog.GUESS_WINDOW_BYTES) {
+      byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
+      Boundary guess = prolog.guess(window, at);
+      if (guess != null) {
+        int skipped = (int) (guess.offset() - at);
+        var rest = new ByteArrayInputStream(window, skipped, window.length - skipped);
+        return Splitter.resume(new SequenceInputStream(rest, input), prolog, guess, most);
+      }
+      if (window.length < Prolog.GUESS_WINDOW_BYTES) {
+        break;
+      }
     }
-    int skipped = (int) (guess.offset() - offset);
-    var rest = new ByteArrayInputStream(window, skipped, window.length - skipped);
-    return Splitter.resume(new SequenceInputStream(rest, input), prolog, guess, most);
+    return null;
   }
 
   /** Makes the version, once the status is complete. Repeating it returns the same version. */
