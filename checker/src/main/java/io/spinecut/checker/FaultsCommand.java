@@ -24,8 +24,6 @@ import picocli.CommandLine.Option;
     name = "faults",
     description = "Ingest and query on five machines while two at a time fail.")
 final class FaultsCommand extends RecordingCommand {
-  @CommandLine.Spec CommandLine.Model.CommandSpec spec;
-
   @Option(names = "--faults", description = "How many to inject. Default: 40.")
   int count = 40;
 
@@ -65,8 +63,7 @@ final class FaultsCommand extends RecordingCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isolate && !Isolation.isActive()) {
-      return Isolation.enter(
-          Main.class.getName(), spec.root().commandLine().getParseResult().originalArgs());
+      return runIsolated();
     }
     if (!only.stream().allMatch(Fault::isPossible)) {
       throw new CommandLine.ParameterException(

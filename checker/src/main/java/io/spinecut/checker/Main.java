@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       PairsCommand.class,
       StragglersCommand.class,
       OldDiskCommand.class,
+      StaleLeaderCommand.class,
       RestoreCommand.class,
       ThreeLostCommand.class,
       CrowdCommand.class,

@@ -6,6 +6,7 @@ import io.spinecut.checker.load.Client;
 import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Saved;
 import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.rig.Isolation;
 import io.spinecut.checker.rig.Rig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,12 +17,16 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Records a history, and then checks the file. */
 abstract class RecordingCommand implements Callable<Integer> {
   /** Cuts the workload's documents into about 5 to 20 chunks. */
   static final int SMALL_SLICE_BYTES = 16_384;
+
+  @Spec CommandSpec spec;
 
   @Option(
       names = "--dir",
@@ -43,6 +48,12 @@ abstract class RecordingCommand implements Callable<Integer> {
       record(folder, history);
     }
     return VerifyCommand.report(List.of(file));
+  }
+
+  /** Runs the same command again under {@link Isolation}, and returns its exit status. */
+  int runIsolated() throws IOException, InterruptedException {
+    return Isolation.enter(
+        Main.class.getName(), spec.root().commandLine().getParseResult().originalArgs());
   }
 
   static boolean awaitStart(Rig rig) throws IOException, InterruptedException {

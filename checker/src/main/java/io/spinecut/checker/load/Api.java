@@ -67,8 +67,8 @@ public final class Api implements AutoCloseable {
             .build();
   }
 
-  private Api(Api other, String token) {
-    urls = other.urls;
+  private Api(Api other, List<String> urls, String token) {
+    this.urls = List.copyOf(urls);
     authority = other.authority;
     history = other.history;
     http = other.http;
@@ -77,7 +77,12 @@ public final class Api implements AutoCloseable {
 
   /** The same connections and history, for another user. */
   public Api as(String otherToken) {
-    return new Api(this, otherToken);
+    return new Api(this, urls, otherToken);
+  }
+
+  /** The same, through only some of the coordinators. */
+  public Api through(List<String> someUrls) {
+    return new Api(this, someUrls, token);
   }
 
   /** What leads the command line to this cluster. */
@@ -255,7 +260,7 @@ public final class Api implements AutoCloseable {
   }
 
   /** A request under {@code /v1}. Not recorded. */
-  Reply call(String url, String method, String path, Map<String, String> body)
+  public Reply call(String url, String method, String path, Map<String, String> body)
       throws InterruptedException {
     var text =
         HttpRequest.BodyPublishers.ofString(
