@@ -57,11 +57,13 @@ public final class CatalogView {
   }
 
   private final Catalog catalog;
+  private final FreshTokens freshTokens;
   private final ReentrantLock refreshing = new ReentrantLock();
   private volatile Copy copy = Copy.EMPTY;
 
   public CatalogView(Catalog catalog) {
     this.catalog = catalog;
+    freshTokens = new FreshTokens(catalog);
   }
 
   /** Fetches what has changed, in one small round trip if nothing has. Returns whether any had. */
@@ -135,8 +137,8 @@ public final class CatalogView {
   }
 
   /**
-   * The live token with this secret. A revocation takes effect at the next refresh. An unknown
-   * secret costs a refresh and no log entry, so strangers cannot fill the log.
+   * The live token with this secret. A revocation takes effect at the next refresh. A deposed
+   * leader may serve the feed, so only the log can say that a secret is unknown.
    */
   public Optional<Token> authenticate(String secret) {
     String id = TokenTable.id(TokenTable.hash(secret));
@@ -144,6 +146,7 @@ public final class CatalogView {
       refresh();
     }
     return Optional.ofNullable(copy.tokens.get(id))
+        .or(() -> freshTokens.read().stream().filter(token -> token.getId().equals(id)).findAny())
         .filter(token -> TokenTable.admits(token, secret));
   }
 }

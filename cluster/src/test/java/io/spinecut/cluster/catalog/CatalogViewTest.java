@@ -10,13 +10,18 @@ import static io.spinecut.cluster.catalog.Samples.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.security.Tokens;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class CatalogViewTest {
@@ -62,6 +67,43 @@ class CatalogViewTest {
     catalog.removeDocument("doc0");
     view.refresh();
     assertThat(view.placements()).hasSize(39);
+  }
+
+  @Test
+  void aNewTokenWorksThoughADeposedLeaderServesTheFeed() {
+    CatalogView lagging = new CatalogView(withStaleFeed(new AtomicInteger()));
+    assertThat(lagging.authenticate(Tokens.generate())).isEmpty();
+    String secret = Tokens.generate();
+    Token token = catalog.addToken(USER, Token.Role.READ, Tokens.hash(secret));
+    assertThat(lagging.authenticate(secret)).contains(token);
+    catalog.revokeToken(token.getId());
+    assertThat(lagging.authenticate(secret)).isEmpty();
+  }
+
+  @Test
+  void unknownSecretsShareTheirLogEntries() {
+    AtomicInteger entries = new AtomicInteger();
+    CatalogView lagging = new CatalogView(withStaleFeed(entries));
+    try (ExecutorService strangers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 1_000; i++) {
+        strangers.execute(() -> lagging.authenticate(Tokens.generate()));
+      }
+    }
+    assertThat(entries.get()).isBetween(1, 250);
+  }
+
+  /** Its feed stands still, and its log lists the tokens. */
+  private Catalog withStaleFeed(AtomicInteger entries) {
+    Changes stale = catalog.changes(0, 0);
+    return new CatalogClient(
+        command -> {
+          if (command.hasGetChanges()) {
+            return Result.newBuilder().setChanges(stale).build();
+          }
+          entries.incrementAndGet();
+          return Result.newBuilder().addAllTokens(catalog.tokens()).build();
+        },
+        new Random(1));
   }
 
   @Test
