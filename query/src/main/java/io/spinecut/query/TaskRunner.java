@@ -14,6 +14,7 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -90,6 +91,13 @@ public final class TaskRunner {
     }
   }
 
+  /**
+   * One output that stands for these, of a {@linkplain Superstep#mergeable mergeable} superstep.
+   */
+  public byte[] merge(byte[] shared, List<byte[]> outputs) {
+    return Messages.encode(out -> prepared(shared).sweep.merge(outputs, out));
+  }
+
   /** Drops all that it keeps. */
   public void forget() {
     sweeps.clear();
@@ -103,7 +111,7 @@ public final class TaskRunner {
       throw new SpinecutException(
           refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
     }
-    Prepared prepared = sweeps.get(shared, () -> Messages.decode(shared, this::prepare));
+    Prepared prepared = prepared(shared);
     // However long this pass takes, the next must find its summaries.
     var _ = plans.get(prepared.planned.recipe, prepared::planned);
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
@@ -121,6 +129,10 @@ public final class TaskRunner {
         idleScratch.addFirst(scratch);
       }
     }
+  }
+
+  private Prepared prepared(byte[] shared) {
+    return sweeps.get(shared, () -> Messages.decode(shared, this::prepare));
   }
 
   private Prepared prepare(DataInput shared) throws IOException {

@@ -58,7 +58,10 @@ final class Worker {
     services.add(
         parts.add(
             new TaskService(
-                faults.apply(engine(store, runner)), config.workerThreads(), rightOfWay)));
+                faults.apply(engine(store, runner)),
+                runner::merge,
+                config.workerThreads(),
+                rightOfWay)));
     RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
     parts.add(presence.announce(catalog, server.address()));
     return runner;

@@ -111,6 +111,10 @@ final class Bundles {
     return IntStream.range(firstPlaces[bundle], firstPlaces[bundle + 1]);
   }
 
+  int taskAt(int place) {
+    return tasks[place];
+  }
+
   int bundleAt(int place) {
     return bundles[place];
   }

@@ -8,10 +8,9 @@ import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query's supersteps on the workers. Other threads may watch it or stop it. */
@@ -36,38 +35,36 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
 
   /**
    * If the receiver falls too far behind, the tasks without a result are called off, and sent again
-   * in waves that it can keep up with. A task that has a result is in no later wave.
+   * in waves that it can keep up with. A task that has a result is in no later wave. Those that the
+   * {@link Tally} leaves are sent again too, and only the first wave merges.
    */
   @Override
   public void stream(Superstep superstep, Receiver receiver) {
     int count = superstep.tasks().size();
-    BitSet done = new BitSet(count);
+    Tally tally = new Tally(count, receiver);
     runWave(
         superstep,
-        (task, output) -> {
-          done.set(task);
-          receiver.accept(task, output);
-        });
-    for (int before = 0; done.cardinality() < count; ) {
-      int waveSize = done.cardinality() - before;
-      before = done.cardinality();
-      int[] wave =
-          IntStream.range(0, count).filter(task -> !done.get(task)).limit(waveSize).toArray();
+        bundles ->
+            superstep.mergeable()
+                ? (task, output) -> tally.acceptLabelled(task, output, bundles::taskAt)
+                : tally);
+    for (int before = 0; tally.counted() < count; ) {
+      int waveSize = Math.max(1, tally.counted() - before);
+      before = tally.counted();
+      int[] wave = tally.left().limit(waveSize).toArray();
       List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
       runWave(
           new Superstep(superstep.number(), superstep.shared(), tasks),
-          (slot, output) -> {
-            done.set(wave[slot]);
-            receiver.accept(wave[slot], output);
-          });
+          _ -> (slot, output) -> tally.accept(wave[slot], output));
     }
   }
 
   /** Hands over at least one result, and all of them unless the receiver falls behind. */
-  private void runWave(Superstep wave, Receiver receiver) {
+  private void runWave(Superstep wave, Function<Bundles, Receiver> receivers) {
     job.locations().refresh();
     Arrivals arrivals = new Arrivals(maxWaitingBytes);
     SuperstepRun run = dispatcher.assign(job, wave);
+    Receiver receiver = receivers.apply(run.bundles);
     run.streamTo(arrivals);
     dispatcher.run(scheduler -> {
       if (stopReason != null) {

@@ -178,7 +178,7 @@ public final class Dispatcher implements AutoCloseable {
 
     Stream(Call call) {
       this.call = call;
-      this.replies = new Replies(call.run.bundles);
+      this.replies = new Replies(call.run);
     }
 
     void start() {
@@ -225,6 +225,9 @@ public final class Dispatcher implements AutoCloseable {
               .setUpload(job.locations().upload())
               .setShared(UnsafeByteOperations.unsafeWrap(call.superstep().shared()))
               .setSender(sender)
+              // A later call shares its tasks with another, and one that lost would spoil its
+              // batch.
+              .setMergeable(call.first && call.superstep().mergeable())
               .setBatchNanos(call.batchNanos())
               .setAgeNanos(System.nanoTime() - job.startNanos() - job.setbackNanos);
       for (Slot slot : call.slots) {

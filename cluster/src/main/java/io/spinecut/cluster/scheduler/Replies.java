@@ -13,10 +13,12 @@ import java.util.Map;
  */
 final class Replies {
   private final Bundles bundles;
+  private final boolean labelled;
   private final Map<Integer, TaskResults.Result[]> unfinished = new HashMap<>();
 
-  Replies(Bundles bundles) {
-    this.bundles = bundles;
+  Replies(SuperstepRun run) {
+    this.bundles = run.bundles;
+    this.labelled = run.superstep.mergeable();
   }
 
   /** The outcomes of the bundles that this batch completes. */
@@ -44,14 +46,14 @@ final class Replies {
     return left == 0;
   }
 
-  private static Outcome outcome(int bundle, TaskResults.Result[] results) {
+  private Outcome outcome(int bundle, TaskResults.Result[] results) {
     ByteString[] outputs = new ByteString[results.length];
     long nanos = 0;
     for (int at = 0; at < results.length; at++) {
       if (results[at].hasFailure()) {
         return new Outcome.Failed(bundle, Failures.decode(results[at].getFailure()));
       }
-      outputs[at] = results[at].getOutput();
+      outputs[at] = labelled ? Tally.label(results[at]) : results[at].getOutput();
       nanos += results[at].getNanos();
     }
     return new Outcome.Output(bundle, Bundles.join(outputs), nanos);

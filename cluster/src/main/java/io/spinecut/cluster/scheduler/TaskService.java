@@ -10,6 +10,7 @@ import io.spinecut.cluster.scheduler.proto.Deferred;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
+import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
 
   private final Engine engine;
+  private final Merger merger;
   private final RightOfWay rightOfWay;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition hasWork = lock.newCondition();
@@ -63,10 +65,11 @@ public final class TaskService extends TasksGrpc.TasksImplBase
 
   /** For a worker with no background work. */
   public TaskService(Engine engine, int threads) {
-    this(engine, threads, new RightOfWay());
+    this(engine, new TaskRunner()::merge, threads, new RightOfWay());
   }
 
-  public TaskService(Engine engine, int threads, RightOfWay rightOfWay) {
+  public TaskService(Engine engine, Merger merger, int threads, RightOfWay rightOfWay) {
+    this.merger = merger;
     this.rightOfWay = rightOfWay;
     this.engine = engine;
     this.queue = new TaskQueue<>(threads);
@@ -333,6 +336,9 @@ public final class TaskService extends TasksGrpc.TasksImplBase
 
     private void send(boolean last) {
       try {
+        if (request.getMergeable()) {
+          merger.mergeBatch(shared, batch);
+        }
         describeLoad();
         observer.onNext(batch.build());
         if (last) {

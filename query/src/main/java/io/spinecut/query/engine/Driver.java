@@ -46,7 +46,8 @@ public final class Driver {
       Pass pass = plan.passes().get(index);
       List<Superstep.Task> tasks = tasks(pass);
       Solving solving = new Solving(pass, tasks);
-      executor.stream(new Superstep(2 * index + 1, shared(recipe, index), tasks), solving);
+      executor.stream(
+          new Superstep(2 * index + 1, shared(recipe, index), tasks, solving.mergeable), solving);
       solving.finish();
     }
     return plan.answer(constants);
@@ -77,6 +78,7 @@ public final class Driver {
   private final class Solving implements SuperstepExecutor.Receiver {
     private final Pass pass;
     private final List<Superstep.Task> tasks;
+    private final boolean mergeable;
     private final BitSet received = new BitSet();
     private final SmallOutputs small;
     private final Object[][] summaries;
@@ -85,6 +87,7 @@ public final class Driver {
     Solving(Pass pass, List<Superstep.Task> tasks) {
       this.pass = pass;
       this.tasks = tasks;
+      mergeable = pass.isMergeable(graph);
       summaries = new Object[pass.summarized().length][skeleton.size()];
       outcomes = pass.guesses().newOutcomes(skeleton);
       small = new SmallOutputs(tasks.size());
@@ -99,7 +102,8 @@ public final class Driver {
         throw new IllegalStateException("task " + task + " has two results");
       }
       received.set(task);
-      if (!small.keep(task, output)) {
+      boolean mergedIntoAnother = mergeable && output.length == 0;
+      if (!mergedIntoAnother && !small.keep(task, output)) {
         readOutput(task, Messages.reader(output));
       }
     }

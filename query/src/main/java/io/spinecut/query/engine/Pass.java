@@ -13,6 +13,13 @@ import java.util.Arrays;
  * @param guesses the scans and sinks that it settles without knowing their boundaries
  */
 record Pass(int[] known, int[] results, int[] summarized, int[] collected, Guesses guesses) {
+  /** Whether its outputs hold nothing but partial results, some of which may be large. */
+  boolean isMergeable(Graph graph) {
+    return summarized.length == 0
+        && guesses.isEmpty()
+        && !Arrays.stream(collected).allMatch(id -> graph.sink(id).isSmall());
+  }
+
   /** Whether it needs only the topmost tiles of each piece. */
   boolean looksOnlyAtRoots(Graph graph) {
     return collected.length == 0

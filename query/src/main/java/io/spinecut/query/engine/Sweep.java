@@ -7,6 +7,7 @@ import io.spinecut.tree.Piece;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -57,10 +58,7 @@ public final class Sweep {
       DataInput in,
       DataOutput out)
       throws IOException {
-    Object[] partials = new Object[pass.collected().length];
-    for (int at = 0; at < partials.length; at++) {
-      partials[at] = graph.sink(pass.collected()[at]).start();
-    }
+    Object[] partials = startPartials();
     for (int left = Wire.readInt(in); left > 0; left--) {
       int slot = Wire.readInt(in);
       Piece piece = chunk.piece(slot);
@@ -71,6 +69,32 @@ public final class Sweep {
       }
       sweep.run(partials, out);
     }
+    write(partials, out);
+  }
+
+  /**
+   * Writes one output that stands for all these, of a {@linkplain Pass#isMergeable mergeable} pass.
+   */
+  public void merge(List<byte[]> outputs, DataOutput out) throws IOException {
+    Object[] partials = startPartials();
+    for (byte[] output : outputs) {
+      DataInput in = Messages.reader(output);
+      for (int at = 0; at < partials.length; at++) {
+        partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
+      }
+    }
+    write(partials, out);
+  }
+
+  private Object[] startPartials() {
+    Object[] partials = new Object[pass.collected().length];
+    for (int at = 0; at < partials.length; at++) {
+      partials[at] = graph.sink(pass.collected()[at]).start();
+    }
+    return partials;
+  }
+
+  private void write(Object[] partials, DataOutput out) throws IOException {
     for (int at = 0; at < partials.length; at++) {
       graph.sink(pass.collected()[at]).write(partials[at], out);
     }

@@ -7,11 +7,14 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.Superstep;
+import io.spinecut.query.TaskRunner;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.TileLimits;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -21,6 +24,7 @@ final class Cut {
   private static final int[] TILE_ROWS = {1, 2, 3, 5, 9, 70, TileLimits.DEFAULT.rows()};
   private static final int[] FRAGMENT_BYTES = {4, 7, TileLimits.DEFAULT.fragmentBytes()};
   private static final Page ALL_ROWS = new Page(0, Page.MAX_LIMIT);
+  private static final TaskRunner MERGER = new TaskRunner();
 
   private final IngestOptions options;
   private final LocalDocument document;
@@ -64,10 +68,22 @@ final class Cut {
 
   Outcome run(Query query, Page page) {
     try {
-      return Outcome.of(query.run(document.manifest(), page, oneThread).answer());
+      return Outcome.of(query.run(document.manifest(), page, this::runMerging).answer());
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }
+  }
+
+  /** Where it may, it merges all outputs but the first, as a worker does with those of a batch. */
+  private List<byte[]> runMerging(Superstep superstep) {
+    List<byte[]> outputs = new ArrayList<>(oneThread.run(superstep));
+    if (superstep.mergeable() && outputs.size() > 2) {
+      List<byte[]> later = outputs.subList(1, outputs.size());
+      byte[] merged = MERGER.merge(superstep.shared(), later.reversed());
+      Collections.fill(later, new byte[0]);
+      later.set(0, merged);
+    }
+    return outputs;
   }
 
   @Override
