@@ -58,8 +58,13 @@ public final class Compiler {
 
   /** Whether it looks for something inside strings. */
   public boolean searchesText() {
+    return searchesText(program.body())
+        || program.functions().stream().anyMatch(it -> searchesText(it.body()));
+  }
+
+  private static boolean searchesText(Expr body) {
     return Exprs.contains(
-        program.body(),
+        body,
         expr -> expr instanceof Expr.Call call && call.name().matches("contains|matches|replace"));
   }
 
