@@ -58,8 +58,10 @@ class SyntheticDocumentTest {
     for (Notation notation : Notation.values()) {
       for (long bytes : shape.supports(notation) ? new long[] {1 << 20, 50 << 20} : new long[0]) {
         SyntheticDocument document = SyntheticDocument.ofSize(shape, notation, bytes, 0, 3);
-        assertThat(document.writeTo(OutputStream.nullOutputStream()))
-            .isCloseTo(bytes, withinPercentage(1));
+        try (InputStream text = document.open()) {
+          assertThat(text.transferTo(OutputStream.nullOutputStream()))
+              .isCloseTo(bytes, withinPercentage(1));
+        }
       }
     }
   }

@@ -27,14 +27,6 @@ record Route(List<Link> links) {
     return new Route(List.of(new Jump(rows, single)));
   }
 
-  static Route of(List<Link> links) {
-    Route route = SELF;
-    for (Link link : links) {
-      route = route.then(link);
-    }
-    return route;
-  }
-
   static Route move(Reach reach) {
     return SELF.then(new Move(reach, false));
   }

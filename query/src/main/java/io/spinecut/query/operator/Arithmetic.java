@@ -112,10 +112,6 @@ public final class Arithmetic {
     return signedSum("-", left, -1, right);
   }
 
-  public static Operator<Numbers> negate(Operator<Numbers> numbers) {
-    return subtract(ZERO, numbers);
-  }
-
   private static Operator<Numbers> signedSum(
       String name, Operator<Numbers> left, int sign, Operator<Numbers> right) {
     if (right == ZERO) {
