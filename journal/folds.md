@@ -35,6 +35,18 @@ to four, and a spine row then updates 20 cells. Two changes followed:
 
 The second is an observation, not a guarantee: a fold whose columns never run parallel pays for all of them.
 
+With more than two totals, rows are also sorted into *kinds* by which of their cells are zero, and each kind has its own code.
+After [leaving out the arrays](scans-by-words.md#numbers) we asked whether that still pays. Time without kinds ÷ time with them, on
+16 MB of JSON, with both builds taking turns in one JVM:
+
+| | Random | Caterpillar | Chain |
+|---|---|---|---|
+| Q6, heaviest path, vertex cover and diameter of the root | 1.00 to 1.03 | 0.97 to 1.03 | 1.01 to 1.02 |
+| Q6 of every item | 0.99 | 1.09 | 1.09 |
+| vertex cover of every item | 0.92 | 1.06 | 1.14 |
+
+Only a summary can leave the arrays out, so kinds stay for folds that are read on every item of a deep document. The gain is small.
+
 ## What we could not admit
 
 | Recursion | Why |

@@ -86,3 +86,9 @@ clear, and below 16,384 rows the fixed cost of a tile takes over. CPU ms a GB, t
 | 16,384 | 395, 449 | 727, 1,669 | 61, 293 |
 | 8,192 | 373, 492 | 613, 1,730 | 109, 363 |
 | 4,096 | 479, 543 | 822, 2,178 | 143, 519 |
+
+## Plain twins
+
+Only the kernels on planes ship with a scalar twin, for processors whose vectors have under 256 bits. The other twins are plain loops in
+the tests, so that the product has each kernel once. A machine runs only the branches for its own width, and prose that one stores another
+has to read. So `.ci/run` repeats those tests with vectors of 256 and 128 bits. Nothing has been run on an ARM processor.

@@ -89,6 +89,10 @@ a chain of loads waiting on stores, and ran seven other loops in place, a tile e
 The last has no such chain and is as slow on the comb, so the guess was wrong or incomplete. None wins everywhere, and
 choosing by shape would be tuning to the generator.
 
+**Roots without rounds.** `Roots` pairs a word in scalar rounds, much as `Spans` does in vectors. A table of the roots in eight parentheses
+would save that code. Alone in a program, in ns a row, it took 0.30 against 0.18 on a flat list, 0.30 against 0.42 on shallow records, and 0.12
+against 0.09 where roots are rare. Flat lists are common, so the rounds stay.
+
 **The JIT** needs 10 to 14 CPU s in a new JVM before the kernels reach their speed, and most of that goes to the code between
 them. One run each: not inlining that code and compiling the kernels sooner gave 11.3 s; also limiting inlining everywhere and
 keeping C2 off the planner gave 7.9. On six documents and nine classes the JIT took 20.7 s, and the safe flags saved 6 to 17% of that, or
