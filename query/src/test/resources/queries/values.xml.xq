@@ -33,6 +33,8 @@ matches('É', '^\w$'), matches('A', 'a', 'i'), matches('a.c', 'a.c', 'q'), match
 replace(//t, '(\w+) +(\w+)', '$2 $1') (: => two one  three :)
 max(//*/name()), min(//*/name()) (: => t; i :)
 matches('aa', '(a)\1') (: => error BAD_PATTERN :)
+matches('a', '\p{IsBasicLatin}') (: => error BAD_PATTERN :)
+matches('λ', '\p{Greek}'), matches('a', '[^ -~]') (: => true; false :)
 matches('a', '((a{999}){999}){999}') (: => error PATTERN_TOO_LARGE :)
 matches('a', string(//t)) (: => error UNSUPPORTED :)
 //t/string-join(i) (: => two :)

@@ -52,8 +52,7 @@ final class Patterns {
               flags.contains("q") ? Pattern.quote(written) : toRe2(written, flags.contains("s")),
               options));
     } catch (PatternSyntaxException e) {
-      throw bad(
-          e.getDescription() + " in the pattern (back-references can't be matched in linear time)");
+      throw bad(e.getDescription() + " in the pattern");
     }
   }
 
@@ -85,8 +84,10 @@ final class Patterns {
       if (next == '\\' && at + 1 < regex.length()) {
         char escaped = regex.charAt(++at);
         if (Character.isLetterOrDigit(escaped) && "nrtpPdDwWsS".indexOf(escaped) < 0) {
-          String advice = escaped == 'b' ? ": for a whole word write (^|\\W)word(\\W|$)" : "";
-          throw bad("\\" + escaped + " isn't supported in a pattern" + advice);
+          throw bad("\\" + escaped + " isn't supported in a pattern" + advice(escaped));
+        }
+        if (Character.toLowerCase(escaped) == 'p' && regex.startsWith("{Is", at + 1)) {
+          throw bad("block names aren't supported: write a range such as [ -~], a script such as \\p{Greek} or a category such as \\p{Lu}");
         }
         String members = CLASSES.get(escaped);
         result.append(members == null ? "\\" + escaped : inClass ? members : "[" + members + "]");
@@ -101,6 +102,13 @@ final class Patterns {
       }
     }
     return result.toString();
+  }
+
+  private static String advice(char escaped) {
+    if (Character.isDigit(escaped)) {
+      return ": a back-reference can't be matched in linear time";
+    }
+    return escaped == 'b' ? ": for a whole word write (^|\\W)word(\\W|$)" : "";
   }
 
   static Refusal bad(String message) {

@@ -152,6 +152,8 @@ class PlansTest {
           SELECT count(*) FROM a ~ not SQL
           $.a[*].b ~ /json/a/_/b
           .a[0].b ~ /json/a/_/b
+          matches(., '\\P{IsBasicLatin}') ~ block names
+          matches(., '(a)\\1') ~ back-reference
           count(//Task Info) ~ *[name() = 'a key']
           for $a in //a, $b in $a//b return [$a/@k, $b] ~ outermost(
           for $a in //a group by $k := $a/@k return distinct-values($a/b) ~ keys of a 'group by'
