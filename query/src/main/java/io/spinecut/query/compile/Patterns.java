@@ -87,7 +87,8 @@ final class Patterns {
           throw bad("\\" + escaped + " isn't supported in a pattern" + advice(escaped));
         }
         if (Character.toLowerCase(escaped) == 'p' && regex.startsWith("{Is", at + 1)) {
-          throw bad("block names aren't supported: write a range such as [ -~], a script such as \\p{Greek} or a category such as \\p{Lu}");
+          throw bad(
+              "block names aren't supported: write a range such as [ -~], a script such as \\p{Greek} or a category such as \\p{Lu}");
         }
         String members = CLASSES.get(escaped);
         result.append(members == null ? "\\" + escaped : inClass ? members : "[" + members + "]");

@@ -43,11 +43,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
         && CodedCells.representatives(scratch, cells, valid) instanceof Representatives few) {
       valid = few.mask();
     }
-    V total = null;
-    for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
-      total = combiner.merge(total, cells.get(row));
-    }
-    return Optional.ofNullable(total).map(combiner::detach);
+    return Optional.ofNullable(combiner.total(scratch, cells, valid)).map(combiner::detach);
   }
 
   @Override

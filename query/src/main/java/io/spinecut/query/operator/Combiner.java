@@ -34,6 +34,15 @@ public interface Combiner<V> extends Codec<V> {
     return new Ledger.Listed<>(this, cells);
   }
 
+  /** The total of some valid rows. */
+  default @Nullable V total(Scratch scratch, Cells<V> cells, long[] rows) {
+    V total = null;
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      total = merge(total, cells.get(row));
+    }
+    return total;
+  }
+
   default @Nullable V merge(@Nullable V left, @Nullable V right) {
     return left == null ? right : right == null ? left : combine(left, right);
   }

@@ -1,65 +1,69 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of values in no order, with the limits of an {@link ItemSet}. It is a hash trie
- * whose leaves are sets of one value, so a look-up takes about three steps at any size. A union
- * shares the structure of its operands, and skips what they share with each other.
+ * An immutable set of values in no order, with the limits of an {@link ItemSet}. Rows have it as a
+ * trie. One that came in a message stays packed until a row needs it.
  */
 public final class ValueSet {
-  private static final int DIGIT_BITS = 5;
-  private static final int DIGITS_PER_HASH = Long.SIZE / DIGIT_BITS;
-
-  /** Random, so that no document can choose its collisions. */
-  private static final long SEED = ThreadLocalRandom.current().nextLong();
-
   private static final int MAX_SHARED_CHARACTERS = ItemSet.MAX_CHARACTERS / ItemSet.MAX_ITEMS;
-  private static final ValueSet[] NO_BRANCHES = {};
 
   /** A set that went past the limits, and has let go of its values. */
-  private static final ValueSet TOO_LARGE = new ValueSet(0, NO_BRANCHES, 0, 0);
+  private static final ValueSet TOO_LARGE = new ValueSet(0, null, null);
 
-  private final @Nullable Datum value;
-
-  /** A leaf's hash. For any other node, a bit for each digit that has a branch. */
-  private final long bits;
-
-  private final ValueSet[] branches;
   private final int size;
-  private final int characters;
+  private final @Nullable PackedValues packed;
 
-  private ValueSet(Datum value) {
-    this.value = value;
-    this.bits = hash(value, 0);
-    this.branches = NO_BRANCHES;
-    this.size = 1;
-    this.characters = (int) value.characters();
+  /** Threads that race to unpack it make equal tries, whose fields are final. */
+  private @Nullable ValueTrie trie;
+
+  private ValueSet(int size, @Nullable PackedValues packed, @Nullable ValueTrie trie) {
+    this.size = size;
+    this.packed = packed;
+    this.trie = trie;
   }
 
-  private ValueSet(long digits, ValueSet[] branches, int size, int characters) {
-    this.value = null;
-    this.bits = digits;
-    this.branches = branches;
-    this.size = size;
-    this.characters = characters;
+  private static ValueSet of(ValueTrie trie) {
+    return fits(trie.size(), trie.characters()) ? new ValueSet(trie.size(), null, trie) : TOO_LARGE;
+  }
+
+  private static ValueSet of(PackedValues packed) {
+    return fits(packed.size(), packed.characters())
+        ? new ValueSet(packed.size(), packed, null)
+        : TOO_LARGE;
   }
 
   private static ValueSet of(Datum value) {
     Heap.expect(value.footprint());
-    return value.characters() > ItemSet.MAX_CHARACTERS ? TOO_LARGE : new ValueSet(value);
+    return fits(1, value.characters()) ? of(new ValueTrie(value)) : TOO_LARGE;
+  }
+
+  private static boolean fits(int size, long characters) {
+    return size <= ItemSet.MAX_ITEMS && characters <= ItemSet.MAX_CHARACTERS;
+  }
+
+  /** It isn't too large. */
+  private ValueTrie trie() {
+    ValueTrie known = trie;
+    if (known == null) {
+      known = Objects.requireNonNull(packed).unpack();
+      trie = known;
+    }
+    return known;
   }
 
   /** 0 if it is too large. */
@@ -96,118 +100,11 @@ public final class ValueSet {
   /** The rows on which two sets have a value in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ValueSet>> left, Operator<Cells<ValueSet>> right) {
-    return Carrying.test("meet", List.of(), left, right, (one, other) -> one.meets(other, 0));
+    return Carrying.test("meet", List.of(), left, right, ValueSet::meets);
   }
 
-  private boolean meets(ValueSet other, int level) {
-    if (value != null || other.value != null) {
-      return value != null ? other.contains(this, level) : contains(other, level);
-    }
-    for (long shared = bits & other.bits; shared != 0; shared &= shared - 1) {
-      long digit = Long.lowestOneBit(shared);
-      if (branch(digit).meets(other.branch(digit), level + 1)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // It only saves work.
-  private boolean contains(ValueSet leaf, int ownLevel) {
-    ValueSet node = this;
-    for (int level = ownLevel; node.value == null; level++) {
-      long digit = leaf.digits(level);
-      if ((node.bits & digit) == 0) {
-        return false;
-      }
-      node = node.branch(digit);
-    }
-    return node == leaf || (node.bits == leaf.bits && node.value.equals(leaf.value));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // It only saves work.
-  private static ValueSet union(ValueSet left, ValueSet right, int level) {
-    if (left.size < right.size) {
-      return union(right, left, level);
-    }
-    if (left == right || (right.value != null && left.contains(right, level))) {
-      return left;
-    }
-    long inLeft = left.digits(level);
-    long inRight = right.digits(level);
-    ValueSet[] branches = new ValueSet[Long.bitCount(inLeft | inRight)];
-    int size = left.size;
-    int characters = left.characters;
-    int copied = 0;
-    int filled = 0;
-    for (long rest = inRight; rest != 0; rest &= rest - 1) {
-      long digit = Long.lowestOneBit(rest);
-      int before = Long.bitCount(inLeft & (digit - 1));
-      filled = left.copyBranches(copied, before, branches, filled);
-      copied = before;
-      ValueSet branch = right.branch(digit);
-      if ((inLeft & digit) != 0) {
-        ValueSet own = left.branch(digit);
-        branch = union(own, branch, level + 1);
-        size -= own.size;
-        characters -= own.characters;
-        copied++;
-      }
-      size += branch.size;
-      characters += branch.characters;
-      branches[filled++] = branch;
-    }
-    if (size == left.size) {
-      return left;
-    }
-    left.copyBranches(copied, Long.bitCount(inLeft), branches, filled);
-    return new ValueSet(inLeft | inRight, branches, size, characters);
-  }
-
-  /** A leaf acts as a node whose one branch is itself. Returns the place after the copies. */
-  private int copyBranches(int from, int to, ValueSet[] into, int at) {
-    if (from < to && value != null) {
-      into[at] = this;
-    } else if (from < to) {
-      System.arraycopy(branches, from, into, at, to - from);
-    }
-    return at + to - from;
-  }
-
-  private ValueSet branch(long digit) {
-    return value != null ? this : branches[Long.bitCount(bits & (digit - 1))];
-  }
-
-  /** A value has digits without end, so two that differ part at some level. */
-  private long digits(int level) {
-    if (value == null) {
-      return bits;
-    }
-    long hash = level < DIGITS_PER_HASH ? bits >>> DIGIT_BITS * level : hash(value, level);
-    return 1L << (hash & (1 << DIGIT_BITS) - 1);
-  }
-
-  private static long hash(Datum value, int round) {
-    String text = value.text();
-    long hash = mix(SEED + round) + (value instanceof Datum.Plain it ? it.type().ordinal() : -1);
-    for (int at = 0; at < text.length(); at++) {
-      hash = mix(hash) + text.charAt(at);
-    }
-    return mix(mix(hash));
-  }
-
-  private static long mix(long bits) {
-    long odd = 0x9E3779B97F4A7C15L;
-    return Math.multiplyHigh(bits, odd) ^ (bits * odd);
-  }
-
-  private void writeValues(DataOutput out) throws IOException {
-    if (value != null) {
-      Datum.writeAll(List.of(value), out);
-    }
-    for (ValueSet branch : branches) {
-      branch.writeValues(out);
-    }
+  private boolean meets(ValueSet other) {
+    return !tooLarge() && !other.tooLarge() && trie().meets(other.trie());
   }
 
   /** It doesn't matter in how many ways a path reaches a node. */
@@ -222,14 +119,48 @@ public final class ValueSet {
       if (left.tooLarge() || right.tooLarge()) {
         return TOO_LARGE;
       }
-      ValueSet both = union(left, right, 0);
-      int added = both.size - Math.max(left.size, right.size);
-      if (added > 0) {
-        Heap.expect((long) BYTES_PER_ADDITION * added);
+      if (left.size < right.size) {
+        return combine(right, left);
       }
-      return both.size <= ItemSet.MAX_ITEMS && both.characters <= ItemSet.MAX_CHARACTERS
-          ? both
-          : TOO_LARGE;
+      if (left.packed != null && right.packed != null) {
+        PackedValues both = left.packed.union(right.packed);
+        return both.size() == left.size ? left : of(both);
+      }
+      ValueTrie both = left.trie().union(right.trie());
+      if (both.size() == left.size) {
+        return left;
+      }
+      Heap.expect((long) BYTES_PER_ADDITION * (both.size() - left.size));
+      return of(both);
+    }
+
+    @Override
+    public @Nullable ValueSet total(Scratch scratch, Cells<ValueSet> cells, long[] rows) {
+      ValueSet total = null;
+      List<ValueTrie> leaves = new ArrayList<>();
+      int characters = 0;
+      for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+        ValueSet set = cells.values().apply(row);
+        if (set.size == 1) {
+          leaves.add(set.trie());
+          characters += set.trie().characters();
+        } else {
+          total = merge(total, set);
+        }
+        if (!fits(leaves.size(), characters)) {
+          total = withLeaves(total, leaves);
+          leaves.clear();
+          characters = 0;
+        }
+        if (total != null && total.tooLarge()) {
+          return total;
+        }
+      }
+      return withLeaves(total, leaves);
+    }
+
+    private @Nullable ValueSet withLeaves(@Nullable ValueSet set, List<ValueTrie> leaves) {
+      return leaves.isEmpty() ? set : merge(set, of(ValueTrie.ofLeaves(leaves)));
     }
 
     @Override
@@ -244,16 +175,15 @@ public final class ValueSet {
 
     @Override
     public void write(ValueSet set, DataOutput out) throws IOException {
-      Wire.writeLong(out, set.size);
-      set.writeValues(out);
+      out.writeBoolean(set.tooLarge());
+      if (!set.tooLarge()) {
+        (set.packed != null ? set.packed : PackedValues.of(set.trie())).write(out);
+      }
     }
 
     @Override
     public ValueSet read(DataInput in) throws IOException {
-      return Datum.readAll(Wire.readInt(in), in).stream()
-          .map(ValueSet::of)
-          .reduce(this::combine)
-          .orElse(TOO_LARGE);
+      return in.readBoolean() ? TOO_LARGE : of(PackedValues.read(in));
     }
   }
 }

@@ -1,0 +1,65 @@
+package io.spinecut.query.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.operator.ItemSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sets of more values than the random documents have, down a chain, against a plain loop. */
+class LargeSetsTest {
+  private static final int LEVELS = 20_000;
+
+  @ParameterizedTest(name = "{0} values, in chunks of {1} bytes and tiles of {2} rows")
+  @CsvSource({
+    "1, 9000, 100",
+    "40, 9000, 100",
+    "300, 2000, 37",
+    "4096, 70000, 1000",
+    "4096, 900000, 32768",
+    "4400, 9000, 100",
+    "4400, 900000, 32768"
+  })
+  void eachNodeSeesTheValuesAboveAndBelowIt(int range, int chunkBytes, int tileRows) {
+    int[] values = new SplittableRandom(range).ints(LEVELS, 0, range).toArray();
+    StringBuilder xml = new StringBuilder();
+    Set<Integer> above = new HashSet<>();
+    Set<Integer> below = new HashSet<>();
+    long repeats = 0;
+    long distinctAbove = 0;
+    long distinctBelow = 0;
+    for (int level = 0; level < LEVELS; level++) {
+      xml.append("<a k='").append(spelling(values[level])).append("'>");
+      distinctAbove += above.size();
+      distinctBelow += below.size();
+      repeats += above.add(values[level]) ? 0 : 1;
+      below.add(values[LEVELS - 1 - level]);
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(
+            xml + "</a>".repeat(LEVELS),
+            IngestOptions.of(Format.XML).withChunkBytes(chunkBytes).withTileRows(tileRows));
+    boolean fits = above.size() <= ItemSet.MAX_ITEMS;
+    check(document, "count(//a[@k = ancestor::a/@k])", fits, repeats);
+    check(document, "sum(//a/count(distinct-values(ancestor::a/@k)))", fits, distinctAbove);
+    check(document, "sum(//a/count(distinct-values(.//a/string(@k))))", fits, distinctBelow);
+  }
+
+  /** A few are long, on either side of the length that takes one byte. */
+  private static String spelling(int value) {
+    return "é" + value + "x".repeat(value < 20 ? 240 + value : 0);
+  }
+
+  private static void check(LocalDocument document, String query, boolean fits, long expected) {
+    assertThat(Answers.of(query, document))
+        .as(query)
+        .isEqualTo(fits ? Long.toString(expected) : "error TOO_MANY_ITEMS");
+  }
+}
