@@ -33,7 +33,7 @@ The last row also had its heap set to its full size from the start, and rounds o
 | A bundle as one task on a worker's thread | At full size a thread has only 7 or 8 chunks. One bundle each would leave nothing to balance |
 | A bundle in the protocol, which the worker splits | The same gain as below, less a few short-lived objects, for a second form of request |
 | **A bundle known only to the coordinator** | Chosen. The wire and the workers are unchanged. A call's `Replies` gathers a bundle's results, outside the lock |
-| Combining summaries on workers | A worker's chunks aren't neighbours in the skeleton, so they don't compose. Only plain totals would merge, and they are the cheap part |
+| Combining summaries on workers | A worker's chunks aren't neighbours in the skeleton, so they don't compose. Only partial results merge, which [came later](merging-on-workers.md) |
 
 A slot is still filled once, by one worker's attempt, so nothing is counted twice. The price is that a bundle is retried whole:
 three bad copies of different chunks in one bundle, one on each holder, fail a query until one is repaired. Any two faults leave a sound holder.

@@ -170,3 +170,26 @@ The second form fits about as well as the last two, but at 500 machines it has e
 with its spread fitted to the 16 machines. None has the last column, in which tasks took 22% longer than alone and 12,681 were hedged: the model has no such feedback.
 
 The form, the fitted clusters and the two constants were committed in 9e309d0, before the runs that check them.
+
+## A third rehearsal
+
+Commit 002dd94, on 4, 16 and 64 one-core machines. The tasks now scale, so a wait on the 32 GB chain can be read as a sum. Median ms:
+
+| Q1 | Wait | Client, HTTP and recording | Driver | Mean worker's tasks | Until the median worker ends | Until the last ends |
+|---|---|---|---|---|---|---|
+| 4 machines | 443 | 16 | 2 | 393 | +25 | +6 |
+| 64 | 63 | 16 | 3 | 27 | +6 | +11 |
+
+70% of linear would be 40 ms. We looked for the 23 that are too many, and changed nothing:
+
+- **The floor is round trips.** A query needs four in a row: client, workers, catalog leader and its followers. Each takes about 2 ms here.
+  Over 1,200 queries of a tiny document the wait fell only from 17 to 14 ms. Dropping the two that record the answer would break the promise of one answer for an ID.
+- **The last worker isn't the collector.** On eight workers a young collection took 1 to 2.5 ms, about four times a second, and there was no other safepoint.
+  The lag is about 8 ms even when a worker has only 5 ms of tasks. Handing tasks over takes nearly as long, so relief can't win it back.
+
+Two classes were limited by the coordinator's one thread instead. [Groups](merging-on-workers.md) are now merged on workers. `ANCESTOR_VALUES`
+took up to 5 times the balanced time, as the driver spent 1 ms on each piece's [set of values](sets-of-values.md).
+
+**The model** had 66 of 72 warm runs within 25%. All six misses were on versions, whose queries take a pass more than the tiny document's, and
+that pass's round trip had been fitted as work. So a pass now costs 6 ms of its own, and a chunk 2 µs in place of 1.5, which gave 70 of 72. Those constants were
+chosen on this data, and committed before the runs that check them. An hour on 64 machines, two minutes after a restart, was a third slower than modelled, and so were its tasks.

@@ -10,14 +10,14 @@ import java.util.stream.Collectors;
 
 /**
  * The wait for one query on an idle cluster: a fixed time for its class, the coordinator's time for
- * each call and each chunk, and then the time of the worker that ends last.
+ * each pass, call and chunk, and then the time of the worker that ends last.
  *
  * <p>Workers that outnumber their cores share them with as many compilers, so such a cluster has
  * its own fixed times and rates. They come from a few hosts that are as crowded.
  */
 final class CostModel {
   /** A coordinator's time in each pass. These are measured apart, and not fitted. */
-  record Coordinator(double callMillis, double chunkMillis) {}
+  record Coordinator(double tripMillis, double callMillis, double chunkMillis) {}
 
   private record Floor(boolean crowded, String query) {
     static Floor of(Run run) {
@@ -99,7 +99,9 @@ final class CostModel {
 
   private double passesMillis(Run run) {
     return run.passes()
-        * (coordinator.callMillis * run.workers() + coordinator.chunkMillis * run.chunks());
+        * (coordinator.tripMillis
+            + coordinator.callMillis * run.workers()
+            + coordinator.chunkMillis * run.chunks());
   }
 
   /** The tasks' time for a gigabyte. */

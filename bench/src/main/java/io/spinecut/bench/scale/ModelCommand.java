@@ -60,11 +60,14 @@ public final class ModelCommand extends BaseCommand {
   @Option(
       names = "--chunk-micros",
       paramLabel = "N",
-      description = "A coordinator's time for a chunk in a pass. Default: 1.5.")
-  private double chunkMicros = 1.5;
+      description = "A coordinator's time for a chunk in a pass. Default: 2.")
+  private double chunkMicros = 2;
 
   @Option(names = "--call-micros", paramLabel = "N", description = "And for a worker. Default: 33.")
   private double callMicros = 33;
+
+  @Option(names = "--pass-millis", paramLabel = "N", description = "And for the pass. Default: 6.")
+  private double tripMillis = 6;
 
   @Option(
       names = "--stored-share",
@@ -84,7 +87,8 @@ public final class ModelCommand extends BaseCommand {
     List<Run> runs = Run.read(file);
     List<Hour> hours = hoursFile == null ? List.of() : Hour.read(hoursFile);
     CostModel model =
-        new CostModel(runs, new CostModel.Coordinator(callMicros / 1e3, chunkMicros / 1e3));
+        new CostModel(
+            runs, new CostModel.Coordinator(tripMillis, callMicros / 1e3, chunkMicros / 1e3));
     QueueModel queue = QueueModel.fit(model, hours);
     terminal.println(
         String.format(

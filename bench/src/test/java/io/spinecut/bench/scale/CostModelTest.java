@@ -12,13 +12,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CostModelTest {
-  private static final CostModel.Coordinator COORDINATOR = new CostModel.Coordinator(0.1, 0.01);
+  private static final CostModel.Coordinator COORDINATOR = new CostModel.Coordinator(3, 0.1, 0.01);
   private static final String SHAPE = "caterpillar.xml";
 
   /**
-   * A query costs 20 ms, and each of its two passes 0.1 ms a worker and 0.01 ms a chunk. A gigabyte
-   * costs a core 200 ms, the spread is 0.1, and a disk reads 500 MB a second. On crowded hosts the
-   * query and the gigabyte cost three times as much.
+   * A query costs 20 ms, and each of its two passes 3 ms, 0.1 ms a worker and 0.01 ms a chunk. A
+   * gigabyte costs a core 200 ms, the spread is 0.1, and a disk reads 500 MB a second. On crowded
+   * hosts the query and the gigabyte cost three times as much.
    */
   private static Run run(
       Run.Use use, int workers, int cores, double gigabytes, int chunks, double cold) {
@@ -27,7 +27,7 @@ class CostModelTest {
     double lag = 1 + 0.1 * Math.log(workers) + (double) cores / chunks;
     double millis =
         crowding * 20
-            + 2 * (0.1 * workers + 0.01 * chunks)
+            + 2 * (3 + 0.1 * workers + 0.01 * chunks)
             + work / cores * lag
             + 2 * cold / workers;
     double taskMillis = work * Math.ceilDiv(workers, cores);
