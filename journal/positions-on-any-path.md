@@ -33,3 +33,28 @@ CPU seconds a GB, on 16 MB of XML, one thread of a shared AMD EPYC VM, best of u
 The cap was 100 at first, to admit `ancestor::version[50]` and a moving average. A list costs as much as it is full, and on a balanced
 tree it is nearly empty, so that broke the promise on shapes twenty times over. The cap is now 16, as for hops. Even
 the second row misses the promise. Far positions on one axis would need a numbering and a bit set in place of the lists.
+
+## Ranges on one axis
+
+`ancestor::a[position() <= k]` was a fork of k routes of 1 to k hops. That is quadratic in links, and at k = 16 it passed the cap of 400
+although the reference promised it. Each hop now forks into "stop" and "go on". Among descendants a hop needs a guard at the start, so
+there a range of more than eight takes the lists above. A hop also looked up its number by position and made a `BigDecimal` of it, for
+every row. Copying longs by row took `sum(descendant::*[position() <= 5]/@w)` from 98 to 11 CPU seconds a GB, and the same over ancestors from 30 to 6.
+
+## What still depends on the shape
+
+We timed 34 queries outside the benchmark's classes, on 8 MB of XML with one thread of a shared AMD EPYC VM, best of two to six runs.
+These were over the bound of 2:
+
+| | balanced, CPU s a GB | chain ÷ that | caterpillar ÷ that |
+|---|---|---|---|
+| `max(//*/sum(ancestor::*[position() <= 5]/@w))` | 7 | 1.9 | 2.1 |
+| the same with 16 | 22 | 5.2 | 5.9 |
+| the same with 16, over descendants | 30 | 2.6 | 1.6 |
+| `string-join(ancestor::*[position() <= 3]/name(), '/')` in a predicate | 77 | 3.9 | 2.2 |
+| `count(//*/(.//b/..)[3])` | 16 | 3.9 | 1.8 |
+| `count(//*/(.//b/..)[16])` | 18 | 7.4 | 5.6 |
+| `count(//*[avg(ancestor::*/@w) > avg(.//*/@w)])` | 5 | 2.1 | 0.9 |
+
+Each is linear. We take the cause to be work that the balanced tree doesn't have: it is ten levels deep, and three quarters of its nodes are leaves.
+The first two could be one scan that keeps the last k ancestors on its stack, where now each of k passes repeats those before it. That wasn't built.

@@ -33,9 +33,25 @@ CPU seconds a GB, on 16 MB of XML (about a million elements), one core of a shar
 | the first of a node's sorted descendants | 25 | 34 | 26 | 26 |
 | `$n[last()]` in a group | 31 | 32 | 36 | 24 |
 
-That is an object and a few comparisons of boxed values for each row. A larger set takes more comparisons, which is why `=` over
-ancestors misses the bound of twice the balanced time on a chain. A path that joins two large sets on every row, such as
-`following`, pays up to the cap for each.
+That is an object and a few comparisons of boxed values for each row. A larger set takes more comparisons, so `=` over
+ancestors missed the bound of twice the balanced time on a chain. `=` and distinct counts need no order, and now use a hash trie.
+
+## The driver's share
+
+On one core the trie made the chain no slower than the balanced tree, and we took the matter for closed. At 64 workers it took 2.8 to 5.0
+times as long. Every piece of a spine sends a set of 2,001 weights, and the driver rebuilt, joined and wrote each on one thread.
+
+| How the driver holds a set | µs a chunk: chain | caterpillar |
+|---|---|---|
+| A trie, built a value at a time | about 560 | not timed apart |
+| A trie built at once, with the last eight remembered by their bytes | 78 | 198 |
+| **Sorted bytes, joined by merging, and unpacked only by a worker** | 16 | 27 |
+
+That is the driver alone, replaying the workers' replies for 100 MB in chunks of 1 MB on a shared AMD EPYC VM. Remembering assumed that all
+pieces send the same set, but a caterpillar's shorter pieces each lack a few values.
+
+`@w = following::*/@w` joined the same two large sets on every row of a caterpillar, and took 7.1 times as long as on the balanced tree. A set now
+remembers the last large one that added nothing to it, which gives 0.3. The balanced tree still pays up to the cap on a row: 130 CPU seconds a GB.
 
 ## Wrong answers found on the way
 

@@ -31,6 +31,9 @@ public final class ValueSet {
   /** Threads that race to unpack it make equal tries, whose fields are final. */
   private @Nullable ValueTrie trie;
 
+  /** The last large set that added nothing to this one. Along a spine it comes again and again. */
+  private @Nullable ValueTrie knownSubset;
+
   private ValueSet(int size, @Nullable PackedValues packed, @Nullable ValueTrie trie) {
     this.size = size;
     this.packed = packed;
@@ -114,7 +117,10 @@ public final class ValueSet {
     /** About what a set has to copy to take one more value. */
     private static final int BYTES_PER_ADDITION = 400;
 
+    private static final int LARGE = 32;
+
     @Override
+    @SuppressWarnings("ReferenceEquality") // It only saves work.
     public ValueSet combine(ValueSet left, ValueSet right) {
       if (left.tooLarge() || right.tooLarge()) {
         return TOO_LARGE;
@@ -126,8 +132,14 @@ public final class ValueSet {
         PackedValues both = left.packed.union(right.packed);
         return both.size() == left.size ? left : of(both);
       }
+      if (left.knownSubset == right.trie()) {
+        return left;
+      }
       ValueTrie both = left.trie().union(right.trie());
       if (both.size() == left.size) {
+        if (right.size >= LARGE) {
+          left.knownSubset = right.trie();
+        }
         return left;
       }
       Heap.expect((long) BYTES_PER_ADDITION * (both.size() - left.size));

@@ -7,13 +7,14 @@ import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.operator.ItemSet;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Sets of more values than the random documents have, down a chain, against a plain loop. */
+/** Sets of more values than the random documents have, along a spine, against a plain loop. */
 class LargeSetsTest {
   private static final int LEVELS = 20_000;
 
@@ -55,6 +56,22 @@ class LargeSetsTest {
   /** A few are long, on either side of the length that takes one byte. */
   private static String spelling(int value) {
     return "é" + value + "x".repeat(value < 20 ? 240 + value : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 9000, 100", "900, 900000, 32768"})
+  void eachLeafOfACaterpillarSeesTheValuesAfterIt(int range, int chunkBytes, int tileRows) {
+    int[] values = new SplittableRandom(range).ints(LEVELS, 0, range).toArray();
+    StringBuilder xml = new StringBuilder("<r>");
+    for (int leaf = 0; leaf < LEVELS; leaf++) {
+      xml.append("<b k='").append(values[leaf]).append(leaf < LEVELS / 2 ? "'/><a>" : "'/></a>");
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(
+            xml + "</r>",
+            IngestOptions.of(Format.XML).withChunkBytes(chunkBytes).withTileRows(tileRows));
+    long lasts = Arrays.stream(values).distinct().count();
+    check(document, "count(//b[@k = following::b/@k])", true, LEVELS - lasts);
   }
 
   private static void check(LocalDocument document, String query, boolean fits, long expected) {
