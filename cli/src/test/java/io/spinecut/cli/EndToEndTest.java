@@ -124,6 +124,26 @@ class EndToEndTest {
   }
 
   @Test
+  void upReplacesTheFoldersTokenOnceItIsRevoked() throws IOException {
+    String first = ClusterFile.read(dir()).token();
+    String id =
+        shell()
+            .output("token", "ls")
+            .lines()
+            .filter(row -> row.contains(" admin "))
+            .findFirst()
+            .orElseThrow()
+            .split(" ")[0];
+    shell().output("token", "create", "root", "--role", "admin");
+    shell().output("token", "revoke", id);
+    shell().output("down");
+    shell().output("up", QUICK_START);
+
+    assertThat(shell().output("token", "ls")).doesNotContain(id);
+    assertThat(ClusterFile.read(dir()).token()).isNotEqualTo(first);
+  }
+
+  @Test
   void malformedInputChangesNothing() {
     shell().withInput("<r>1</r>").output("ingest", "sound", "-");
     String early = "<r><a></b>" + "<c/>".repeat(5_000_000) + "</r>";

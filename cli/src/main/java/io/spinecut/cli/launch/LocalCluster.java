@@ -1,15 +1,21 @@
 package io.spinecut.cli.launch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.cli.UsageException;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.state.DurableFiles;
 import io.spinecut.cluster.node.Node;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
 import io.spinecut.cluster.node.NodeConfig.Voter;
+import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +37,7 @@ import java.util.stream.Collectors;
 public final class LocalCluster {
   private static final int VOTERS = 5;
   private static final String HOST = "127.0.0.1";
+  private static final String BOOTSTRAPPED = "config/bootstrapped";
   private static final Duration STALLED_AFTER = Duration.ofMinutes(3);
 
   private final NodeGroup group;
@@ -62,13 +69,39 @@ public final class LocalCluster {
    */
   public List<NodeProcess> up() throws IOException, InterruptedException {
     try (var _ = group.lock()) {
+      boolean isNew = isNew();
       define();
       Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       group.avoidMixingBuilds();
       List<NodeProcess> started = start(group.nodes());
+      if (!isNew && isTokenRefused()) {
+        renewToken();
+      }
       awaitReady();
       return started;
     }
+  }
+
+  /** Waits until the catalog says. A restore revokes every token, and an admin may revoke any. */
+  private boolean isTokenRefused() throws IOException, InterruptedException {
+    try {
+      awaitReady(
+          new SpinecutClient(clientSettings().withPatience(Duration.ZERO)), group.nodes(), true);
+      return false;
+    } catch (ApiException refused) {
+      return true;
+    }
+  }
+
+  private void renewToken() throws IOException {
+    NodeConfig config = group.nodes(Role.CATALOG).getFirst().config();
+    try (Channels channels = new Channels(NodeIdentity.load(config.secrets()))) {
+      String token = new CatalogAdmin(channels, config.catalogAddresses()).newAdminToken();
+      DurableFiles.replace(
+          secrets().resolve(ClusterSecrets.ADMIN_TOKEN),
+          out -> out.write((token + "\n").getBytes(UTF_8)));
+    }
+    writeClusterFile();
   }
 
   /** Starts one node again on its data, if it is down, and doesn't wait for it. */
@@ -104,17 +137,20 @@ public final class LocalCluster {
     return group.dir().resolve("secrets");
   }
 
+  private boolean isNew() {
+    return !Files.exists(group.dir().resolve(BOOTSTRAPPED));
+  }
+
   void define() throws IOException {
     Ports ports = new Ports();
-    Path bootstrapped = group.dir().resolve("config/bootstrapped");
-    boolean isNew = !Files.exists(bootstrapped);
+    boolean isNew = isNew();
     if (isNew && !group.nodes(Role.WORKER).isEmpty()) {
       throw new UsageException(group.dir() + " holds workers of another cluster");
     }
     int firstPort = isNew ? firstPort(ports) : 0;
     if (isNew) {
       defineCatalog(ports, firstPort);
-      Files.createFile(bootstrapped);
+      Files.createFile(group.dir().resolve(BOOTSTRAPPED));
     }
     List<Voter> voters = group.nodes(Role.CATALOG).getFirst().config().catalog();
     for (int i = 1; i <= plan.coordinators(); i++) {
@@ -183,11 +219,12 @@ public final class LocalCluster {
     String token = clientSettings().token();
     for (NodeProcess coordinator : coordinators()) {
       var settings = ClientSettings.of(List.of(url(coordinator)), token);
-      awaitReady(new SpinecutClient(settings.withPatience(Duration.ZERO)), watched);
+      awaitReady(new SpinecutClient(settings.withPatience(Duration.ZERO)), watched, false);
     }
   }
 
-  private void awaitReady(SpinecutClient client, List<NodeProcess> watched)
+  /** A new catalog takes a moment to add its first token, so only an old one's refusal is final. */
+  private void awaitReady(SpinecutClient client, List<NodeProcess> watched, boolean refusalIsFinal)
       throws IOException, InterruptedException {
     List<NodeProcess> nodes = group.nodes();
     int fewestMissing = Integer.MAX_VALUE;
@@ -206,6 +243,9 @@ public final class LocalCluster {
         }
         trouble = "still waiting for " + String.join(", ", missing);
       } catch (ApiException e) {
+        if (refusalIsFinal && e.code().equals("TOKEN_INVALID")) {
+          throw e;
+        }
         trouble = e.getMessage();
       }
       if (System.nanoTime() - progressNanos > STALLED_AFTER.toNanos()) {
