@@ -73,6 +73,17 @@ class EntityTest {
   }
 
   @Test
+  void declaresNamesOfTheFifthEdition() {
+    String dtd = "<!ENTITY ሰ 'é·𝄞'><!ENTITY % p '<!ATTLIST 𐐀 a‿ሰ NMTOKEN \" &ሰ;ក \">'>%p;";
+    String root = "<𐐀>&ሰ;</𐐀>";
+    String nodes = "(𐐀 @a‿ሰ='é·𝄞ក' 'é·𝄞')";
+    assertThat(Cuts.everywhere("<!DOCTYPE 𐐀 [" + dtd + "]>" + root, Format.XML)).isEqualTo(nodes);
+    assertThat(Outcome.of(bytes(root), XML.withDtd(bytes(dtd)))).isEqualTo(nodes);
+    assertThat(Outcome.of(bytes(root), XML.withDtd(bytes(dtd + "\n<!ENTITY ‿a ''>"))))
+        .startsWith("!MALFORMED_DTD Line 2 ");
+  }
+
+  @Test
   void trimsTheDefaultOfATokenizedAttribute() {
     String source = "<!DOCTYPE a [<!ATTLIST a b NMTOKENS 'x y ' c (p|q) 'p\n' d CDATA 'x '>]><a/>";
     assertThat(Outcome.of(bytes(source), XML)).isEqualTo("(a @b='x y' @c='p' @d='x ')");

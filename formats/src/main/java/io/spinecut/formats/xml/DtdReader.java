@@ -9,19 +9,28 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
 
 /** Collects what a {@link Dtd} needs of the declarations. */
 final class DtdReader extends DtdHandler {
+  /** Escapes make a text up to eight times as long. */
+  private static final int MOST_ESCAPED_CHARS = 1 << 20;
+
   private final LostSpace lostSpace;
+
+  /** Turns a name or value that the parser reports into what the DTD says. */
+  private final UnaryOperator<String> original;
+
   private final Map<String, @Nullable String> entities = new LinkedHashMap<>();
   private final List<Dtd.Attribute> attributes = new ArrayList<>();
   private final Map<String, Integer> defaultBytes = new HashMap<>();
 
-  private DtdReader(String supplied) {
+  private DtdReader(String supplied, UnaryOperator<String> original) {
     super(supplied);
+    this.original = original;
     this.lostSpace = new LostSpace(supplied);
   }
 
@@ -35,8 +44,32 @@ final class DtdReader extends DtdHandler {
     return collect("<!DOCTYPE x SYSTEM '" + SUPPLIED + "' [" + internalSubset + "]>", external);
   }
 
+  /** Escapes move an error's column, so they are a second try. */
   private static Dtd collect(String prolog, String supplied) throws SAXParseException {
-    var reader = new DtdReader(supplied);
+    try {
+      return collect(prolog, supplied, UnaryOperator.identity());
+    } catch (SAXParseException first) {
+      if (prolog.length() + supplied.length() > MOST_ESCAPED_CHARS) {
+        throw first;
+      }
+      try {
+        return collect(NameEscapes.apply(prolog), NameEscapes.apply(supplied), NameEscapes::undo);
+      } catch (SAXParseException second) {
+        throw second.getLineNumber() <= first.getLineNumber()
+            ? first
+            : new SAXParseException(
+                NameEscapes.undo(String.valueOf(second.getMessage())),
+                null,
+                second.getSystemId(),
+                second.getLineNumber(),
+                1);
+      }
+    }
+  }
+
+  private static Dtd collect(String prolog, String supplied, UnaryOperator<String> original)
+      throws SAXParseException {
+    var reader = new DtdReader(supplied, original);
     reader.parse(prolog);
     if (!reader.defaultBytes.isEmpty()) {
       LostReferences.refuseAny(prolog, supplied);
@@ -56,7 +89,7 @@ final class DtdReader extends DtdHandler {
               + Malformed.quote(name)
               + " has white space at the start of a parameter entity, or after an empty one; write it as &#32; in the outer value");
     }
-    declare(name, value);
+    declare(name, original.apply(value));
   }
 
   @Override
@@ -70,14 +103,23 @@ final class DtdReader extends DtdHandler {
   }
 
   private void declare(String name, @Nullable String replacement) {
-    if (!name.startsWith("%") && !entities.containsKey(name)) {
-      entities.put(name, replacement);
+    if (!name.startsWith("%") && !entities.containsKey(original.apply(name))) {
+      entities.put(original.apply(name), replacement);
     }
   }
 
   @Override
   public void attributeDecl(
       String element, String name, String type, String mode, @Nullable String value)
+      throws SAXException {
+    declareAttribute(
+        original.apply(element),
+        original.apply(name),
+        type,
+        value == null ? null : original.apply(value));
+  }
+
+  private void declareAttribute(String element, String name, String type, @Nullable String value)
       throws SAXException {
     boolean tokenized = !type.equals("CDATA");
     // The JDK's parser leaves a last space on a tokenized value that has no other to remove.

@@ -133,7 +133,7 @@ final class XmlCharacters {
       int length = bytes[at] >= 0 ? 0 : Utf8.sequenceLength(bytes, at);
       int codePoint = length == 0 ? 0 : Utf8.codePoint(bytes, at, length);
       if (length == 0
-          || !(within(NAME_START, codePoint) || (at > from && within(NAME_REST, codePoint)))) {
+          || !(isWideNameStart(codePoint) || (at > from && isWideNameRest(codePoint)))) {
         break;
       }
       at += length;
@@ -145,6 +145,16 @@ final class XmlCharacters {
       throw new Malformed(from, "TOO_LONG", "a name is longer than 16 KiB");
     }
     return at;
+  }
+
+  /** Whether a character is outside ASCII and may stand anywhere in a name. */
+  static boolean isWideNameStart(int codePoint) {
+    return within(NAME_START, codePoint);
+  }
+
+  /** The same for one that may stand anywhere but first. */
+  static boolean isWideNameRest(int codePoint) {
+    return within(NAME_REST, codePoint);
   }
 
   static Malformed expected(byte[] bytes, int at, String what) {
