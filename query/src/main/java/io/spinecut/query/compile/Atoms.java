@@ -57,6 +57,31 @@ final class Atoms {
     return apply(context, List.of(argument), (there, atoms) -> body.apply(there, atoms.getFirst()));
   }
 
+  /**
+   * For two operands that are used as numbers. One that would be brought here as a node's text is
+   * converted on its own row first, since a number is far cheaper to carry.
+   */
+  static List<Atom> convertedThere(Context context, List<Atom> operands) {
+    if (!areCarried(operands)) {
+      return operands;
+    }
+    return operands.stream()
+        .map(atom ->
+            atom instanceof Remote && isUntyped(atom) ? apply(context, atom, Atoms::number) : atom)
+        .toList();
+  }
+
+  /** Whether {@link #apply} has to bring two operands here, and can't go to one of them. */
+  static boolean areCarried(List<Atom> operands) {
+    return operands.stream().noneMatch(Atom::isConstant);
+  }
+
+  private static boolean isUntyped(Atom atom) {
+    return atom instanceof Remote(_, Atom there, Atom otherwise)
+        ? isUntyped(there) && isUntyped(otherwise)
+        : atom instanceof Textual text && text.untyped();
+  }
+
   private static boolean othersAreConstant(List<Atom> arguments, int index) {
     for (int i = 0; i < arguments.size(); i++) {
       if (i != index && !arguments.get(i).isConstant()) {

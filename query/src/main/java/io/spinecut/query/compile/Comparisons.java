@@ -28,7 +28,7 @@ final class Comparisons {
   static Atom value(Context context, Relation relation, Value left, Value right) {
     return Atoms.apply(
         context,
-        Singles.operands(context, left, right),
+        typedThere(context, Singles.operands(context, left, right)),
         (there, both) ->
             new Truth(
                 atomsHere(there, relation, both.getFirst(), both.getLast()),
@@ -185,9 +185,15 @@ final class Comparisons {
     Atom result =
         Atoms.apply(
             context,
-            List.of(left, right),
+            typedThere(context, List.of(left, right)),
             (there, both) -> Truth.of(atomsHere(there, relation, both.getFirst(), both.getLast())));
     return ((Truth) result.here()).value();
+  }
+
+  private static List<Atom> typedThere(Context context, List<Atom> sides) {
+    return Atoms.areCarried(sides) && sides.stream().map(Atom::here).anyMatch(Atoms::isNumber)
+        ? Atoms.convertedThere(context, sides)
+        : sides;
   }
 
   private static Mask atomsHere(Context outer, Relation relation, Atom left, Atom right) {

@@ -60,8 +60,12 @@ final class NumberFunctions {
   static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {
     return Atoms.apply(
         context,
-        Singles.operands(
-            context, ItemTypes.convertible(context, left), ItemTypes.convertible(context, right)),
+        Atoms.convertedThere(
+            context,
+            Singles.operands(
+                context,
+                ItemTypes.convertible(context, left),
+                ItemTypes.convertible(context, right))),
         (there, both) ->
             arithmetic(
                 there,

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a user sees of a query besides its answer: its cost, its hints and its errors. */
 class PlansTest {
@@ -53,6 +54,18 @@ class PlansTest {
           """)
   void takesNoMoreSuperstepsThanItMust(String query, int supersteps) {
     assertThat(Answers.run(query, DOCUMENT).supersteps()).isLessThanOrEqualTo(supersteps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(//*/(@w - ../@w))",
+        "count(//*[number(@w) > ../../@w])",
+        "count(//*[preceding-sibling::*[1]/@w lt count(*)])",
+        "sum(//item/(price * quantity))"
+      })
+  void carriesAnotherNodesNumberAndNotItsText(String query) {
+    assertThat(Query.parse(query).explain()).doesNotContain("picked text");
   }
 
   @Test
