@@ -126,3 +126,7 @@ for $n at $i in (//c, /r) return [$i, $n/@w] (: => 1, 8; 2, 12; 3, 1 :)
 declare function local:f($n) { if (empty($n)) then 0 else $n/@w + local:f($n/*[1]) + local:f($n/*[2]) }; local:f(/*) (: => 82 :)
 declare function local:f($n) { if (empty($n)) then 0 else $n/@w + local:f($n/*[1]) + local:f($n/*[last()]) }; local:f(/*) (: => error NOT_A_FOLD :)
 declare function local:f($n) { max(($n/@w, sum($n/*/*[1]/local:f(.)) + sum($n/*/*[2]/local:f(.)))) }; //a/local:f(.) (: => 11; 6; 7; 11; 14 :)
+
+(: A fold's constant 1 isn't the kernel's 1 once a fraction has raised the scale :)
+declare function local:f($n) { (if ($n/*) then 1 else 0.5) + sum($n/*/local:f(.)) }; local:f(/*) (: => 10.5 :)
+declare function local:f($n) { $n/round(1, 1) + sum($n/*/local:f(.)) }; local:f(/*), sum(//a/local:f(.)) (: => 14; 18 :)

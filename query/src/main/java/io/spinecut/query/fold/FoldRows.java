@@ -141,7 +141,10 @@ final class FoldRows {
     if (!scratch.overlap(rows, column.valid())) {
       return FoldKernel.Form.ZERO;
     }
-    return isOne(matrices, column) && scratch.isWithin(rows, column.valid())
+    // A kernel works on unscaled numbers, among which 1.0 is 10.
+    boolean isUnscaledOne =
+        column.isConstant() && column.constantValue() == matrices.semiring().one().longValue();
+    return isUnscaledOne && scratch.isWithin(rows, column.valid())
         ? FoldKernel.Form.ONE
         : columns.indexOf(column);
   }
