@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times acknowledged uploads into a new cluster on this host, beside dd on the same disk.
+# Times acknowledged uploads into a new cluster on this Linux host, beside dd on the same disk.
 #
 # usage: bench/upload.sh [GB]    The size of each document; the default is 4.
 #
@@ -14,11 +14,18 @@ dir=$(mktemp -d)
 sources=$(mktemp -d -p "${SOURCES:-/dev/shm}")
 trap '"$spinecut" down --dir "$dir" >/dev/null 2>&1; rm -rf "$dir" "$sources"' EXIT
 
-# Runs a command that moves one document's worth of bytes, and prints its MB/s.
+written_kibibytes() {
+  awk '$1 == "pgpgout" { print $2 }' /proc/vmstat
+}
+
+# Runs a command that moves one document's worth of bytes, and prints its MB/s and the disks'.
 rate() {
-  local start=${EPOCHREALTIME/[.,]/}
+  local start=${EPOCHREALTIME/[.,]/} written micros
+  written=$(written_kibibytes)
   "$@" >/dev/null
-  printf ' %6d' $((gigabytes * 1000000000 / (${EPOCHREALTIME/[.,]/} - start)))
+  micros=$((${EPOCHREALTIME/[.,]/} - start))
+  printf ' %6d (%4d)' $((gigabytes * 1000000000 / micros)) \
+    $((($(written_kibibytes) - written) * 1024 / micros))
 }
 
 disk() {
@@ -58,7 +65,7 @@ done
 "$spinecut" up --dir "$dir" --port 0 >/dev/null 2>&1
 wait
 
-echo "MB/s of each upload in turn: $gigabytes GB, $(nproc) cores"
+echo "MB/s of each upload in turn (and of the host's disk writes): $gigabytes GB, $(nproc) cores"
 disk
 row 'random.xml on new nodes' 1 random.xml 1
 for file in "${documents[@]}"; do

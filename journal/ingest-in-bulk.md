@@ -79,6 +79,27 @@ loop into stages that keep their state in locals might save a fifth; it wasn't b
 On text, LZ4 is 26 to 47% of the time. With no compression at all, `threads` would still be under its peer, by arithmetic, and would take twice the
 space. The peers only find a string's end, where an ingest also copies it and tries it for a dictionary and for a number.
 
+## A last look
+
+After [the alphabet codec](storing-prose.md), async-profiler gave these shares on commit 002dd94. Outside the loop, one function passed 7%: LZ4 on the blocks of `versions`, at 14%.
+
+| | Tokenizer's loop | Encoding tiles | Writing and reading blocks | Splitting |
+|---|---|---|---|---|
+| random, JSON | 61% | 28% | 2% | 4% |
+| caterpillar, JSON | 45% | 26% | 18% | 4% |
+| chain, XML | 51% | 12% | 18% | 6% |
+| `records`, XML | 37% | 40% | 2% | 9% |
+| `versions`, JSON | 27% | 26% | 31% | 6% |
+
+| Guess | Test | Ratio before, after |
+|---|---|---|
+| The row buffers fall out of the cache | tiles of 4,096 rows | caterpillar JSON 0.62, 0.62; `threads` JSON 0.68, 0.46 |
+| The loop waits for each key's end and label | guess each key from the one before, and compare two words | two runs each: caterpillar 0.61–0.65, 0.60–0.67; `records` 0.58–0.60, 0.51–0.52 |
+| Two scalar passes matter | a tile's depth and a block's running sums in vectors | chain XML 0.89–0.91, 0.93–0.99; caterpillar JSON 0.61–0.62, 0.64 |
+
+None was kept, though the depth is now found in a pass that runs anyway. The cost seems to be the number of instructions, spread evenly. Deep JSON
+would need a third of them gone, and `versions` in JSON nearly two thirds.
+
 ## Through a cluster
 
 A 1 GB caterpillar, with five catalog nodes and four workers on those 6 vCPUs. After the changes above, tokenizing and sealing were 5 of 33 CPU s a GB. The JIT was

@@ -86,7 +86,7 @@ compressed: on one thread with a 256 MB heap the process peaked at 224 MB before
 ## Fuzzing
 
 Jazzer ran each target for 20 minutes on one core: 5.0 million inputs for XML and 3.8 million for
-JSON and JSON Lines, of up to 400 bytes, so cuts inside long values are left to `LargeValueTest`. The
+JSON and JSON Lines, of up to 400 bytes, so cuts inside long values were left to `LargeValueTest`, [wrongly](checking-the-formats.md#what-small-inputs-hid). The
 one finding was a difference of policy: Jackson refuses half a surrogate pair in a key, and Spinecut
 replaces it as it does in a value. It is kept as a test.
 

@@ -1,0 +1,32 @@
+# The formats against their specifications
+
+We read the tokenizers beside XML 1.0 (fifth edition, most of sections 2 to 4.3), Namespaces in XML (sections 5 to 8) and RFC 8259. We also ran two public
+suites whole, each file in chunks of several sizes. [Formats](../docs/formats.md) lists the departures that stay.
+
+| Suite | Cases | Result |
+|---|---|---|
+| W3C XML, those for this edition that need no external entity | 753 well-formed | 752 accepted. One names an undeclared entity, whose text we won't leave out |
+| | 927 not well-formed | 924 refused. Three misstate their encoding, and are read by their bytes |
+| | 263 with a canonical form | the same nodes, but for comments, the order of attributes and one instruction inside a DTD |
+| Its cases for namespaces | 24 well-formed, 24 not | 47 accepted. Names match as written, so those rules aren't checked |
+| JSONTestSuite | 95 valid, 188 not | all accepted, all refused |
+
+## What it found
+
+| Fault | Why it was missed | Fix |
+|---|---|---|
+| The default `caf&eacute;s` was stored as `cafs` if that entity wasn't declared | the JDK's parser refuses this only until the DTD has an external part | `LostReferences` |
+| 305 valid documents were refused for names in their DTD | the JDK's parser has the fourth edition's names | `NameEscapes` |
+
+For the first, a validating parser would report the reference, but only in a message's words. So the DTD is parsed again with its references disguised.
+For the second, the parser's XML 1.1 mode has the right names, but other line ends and characters. Escaping moves the columns of errors and multiplies
+the text, so it is tried only after a refusal.
+
+## What small inputs hid
+
+Millions of fuzzed inputs of up to 400 bytes had found nothing in the quick loops. But a value is cut only past 64 KiB, and the fault checker's uploads then
+met a crash in a slice that starts inside one. The fuzz targets now stretch the byte 0x7F into such a value, and vary the tile size. With the crash's fix taken out,
+the JSON target found it on a first seed; the XML target didn't in two minutes. They run about fifteen times fewer inputs a second.
+
+A 1 GB text node, sent by four connections to a slow cluster, showed another. A range that began inside it had no ground for a guess, so the coordinator
+replied in mid-body, and the client saw only a broken connection. It sent the range again until its patience ran out. The coordinator now reads on to the value's end.
