@@ -50,7 +50,11 @@ public enum Fault {
   }
 
   public boolean isOperation() {
-    return this == RETIRE_WORKER || this == REPLACE_VOTER || this == MOVE_VOTER || this == RESTART;
+    return changesMembers() || this == RESTART;
+  }
+
+  boolean changesMembers() {
+    return this == RETIRE_WORKER || this == REPLACE_VOTER || this == MOVE_VOTER;
   }
 
   /** Whether copies go missing or bad before the cluster can know it. */

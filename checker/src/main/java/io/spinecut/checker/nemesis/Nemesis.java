@@ -129,8 +129,8 @@ public final class Nemesis {
   private void holdAndRepair(List<Blow> blows) throws IOException, InterruptedException {
     boolean isLong = blows.stream().anyMatch(blow -> blow.fault() == Fault.LONG_PAUSE);
     Thread.sleep(random.nextLong(2_000, 10_000) + (isLong ? 63_000 : 0));
-    // An operation goes on while the other fault lasts, but need not end before it does.
-    blows.sort(Comparator.comparing(blow -> blow.fault().isOperation()));
+    // A change of members goes on while the other fault lasts, but need not end before it does.
+    blows.sort(Comparator.comparing(blow -> blow.fault().changesMembers()));
     for (Blow blow : blows) {
       Injector.Injected injected = blow.injected();
       injected.repair().run();
