@@ -3,8 +3,8 @@
 ## The problem
 
 The simulations run the real scheduler, ingest and repair, but on a clock, network and disk that their authors wrote. They can't
-show what Ratis, gRPC, Jetty and a real file system do. The checker was written by a model that wrote none of the cluster's code.
-It depends on Spinecut only at run time, so the compiler keeps it from calling any.
+show what Ratis, gRPC, Jetty and a real file system do. The checker was written, and several times extended, by models that wrote none of the
+cluster's code. It depends on Spinecut only at run time, so the compiler keeps it from calling any.
 
 ## Choices
 
@@ -22,155 +22,77 @@ Only the chosen option was built in each case.
 The nemesis waits for a whole cluster between rounds. Without that, two rounds of wipes could exceed the budget, and a loss would
 prove nothing. The price is about 15 s for each fault, so long runs go side by side.
 
-## Runs
+## What the load gained, and why
 
-Each isolated run had a 4-core VM to itself and kept it busy. The separate machines were five 2-core VMs and one for the clients,
-with real partitions, power losses and clock changes caused from outside.
+Each audit listed the promises afresh and added what the load never touched. No rule was ever relaxed.
 
-| Run | Faults | Queries answered | Ingests | Violations |
-|---|---|---|---|---|
-| 12 × `faults --isolate`, first attempt, stopped early | 279 | not totalled | | bug 1; six more clusters broken by the checker itself |
-| `load`, separate machines | 28 | 6,007 | 237 | none |
-| 12 × `faults --isolate --faults 38 --minutes 8`, seeds 8 to 19, after fix 1 | 394 | 38,111 | 2,277 | one: bug 2 |
-| `load`, separate machines, after fix 1 | 28 | 6,792 | 250 | none |
-| 13 × `faults --isolate --minutes 2`, seeds 27 to 39, without long pauses, after fix 2 | 142 | 12,943 | 715 | none |
-| `pairs`, twice | 10 each | 100 each | 10 each | none |
-
-In the 394-fault run each of the 19 kinds came up 18 to 23 times. From the end of a fault until five voters counted and every open
-request had its reply took a median of 10 s and at most 39 s, JVM starts included. Three copies were back at most 9 s after that,
-with the repair delay set to 3 s.
-
-`stragglers` killed a worker in superstep 3 of a Q5-like query with 70 tasks a superstep. The worker held 13, and 15 were sent
-again; in another run, 9 and 9. All counted as `hedgedTasks` and none as `retriedTasks`, which I had not expected. The likely reason is
-that a dying JVM is silent for over 100 ms before its sockets close. On a faster host it held 18, exactly 18 were retried, and none was
-hedged. A worker paused through superstep 1 woke during the same query,
-and each task had one result.
+| Added | Judged by | Why so |
+|---|---|---|
+| Pages of tables | the rows at that offset, and the total | a later page is computed again, perhaps by another coordinator |
+| Folds, patterns, and tables of many groups | the checker's own arithmetic | groups are merged as they arrive, so a doubled result would stay in the total |
+| Exports | a digest of the source | a truncated reply must never look whole |
+| `If-Match` | no version between the condition and the result; a refusal needs a newer version | both halves of a compare-and-set can fail |
+| Retention | bounds on how many newer versions existed | it removes versions without a request to record |
+| Ranges out of order, and sources with decoys | the version's answers and exports | ranges are joined from guesses about where a token starts |
+| Abandoned and aborted uploads | one version at most; an aborted one never commits | a lingering request races its own retry |
+| Tokens | a live one is never refused; a coordinator that refused a revoked one never takes it again | the feed of tokens may lag, so a time limit would be unsound |
+| `--scale` | the same rules | a 16 KB slice hardly uses the recycled transfer buffers |
+| `retire-worker` | three good copies on the other four disks | the workers are stopped during the count, or a moving copy could be missed twice |
+| `restart`, `hung-disk`, `failing-disk` | the same rules | a process that is closing, or has lost its disk, still answers; a killed one doesn't |
+| `restore` | old IDs keep their answers, forgotten ones are refused, and newer files stay | what the backup lacks is recorded apart, or the rules would rightly call it lost |
+| `old-disk` | the same rules | it takes three machines to show a missing vote gate, and a round hits only two |
+| `stale-leader` | the same rules | a deposed leader serves for about a second, and random faults missed that |
 
 ## What it found
 
-1. **A full disk could stop a voter for good.** Its `raft-meta`, the term and vote, was left empty, and it refused to start after room
-   was made. Ratis's temporary file had replaced the good one although nothing was written to it. All voters hold the same log, so their
-   disks can fill together. `SpareMetadata` keeps a hard link to the last good file. The next run hit the case again, and the
-   voter came back. The link can lag by 100 ms, which makes an old disk of it, and the vote gate allows for two of those.
-2. **`rm` during a commit gave the wrong error**, once in 2,277 ingests: `UPLOAD_INCOMPLETE`, for a complete upload. My first guess was
-   that a coordinator just back from a pause had declared workers dead. The history showed a removal between the commit's two reads.
+[promises.md](../docs/promises.md#the-latest-check) has the latest run. Nearly every earlier full run found something new, most often on starved cores.
+
+| Seen | How often | Cause |
+|---|---|---|
+| A voter never started again after a full disk | once in 279 faults | Ratis's empty temporary file replaced its term and vote. `SpareMetadata` keeps a hard link to the last good one |
+| `UPLOAD_INCOMPLETE` for a complete upload, and later `START_NOT_SAVED` | once in 2,277 ingests, and once in 1,448 | `rm` closed the upload between two reads. The first guess, a coordinator back from a pause, was wrong; the first fix covered only the commit |
+| A voter never rejoined | twice in 287 faults | a rollback across a wipe brought back its old ID: see [lost-seats.md](lost-seats.md) |
+| A new voter never got its seat | once in 20 replacements | the leader purged its log as it began to send it, and the failed read stayed in Ratis's buffer |
+| An empty 500 from a coordinator that had just started | once in 926 faults | Javalin makes a value on first use with no lock. 1,280 requests aimed at it didn't repeat it |
+| A voter exited while it was seated; a re-elected leader brought back a replaced voter | two of seven runs, at a load average of 140 | [lost-seats.md](lost-seats.md#three-more-found-by-repeating-the-check) |
+| A 500 for a valid source | 4 of about 300 ingests, with no fault needed | in a slice that starts inside a long value, a lone close's place was read after it had become an offset |
+| A 401 for a new token | 7 of 8 rounds of `stale-leader` | a deposed leader served the feed of tokens |
+
+For the token, a leader's lease would have needed send times that Ratis doesn't expose, and a log entry for each unknown secret would let strangers
+fill the log. So unknown secrets share reads through the log, at most 20 a second. A mistyped token now waits for one.
+
+`stragglers` once sent a whole superstep's worth of hedges, at a load average over 100. Hedging has since been rewritten. A killed worker's tasks may
+count as hedged and not retried, probably because a dying JVM is silent for over 100 ms before its sockets close.
+
+**What it missed.** One build gave wrong totals over children at some cuts, which the differential tests found. A question written for that afterwards
+didn't find it either. A few questions on four shapes show that faults don't change answers. They don't show that the engine is right.
 
 ## The checker's own mistakes
 
-- It copied old folders back without syncing them. A later power loss, up to 200 s later on VMs that write back lazily, emptied those
-  files, and six voters refused to start. Each had been rolled back before. With a sync it did not recur.
-- It expected `QUERY_ID_IN_USE`, from a page that was then corrected to the code's `QUERY_ID_CONFLICT`. The first run on separate
-  machines was judged again from its record.
+- It copied old folders back without syncing them. A later power loss emptied those files, and six voters refused to start.
+- It expected `QUERY_ID_IN_USE`, from a page that was then corrected to the code's `QUERY_ID_CONFLICT`.
+- It asked under one ID by the command line and by HTTP, whose page sizes differ, and took the rightful conflict for a violation.
 - One bit flip found no file on a worker that had just given up its copies. The run failed, as it should when a fault misses.
+- It broke off when it tried to pause a worker that `restart` had stopped, and three times when a hang-up signal probably ended its nodes.
+
+A seed fixes the kinds of fault, but whom they hit depends on who leads. So a seed that passes after a fix shows little, and each fix has its own test.
 
 ## Planted bugs
 
 | Planted | Run | Caught as |
 |---|---|---|
-| a result for a filled slot counts toward the barrier | `faults --only pause-worker --faults 6` | only retryable errors: 9 replies of 500 |
+| a result for a filled slot counts toward the barrier | `faults --only pause-worker --faults 6` | only retryable errors: 24 replies of 500 |
 | two copies in place of three | `pairs --only 1+2` | durable: too few files at the acknowledgement, and no answer afterwards |
 | no `fsync` of a worker's files | `faults --isolate --only power-cut-all --faults 2` | recovers unattended: `MANIFEST_UNAVAILABLE` for three minutes |
-| "latest" is what it was at the document's previous query | `faults --only kill --faults 2` | fresh: 10 violations |
-| no vote gate | not planted here | `VoteGateTest` drops the gate, and an acknowledged version vanishes |
+| whoever believes that it leads resolves "latest", outside the log | `stale-leader` | fresh: 16 of 200 answers |
+| a voter counts as soon as it starts | `old-disk` | fresh: 72 stale answers; durable: a lost version |
 
-The fourth gives the answers that a stale leader would, but was planted in the ledger and not in the path to a deposed leader. The
-third shows a limit of the names: lost data looks like an error that stays retryable, so it is reported as a failure to recover.
+The third shows a limit of the names: lost data looks like an error that stays retryable, so it is reported as a failure to recover.
 
-## The second check
-
-A second model, which had written neither the cluster nor the checker, listed the promises afresh and added five that the load never
-touched. `VerifierTest` spoils a history for each of the first four; no bug was planted in the cluster for them.
-
-| Added | Judged by | Why so |
-|---|---|---|
-| Pages of plain, sorted and grouped tables | the rows at that offset, and the total | a later page is computed again, perhaps by another coordinator |
-| Exports | a digest of the source | a truncated reply must never look whole; the digest keeps the history small |
-| `If-Match` | no acknowledged version between the condition and the result; a refusal needs a newer version | both halves of a compare-and-set can fail |
-| Retention | bounds on how many newer versions existed at the time | it removes versions without a request to record |
-| Ranges sent out of order | the answers and exports of the version | ranges are joined from guesses about where a token starts |
-
-No rule was relaxed. One became stricter: an ingest refused with `VERSION_MISMATCH` can't account for a version that nobody was told of.
-
-Three short runs before the code was final (24 faults) found nothing. The full run, on `45a4a22`, failed, with 4 violations in 287 faults,
-22,105 queries and 1,515 ingests. No separate machines could be had, so up to eleven clusters shared one 32-core VM at a
-load average of 100 to 280, and time ran out at 275 of the 300 faults intended.
-
-- **A rollback across a wipe** (seeds 66 and 67). In both, the voter's folder had been emptied after flipped bits, it had taken
-  its seat under a new ID, and the rollback brought back the old ID. The leader writes only to the new one, and a voter asks for a seat
-  only if it believes that it has none. One waited for the full three minutes; the other exited when Ratis shut it down during an election.
-  It has since been [fixed](lost-seats.md).
-- **Hedges under overload.** Hedging has since been rewritten. `stragglers` ran while the load was highest, and sent a whole superstep's worth of hedges, which is the
-  budget's burst. It had passed three times on earlier code and quieter hosts. It was not run again, so load and code aren't told apart.
-- **Three runs broke off** (seeds 63, 64 and 69), with the checker's own exception: a paused node was gone when it was to be woken.
-  In two of them a node logged an orderly shutdown at the second when the shell that had started the runs ended, so the likely cause is a
-  hang-up signal. Their histories are counted, and the same seeds then ran for four minutes each without a violation.
-
-## The third check
-
-A third model, again new to the code, checked after hedging, ingest's transfers, the catalog's write path, the merging of groups and the
-kernels had been rewritten. It added what those changes touched and the load didn't.
-
-| Added | Judged by | Why so |
-|---|---|---|
-| Two folds, a sibling scan, a pattern, distinct values, and two tables of many groups | the checker's own arithmetic | the coordinator now merges groups as they arrive, so a doubled result would stay in the total |
-| `--scale`, and two ranges of an upload at once | the answers and exports | a 16 KB slice hardly uses the recycled transfer buffers |
-| `retire-worker` | three good copies on the other four disks once `status` says `drained` | the other workers are stopped during the count, or a moving copy could be missed on both disks |
-| `replace-voter` | the command succeeds, and five voters count | it runs beside another fault, and amid the load |
-| `restore` | old IDs keep their answers, forgotten ones are refused, and newer files stay | what the backup lacks is recorded apart, or the rules would rightly call it lost |
-| `old-disk` | the usual rules | it takes three machines to show a missing vote gate, and a round hits only two |
-
-The two operations are dealt only with `--operate`, so that an old seed still gives its old order of faults. No rule was relaxed.
-
-The first round, on `21a85b1`, had 424 faults, 38 of them on separate machines, with 44,343 queries and 2,111 ingests. It found one bug, in
-one of 20 replacements of a voter (`--operate --seed 71`). **The new voter never got its seat.** The leader began to send it the log just as it
-took a snapshot and purged that log. The failed read left an entry in Ratis's send buffer, and every later try failed on that. The leader
-logged each time that it resigned, and did not. Queries went on, and nothing was lost.
-
-Seeds 66 and 67 passed, and their logs show that both met the rollback across a wipe again. That needed looking at: a seed fixes the kinds of
-fault, but whom they hit depends on who leads.
-
-The final round, on `c4ccb70`, had the same seeds and four new ones; it had 502 faults, 37,579 queries and 2,009 ingests in 16 runs of `faults`,
-and 38 faults, 5,148 queries and 216 ingests on separate machines. `pairs`, `stragglers`, `old-disk` and `restore` passed.
-The median recovery from a round took 10 s and the longest 49 s. In `stragglers`, on VMs that were running another cluster too, the killed worker
-held 9 and 13 tasks, and 9 and 13 were sent again. Seed 71 passed, but didn't meet the purge again, so it is `AppenderTest` that shows that fix.
-A run sees about one snapshot, so three more runs, not counted, used a build that takes one every 400 entries: 108 faults, 51 snapshots
-sent, and no violation. One of them was on the code before the fix, and didn't find the bug either.
-
-The final round found one more bug (`--operate --scale 32 --rest 1000 --seed 83`). **A coordinator that had just started answered a query with an
-empty 500.** Its log has a `NullPointerException` in `UnsafeLazyImpl.getValue`, under `JavalinServlet.getServletContextConfig`. Javalin 7.3.0 makes
-that value on first use with no lock, so the first requests can race. It happened once in both rounds together, and no seed will repeat it.
-
-The four planted bugs above were planted again in both rounds, and caught as before. So was the fifth, a voter that counts as soon as it
-starts: `old-disk` reported 75 stale answers and a lost version.
-
-**What it missed.** `21a85b1` also gave wrong totals over children at some cuts, which the differential tests found. The checker did not, and
-a question written for it afterwards, `sum(//n[@w > K]/max(n/t))`, did not either in a short run, so it was dropped. Ten questions on four shapes show that faults
-don't change answers. They don't show that the engine is right.
-
-## The fourth check
-
-A fourth model repeated the check after the fix for the empty 500, with the checker unchanged. The counts for the last two commits are in
-[promises.md](../docs/promises.md#the-latest-check).
-
-**The empty 500** did not come back, and seed 83 passed. A coordinator was also restarted 40 times on each of `d393cf1` and `28b54dd`, and met with 64 requests
-at once: all 5,120 got a 200. But so did 1,280 on the code before the fix, so that trial doesn't show the fix. `ApiServerTest` shows that one request goes first.
-
-**`d393cf1` failed** in two of seven runs of `faults`, with 114 faults, 8,387 queries and 438 ingests in all, counting `pairs`, `old-disk` and `restore`. Five clusters
-shared 12 cores at a load average of about 140. That was not planned as a fault, but collections then stopped voters for up to 3.5 s, and leaders changed at awkward moments.
-
-- Seed 67: an emptied voter exited while it was being seated, and then got no seat. The second half was easy to repeat: empty a voter, and
-  again as its log begins to arrive. It had no seat after 90 s of load and 40 s without clients. On `28b54dd` it had one in about 20 s.
-- `--operate --scale 32 --rest 1000 --seed 92`: a leader that had been paused during a replacement was elected again, and brought back the old voter.
-
-[lost-seats.md](lost-seats.md#three-more-found-by-repeating-the-check) has the causes and fixes. The later runs had four cores or more each, mostly on quieter machines, so they are a weaker test of those fixes.
-
-**`28b54dd` failed** in one of its two runs of seed 67. Two ranges of an upload were refused with `START_NOT_SAVED`, just after its start had been saved.
-The history shows an `rm` of that document within the same 60 ms. The likely cause, from reading the code, is that the upload closed between its look-up and the
-reading of its progress. The checker accepts `UPLOAD_CLOSED` there, and the rule was not relaxed. It is not fixed.
-
-On `4d3971b` there was time only for three short runs: seeds 92 and 71, and one of long pauses and replacements alone. They passed.
+The fourth was at first imitated, by a ledger that remembered the previous query's version, and any run caught that. The real thing **passed** 20 random
+pauses of voters, and three pauses aimed at the leader, because Ratis steps down when it notices a pause of over a second. Only a leader that is cut off
+and keeps running is stale, from its successor's election until it resigns. `stale-leader` aims at that moment, and so found the token's bug too.
 
 ## The short run
 
-`ShortRunTest` took 61 s on a busy 32-core AMD EPYC VM, and the same run 122 s as an unprivileged user on two cores of a smaller VM.
-It has a fixed number of faults and no time limit but the three minutes that mark a hang.
+`ShortRunTest` has a fixed number of faults, and no time limit but the three minutes that mark a hang. It takes one to two minutes.
