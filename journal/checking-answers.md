@@ -48,7 +48,8 @@ the evaluator's side:
 
 With a wider grammar, 29 of another 100,000 differed. Six printed a double inside a string. In 21, Saxon
 sorted the result of `!` or dropped its duplicates, as in `//a ! ../a`. One more counted a node twice, and
-one gave nothing for a comparison with an empty sequence. The test leaves these patterns out.
+one gave nothing for a comparison with an empty sequence. Later it gave a node twice for `//text()/parent::*//a`.
+The test leaves these patterns out.
 
 ## Random cases come from grammars
 

@@ -43,7 +43,7 @@ every row. Copying longs by row took `sum(descendant::*[position() <= 5]/@w)` fr
 
 ## What still depends on the shape
 
-We timed 34 queries outside the benchmark's classes, on 8 MB of XML with one thread of a shared AMD EPYC VM, best of two to six runs.
+We timed about 35 queries outside the benchmark's classes, on 8 MB of XML with one thread of a shared AMD EPYC VM, best of two to six runs.
 These were over the bound of 2:
 
 | | balanced, CPU s a GB | chain ÷ that | caterpillar ÷ that |
@@ -56,5 +56,5 @@ These were over the bound of 2:
 | `count(//*/(.//b/..)[16])` | 18 | 7.4 | 5.6 |
 | `count(//*[avg(ancestor::*/@w) > avg(.//*/@w)])` | 5 | 2.1 | 0.9 |
 
-Each is linear. We take the cause to be work that the balanced tree doesn't have: it is ten levels deep, and three quarters of its nodes are leaves.
+A top ten by depth was at the bound, 1.9 to 2.1. Each is linear. We take the cause to be work that the balanced tree doesn't have: it is ten levels deep, and three quarters of its nodes are leaves.
 The first two could be one scan that keeps the last k ancestors on its stack, where now each of k passes repeats those before it. That wasn't built.

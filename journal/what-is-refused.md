@@ -32,13 +32,13 @@ runs. But then the same text would be a join on one version and not on the next,
 some passes. Instead the compiler knows when rows lie *apart* from the query alone: after child steps from the root, and after
 `outermost`. Below such rows every node has one start, whose values reach it by one scan over ancestors. The error names both forms.
 
-## Listing another node
+## What was refused at first
 
-A row of a table is a row of the document, and a node's reference is read from its own row. `for $p in //post return $p/..`
-would have to carry a whole reference, attributes included, to each child. Showing the value instead, as an array does, would be
-a different answer from the standard's, so it is refused with that as the rewrite.
+Listing a node that several starts share, and sorting a list of paths, needed [rows for things that have none](rows-for-parts.md).
+Sorting the values below a node or a group, as in `sort($p/number(score))`, needed no new operator: the keys stay with the sequence,
+on the rows of the nodes that give the values. `sort(distinct-values(…))` is the order that those have already.
 
-## Sorting a list of paths
+## `every` with a value of the start
 
-`for $x in (//a, //b) order by …` has tuples on two sets of rows with different expressions on each. `//a | //b` gives the same but for
-ties and duplicates, so the refusal says that.
+`some $d in $p//a satisfies $d/@w > $p/@w` is a general comparison with the whole path. `every` is not the negation of one, since a missing
+value or NaN fails both a test and its opposite. It could be three scans, but the rule excludes filters that mention the start, so it stays refused.
