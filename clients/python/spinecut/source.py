@@ -7,7 +7,7 @@ from pathlib import Path
 from .errors import SpinecutError
 
 _BLOCK_BYTES = 1 << 20
-_FORMATS = {".json": "json", ".jsonl": "jsonl", ".ndjson": "jsonl"}
+_FORMATS = {".json": "json", ".geojson": "json", ".jsonl": "jsonl", ".ndjson": "jsonl"}
 
 
 class Source:

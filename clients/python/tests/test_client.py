@@ -82,6 +82,13 @@ class ClientTest(unittest.TestCase):
         self.assertIn(version, self.client.documents())
         self.assertEqual(self.client.describe("lines")["format"], "jsonl")
 
+    def test_knows_the_command_lines_extensions(self) -> None:
+        formats = {"a.geojson": "json", "a.JSON": "json", "a.ndjson.gz": "jsonl", "a.osm": "xml"}
+        for name, expected in formats.items():
+            path = cluster().folder / name
+            path.touch()
+            self.assertEqual(Source(path).format, expected)
+
     def test_ingests_with_a_dtd_and_a_condition(self) -> None:
         source, dtd = b'<!DOCTYPE a SYSTEM "a.dtd"><a>&e;</a>', b'<!ENTITY e "text">'
         self.client.ingest("entities", source, dtd=dtd)
