@@ -35,8 +35,24 @@ most of the rest was its two catalog writes. The work now overlaps the first of 
 
 ## TLS on the API
 
-[Security](../docs/security.md#the-cost-of-tls-on-the-api) has the method and the last runs. These came
-before them on the same processes, which had `warmup = off`. Each pair of runs swapped which side went first.
+| Each run's figure | HTTP | HTTPS |
+|---|---|---|
+| **Ingest of 500 MB**, time, s | 4.2, 3.7, 3.7 | 4.1, 4.9, 5.4 |
+| coordinator's CPU, s | 2.2, 1.6, 1.7 | 2.8, 2.5, 2.8 |
+| client's CPU, with its JVM's start, s | 2.0, 1.7, 1.7 | 4.5, 4.2, 4.5 |
+| **Busy hour**, median wait, ms | 27, 23 | 25, 25 |
+| p99, ms | 70, 74 | 102, 69 |
+| coordinator's CPU, s | 12.6, 12.8 | 12.7, 12.2 |
+| the ingest beside the queries, MB/s | 12, 15 | 13, 14 |
+
+One loopback cluster had a catalog node, three workers, and two coordinators that differed only in
+`api.tls` and took turns. All of it, the client included, shared six cores of a busy 32-core AMD EPYC VM
+(load average 110 to 177). The ingest was of a `threads` XML file. The busy hour was
+`bench busy-hour --size 4MB --seed 5 --cores 6 --seconds 20 --rate 10`, whose p99 is the second worst
+of 170 waits.
+
+The runs below came first, and warmed the JIT compiler. They were
+on the same processes, which had `warmup = off`. Each pair of runs swapped which side went first.
 
 | | HTTP | HTTPS |
 |---|---|---|
