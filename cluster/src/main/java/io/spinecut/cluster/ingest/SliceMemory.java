@@ -59,18 +59,23 @@ final class SliceMemory {
     long bytes = source.remaining();
     concurrency.pollUntil(() -> tryReserve(bytes));
     List<ByteBuffer> copy = new ArrayList<>();
-    while (source.hasRemaining()) {
-      int length = Math.min(PAGE_BYTES, source.remaining());
-      copy.add(page(length).put(0, source, source.position(), length));
-      source.position(source.position() + length);
-    }
-    return new Payload(
-        copy,
+    Held held =
         () -> {
           copy.stream().filter(ByteBuffer::isDirect).forEach(idlePages::addFirst);
           copy.clear();
           release(0, bytes);
-        });
+        };
+    try {
+      while (source.hasRemaining()) {
+        int length = Math.min(PAGE_BYTES, source.remaining());
+        copy.add(page(length).put(0, source, source.position(), length));
+        source.position(source.position() + length);
+      }
+    } catch (OutOfMemoryError e) {
+      held.close();
+      throw e;
+    }
+    return new Payload(copy, held);
   }
 
   private ByteBuffer page(int length) {

@@ -3,6 +3,7 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Bits;
 import java.math.BigDecimal;
+import java.util.stream.IntStream;
 
 /**
  * An exact number on each valid row. {@link Narrow} columns are scaled longs whose range proves
@@ -33,6 +34,11 @@ public abstract sealed class Numbers permits Narrow, Wide {
   /** The mask of the rows that have a number. */
   public final long[] valid() {
     return valid;
+  }
+
+  final IntStream validRows() {
+    return IntStream.iterate(
+        scratch.next(valid, 0), row -> row >= 0, row -> scratch.next(valid, row + 1));
   }
 
   /** Whether every valid row is known to have the same number. */
