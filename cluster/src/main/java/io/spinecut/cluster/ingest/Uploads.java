@@ -97,8 +97,10 @@ public final class Uploads {
         upload.abort();
         throw e;
       }
-      if (isFinal(e)) {
-        upload.abort();
+      if (e instanceof SpinecutException refusal && isFinal(refusal)) {
+        // Ranges under this key may be its client's retry, but may also bring another source.
+        String message = "in a whole body sent under this ID: " + refusal.getMessage();
+        upload.refuse(new SpinecutException(refusal.kind(), refusal.code(), message));
       }
       Optional<Version> rival =
           catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
@@ -340,9 +342,8 @@ public final class Uploads {
   }
 
   /** Whether the failure shows that the upload can never commit. */
-  private static boolean isFinal(Exception failure) {
-    return failure instanceof SpinecutException refusal
-        && (refusal.kind() == Kind.INVALID || refusal.code().equals("VERSION_MISMATCH"));
+  private static boolean isFinal(SpinecutException failure) {
+    return failure.kind() == Kind.INVALID || failure.code().equals("VERSION_MISMATCH");
   }
 
   private Upload find(String user, String id) {

@@ -378,14 +378,19 @@ final class ScenarioTest {
     invariants.exact(ingest(), SAMPLE);
   }
 
+  /** A request that its client gave up on may arrive after the ranges that retry it. */
   @Test
-  void aWholeBodysErrorIsNotGivenToTheRangesUnderItsKey() {
+  void aWholeBodysErrorIsGivenAsSuchToTheRangesUnderItsKey() {
     addWorkers(3);
     String id = sendHalf().upload();
     var body = new ByteArrayInputStream(Sample.xml("<a></b>").source());
     assertRefused(
         "MISMATCHED_TAG", () -> call(() -> coordinator.uploads().put(REQUEST, null, body)));
-    assertRefused("UPLOAD_CLOSED", () -> call(() -> coordinator.uploads().status("ada", id)));
+    Io<UploadStatus> status = () -> coordinator.uploads().status("ada", id);
+    assertRefused("MISMATCHED_TAG", () -> call(status));
+    assertThatThrownBy(() -> call(status))
+        .hasMessage("in a whole body sent under this ID: " + Sample.xml("<a></b>").outcome());
+    invariants.exact(ingest(), SAMPLE);
   }
 
   private UploadStatus sendHalf() {
