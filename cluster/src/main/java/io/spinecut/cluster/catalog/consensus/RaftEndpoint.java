@@ -4,11 +4,13 @@ import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -129,7 +131,7 @@ final class RaftEndpoint {
       AppendEntriesReplyProto reply =
           log.getNextIndex() > last.getIndex() + 1 && log.contains(last)
               ? confirm(request, last)
-              : server.appendEntries(request);
+              : extend(request);
       if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
           && last.getTerm() == request.getLeaderTerm()) {
         gate.hold(last);
@@ -138,6 +140,33 @@ final class RaftEndpoint {
     } finally {
       writing.unlock();
     }
+  }
+
+  /**
+   * Ratis notes a batch's changes of voters, and forgets them again if the batch then overwrites
+   * entries. So the overwriting is done first, by as little of the batch as it takes.
+   */
+  private AppendEntriesReplyProto extend(AppendEntriesRequestProto request) throws IOException {
+    List<LogEntryProto> entries = request.getEntriesList();
+    for (int i = 0; i < entries.size(); i++) {
+      TermIndex held = division.getRaftLog().getTermIndex(entries.get(i).getIndex());
+      if (held != null && held.getTerm() != entries.get(i).getTerm()) {
+        // Ratis would refuse the whole batch once its start was committed.
+        long commit = Math.min(request.getLeaderCommit(), entries.getFirst().getIndex() - 1);
+        AppendEntriesReplyProto reply =
+            server.appendEntries(
+                request.toBuilder()
+                    .clearEntries()
+                    .addAllEntries(entries.subList(0, i + 1))
+                    .setLeaderCommit(commit)
+                    .build());
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+          return reply;
+        }
+        break;
+      }
+    }
+    return server.appendEntries(request);
   }
 
   /**

@@ -46,6 +46,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of voters that meet elections, late batches and snapshots. */
 class VoterChangesTest {
@@ -163,6 +165,37 @@ class VoterChangesTest {
           AppendEntriesReplyProto.parseFrom(endpoint.handle(first).getReply().toByteArray());
 
       assertThat(reply.getMatchIndex()).isEqualTo(next.getIndex());
+      assertThat(voters.status(follower).getVotersList()).hasSize(4);
+    }
+  }
+
+  /** As when a deposed leader catches up. The change is the batch's first entry, or a later one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aBatchThatOverwritesEntriesKeepsItsChangeOfVoters(int before) throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = isolatedFollower(voters);
+      RaftEndpoint endpoint = voters.voter(follower).replica().endpoint();
+      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
+      long term = voters.status(follower).getTerm() + 1;
+      RaftCall abandoned = batch(voters, follower, term, five, List.of());
+      var same = entries(batch(voters, follower, term + 1, five, List.of())).getEntries(0);
+      RaftCall change =
+          batch(voters, follower, term + 1, without(five, voters, follower), List.of());
+      long last = same.getIndex() + before;
+      var request = entries(change).toBuilder().clearEntries().setLeaderCommit(last);
+      for (long index = same.getIndex(); index < last; index++) {
+        request.addEntries(same.toBuilder().setIndex(index));
+      }
+      request.addEntries(entries(change).getEntries(0).toBuilder().setIndex(last));
+      endpoint.handle(abandoned);
+
+      var reply =
+          endpoint.handle(
+              change.toBuilder().setAppendEntries(RaftLinks.bytes(request.build())).build());
+
+      assertThat(AppendEntriesReplyProto.parseFrom(reply.getReply().toByteArray()).getMatchIndex())
+          .isEqualTo(last);
       assertThat(voters.status(follower).getVotersList()).hasSize(4);
     }
   }
