@@ -66,6 +66,21 @@ Each ran on one core of a busy host. The model checks safety only, and has no se
 Ratis checks for a lost majority only when its event queue is idle, and our appender posts an event for each heartbeat. Posting fewer
 would not help a leader that keeps getting commands, so the check is ours. It counts ten checks, not time, so a pause deposes nobody.
 
+## A batch that overwrites
+
+The reading missed one, and a fault run found it. A leader was cut off with entries of its own, while its successor replaced a voter. It caught up
+in one batch. Ratis notes a batch's voters first and truncates the log afterwards, and the truncation drops all voters from that index on. So its log had the change
+and its memory didn't. When it led again, it wrote the old voters into the log.
+
+| Option | Why not |
+|---|---|
+| Truncate the log ourselves beforehand | it would bypass Ratis's check of the sender, and its clean-up of waiting requests |
+| Hand Ratis the batch twice | the voter would have the wrong voters while a whole batch is synced |
+| **First hand it the batch up to the first overwritten entry, committing nothing, and then all of it** | |
+
+A gap remains in theory: if that one entry is itself the change, and a newer leader appears between the two calls, the change is forgotten until
+the next entry that names voters, or a restart. Every leader's first entry does.
+
 ## Left as it is
 
 A newcomer can't vote until a leader has told it that it has its seat. If it is cut off at that instant and two other voters then die,

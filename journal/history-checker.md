@@ -57,9 +57,14 @@ Each audit listed the promises afresh and added what the load never touched. No 
 | A voter exited while it was seated; a re-elected leader brought back a replaced voter | two of seven runs, at a load average of 140 | [lost-seats.md](lost-seats.md#three-more-found-by-repeating-the-check) |
 | A 500 for a valid source | 4 of about 300 ingests, with no fault needed | in a slice that starts inside a long value, a lone close's place was read after it had become an offset |
 | A 401 for a new token | 7 of 8 rounds of `stale-leader` | a deposed leader served the feed of tokens |
+| A replaced voter got its seat back, and its successor waited for ever | once in 13 moves of a voter | a deposed leader forgot the change as it caught up: see [changing-voters.md](changing-voters.md#a-batch-that-overwrites) |
+| `UPLOAD_CLOSED` for a malformed source | once in 1,490 ingests | by elimination: a broken `PUT` arrived after its retry had begun, met the error, and closed the upload without giving it |
 
 For the token, a leader's lease would have needed send times that Ratis doesn't expose, and a log entry for each unknown secret would let strangers
 fill the log. So unknown secrets share reads through the log, at most 20 a second. A mistyped token now waits for one.
+
+A whole body's error was kept from ranges under the same ID on purpose, as they may bring another source. But then a broken connection changes a final
+error. The ranges now get it, with a message that says whose it is.
 
 `stragglers` once sent a whole superstep's worth of hedges, at a load average over 100. Hedging has since been rewritten. A killed worker's tasks may
 count as hedged and not retried, probably because a dying JVM is silent for over 100 ms before its sockets close.
