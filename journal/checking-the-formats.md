@@ -30,3 +30,11 @@ the JSON target found it on a first seed; the XML target didn't in two minutes. 
 
 A 1 GB text node, sent by four connections to a slow cluster, showed another. A range that began inside it had no ground for a guess, so the coordinator
 replied in mid-body, and the client saw only a broken connection. It sent the range again until its patience ran out. The coordinator now reads on to the value's end.
+
+## The last runs
+
+Jazzer then ran each target for 20.5 minutes on the code of commit cb0f4bf, and found nothing: 414,000 inputs of XML, 273,000 of JSON and JSON Lines, and
+388,000 queries. Each began with the inputs that earlier runs had kept. The longest of those tried 7.9 million of XML and 6.3 million of JSON, without stretching.
+
+Three samples were saved again in 110 ways, with other encodings, line ends, spacing and spellings. Each gave the same answer, an answer that
+followed a change in its data, or a refusal that named the cause.
