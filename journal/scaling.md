@@ -202,7 +202,7 @@ Commit cb0f4bf, with seven clusters at once on 784 cores. These machines were sl
 |---|---|
 | the coordinator's time for each chunk | gone for scalars up to 10 queries/s at full size |
 | the compilers, on crowded hosts | Q3 on the 100 GB chain takes 200 ms, and took 514. A first query still takes up to 9 s |
-| groups and sets of values on the coordinator's one thread | merged on workers, and remembered |
+| groups and sets of values on the coordinator's one thread | merged on workers, and remembered: `ANCESTOR_VALUES` fell from 5.0 times the balanced time to 1.6 |
 | four round trips and the last worker | unchanged, at about 45 ms. They are why speed-up misses 70% |
 
 **The JSON caterpillar** missed 1.2 on Q4 in both runs, at 1.25 and 1.24, so that isn't noise. On one core its tasks took 1.19 times the balanced
@@ -211,9 +211,9 @@ document's. Finding parents had 630 samples against 267: on its spine `MaskScans
 **The model** held on the kind of cluster that it was fitted to, with 77 of 78 warm runs, and had only 11 of the other 60. We left the fit as it was.
 
 - **Our mistake was to run everything at once.** The 256 cores and the four crowded hosts were measured while the other clusters ingested. A tiny query took 50 to 82 ms on
-  32 workers then, as long as on 1,000 workers five minutes later. So the one check came out too slow, and the other's fit did.
+  32 workers then, as long as on 1,000 workers a few minutes later. That probably slowed the one check, and the other's fit.
 - **Cold runs aren't steady.** The three on 64 machines' caterpillar took 75, 232 and 410 ms, and got quicker each time, as if the server's own cache were filling.
 - **Hours on 64 machines are 22 to 37% slower at the median than modelled.** The rehearsal showed the same, and we had blamed a restart. The spread in a line is fitted to 16 workers, and
-  evidently grows faster than their logarithm. So the full-size p99 is more likely too low than too high.
+  may grow faster than their logarithm. So the full-size p99 is more likely too low than too high.
 
 Four machines couldn't take in the 64 GB chain in the time that we had, so that document has no speed-up from 4.
