@@ -28,3 +28,8 @@ CPU ns an element on one thread of a busy AMD EPYC VM, medians of 15 in each of 
 **What it costs.** The wide case is a cliff, at 30 to 160 times the cost of ints or longs. One number past 18 digits makes its column wide in that whole tile, which
 then stores only text and parses it in every query. Scans of wide numbers still use the kernels on longs, a sum limb by limb and a
 maximum by rank.
+
+**The cliff is not exotic.** A double printed in full has up to 17 digits, so a column of them with different magnitudes shares no scale in a long. On two million
+JSON records, five queries on such a field took 15 to 73 times the task time that they took on a field of cents. In the profile a quarter went to ranking the numbers, and
+a seventh to splitting them into limbs, mostly just to read each object's one field. `WideScans` now finds which row each sees where none sees two, and a total adds
+within each scale. That gain has not been measured, and the text is still parsed in every query. Storing a scale beside each value would end that.
