@@ -79,7 +79,7 @@ and its memory didn't. When it led again, it wrote the old voters into the log.
 | **First hand it the batch up to the first overwritten entry, committing nothing, and then all of it** | |
 
 A gap remains in theory: if that one entry is itself the change, and a newer leader appears between the two calls, the change is forgotten until
-the next entry that names voters, or a restart. Every leader's first entry does.
+another leader's first entry arrives, or the voter restarts. If it is elected before that, it brings back the old voters.
 
 ## Left as it is
 

@@ -46,6 +46,7 @@ Each audit listed the promises afresh and added what the load never touched. No 
 ## What it found
 
 [promises.md](../docs/promises.md#the-latest-check) has the latest run. Nearly every earlier full run found something new, most often on starved cores.
+The one just before it, of `cb0f4bf`, had 322 faults and found the last two below. A rehearsal with 216 faults had passed half an hour earlier.
 
 | Seen | How often | Cause |
 |---|---|---|
