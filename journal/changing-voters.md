@@ -78,8 +78,9 @@ and its memory didn't. When it led again, it wrote the old voters into the log.
 | Hand Ratis the batch twice | the voter would have the wrong voters while a whole batch is synced |
 | **First hand it the batch up to the first overwritten entry, committing nothing, and then all of it** | |
 
-A gap remains in theory: if that one entry is itself the change, and a newer leader appears between the two calls, the change is forgotten until
-another leader's first entry arrives, or the voter restarts. If it is elected before that, it brings back the old voters.
+That left a gap, found by reading: if that one entry is itself the change, and a newer leader appears between the two calls, the change is forgotten.
+So a voter asks for no votes during the two calls, and if the second fails after such an entry, it asks for none until it has restarted and read its voters from the log.
+Locking out the newer leader instead wouldn't do, since the voter's own campaign also ends a term.
 
 ## Left as it is
 

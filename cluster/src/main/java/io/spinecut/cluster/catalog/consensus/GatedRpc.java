@@ -48,11 +48,20 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     }
   }
 
+  /** Whether Ratis's list of voters is the one in its log. If not, it must not campaign. */
+  enum VoterList {
+    SOUND,
+    BEING_REWRITTEN,
+    /** Only a restart reads it from the log again. */
+    LOST
+  }
+
   private final VoteGate gate;
   private final RaftLinks links;
   private final Timeouts timeouts;
   private final Runnable appendEntry;
   private volatile @Nullable RaftServer server;
+  private volatile VoterList voterList = VoterList.SOUND;
   private @Nullable Ballot ballot;
   private @Nullable Admissions admissions;
   private long campaignTerm;
@@ -70,7 +79,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     RaftServer.Division division = Objects.requireNonNull(server).getDivision(Replica.GROUP);
     RaftPeer peer =
         division.getRaftConf().getPeer(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-    if (peer == null) {
+    if (peer == null || voterList != VoterList.SOUND) {
       throw new IOException("The voters have changed");
     }
     String id = peer.getId().toString();
@@ -118,6 +127,16 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   /** Whether this boot has asked for votes in this term or a later one. */
   synchronized boolean hasCampaignedIn(long term) {
     return campaignTerm >= term;
+  }
+
+  synchronized void setVoterList(VoterList state) {
+    if (voterList != VoterList.LOST) {
+      voterList = state;
+    }
+  }
+
+  boolean hasLostVoterList() {
+    return voterList == VoterList.LOST;
   }
 
   /** How many rounds this boot has begun. */

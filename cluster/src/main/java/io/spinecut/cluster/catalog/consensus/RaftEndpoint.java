@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import io.spinecut.cluster.catalog.consensus.GatedRpc.VoterList;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.tree.SpinecutException;
@@ -151,22 +152,39 @@ final class RaftEndpoint {
     for (int i = 0; i < entries.size(); i++) {
       TermIndex held = division.getRaftLog().getTermIndex(entries.get(i).getIndex());
       if (held != null && held.getTerm() != entries.get(i).getTerm()) {
-        // Ratis would refuse the whole batch once its start was committed.
-        long commit = Math.min(request.getLeaderCommit(), entries.getFirst().getIndex() - 1);
-        AppendEntriesReplyProto reply =
-            server.appendEntries(
-                request.toBuilder()
-                    .clearEntries()
-                    .addAllEntries(entries.subList(0, i + 1))
-                    .setLeaderCommit(commit)
-                    .build());
-        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
-          return reply;
-        }
-        break;
+        return overwrite(request, i);
       }
     }
     return server.appendEntries(request);
+  }
+
+  /** If the first entry that overwrites is itself a change, only the second call restores it. */
+  private AppendEntriesReplyProto overwrite(AppendEntriesRequestProto request, int first)
+      throws IOException {
+    List<LogEntryProto> start = request.getEntriesList().subList(0, first + 1);
+    // Ratis would refuse the whole batch once its start was committed.
+    long commit = Math.min(request.getLeaderCommit(), start.getFirst().getIndex() - 1);
+    VoterList outcome = start.getLast().hasConfigurationEntry() ? VoterList.LOST : VoterList.SOUND;
+    rpc.setVoterList(VoterList.BEING_REWRITTEN);
+    try {
+      AppendEntriesReplyProto reply =
+          server.appendEntries(
+              request.toBuilder()
+                  .clearEntries()
+                  .addAllEntries(start)
+                  .setLeaderCommit(commit)
+                  .build());
+      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        reply = server.appendEntries(request);
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+          return reply;
+        }
+      }
+      outcome = VoterList.SOUND;
+      return reply;
+    } finally {
+      rpc.setVoterList(outcome);
+    }
   }
 
   /**

@@ -231,13 +231,14 @@ final class Replica implements AutoCloseable {
   /**
    * Whether Ratis has given up over something that passes. It closes a server whose log says that
    * it is no voter or is leaving, though the log may be behind. And it stays a candidate, but never
-   * campaigns again, if it once fails to store a new term.
+   * campaigns again, if it once fails to store a new term. It may also have lost a change of
+   * voters.
    */
   boolean needsRestart() {
     DivisionInfo info = division.getInfo();
     return logFailure == null
         && (info.isAlive()
-            ? ballots.check(info.isCandidate(), rpc.ballots())
+            ? rpc.hasLostVoterList() || ballots.check(info.isCandidate(), rpc.ballots())
             : !VoterChanges.keepsSeat(division.getRaftConf(), server.getId()));
   }
 

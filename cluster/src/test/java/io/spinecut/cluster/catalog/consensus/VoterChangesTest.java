@@ -200,6 +200,30 @@ class VoterChangesTest {
     }
   }
 
+  /** An entry out of order stands in for a newer leader between the overwriting and the rest. */
+  @Test
+  void aChangeOfVotersThatOverwritesIsKeptThoughTheRestOfItsBatchFails() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = isolatedFollower(voters);
+      RaftEndpoint endpoint = voters.voter(follower).replica().endpoint();
+      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
+      long term = voters.status(follower).getTerm() + 1;
+      RaftCall abandoned = batch(voters, follower, term, five, List.of());
+      RaftCall change =
+          batch(voters, follower, term + 1, without(five, voters, follower), List.of());
+      var entry = entries(change).getEntries(0);
+      var request =
+          entries(change).toBuilder().addEntries(entry.toBuilder().setIndex(entry.getIndex() + 2));
+      RaftCall broken =
+          change.toBuilder().setAppendEntries(RaftLinks.bytes(request.build())).build();
+      endpoint.handle(abandoned);
+
+      assertThatThrownBy(() -> endpoint.handle(broken)).hasMessageContaining("Unexpected Index");
+
+      Voters.await("the change", () -> voters.status(follower).getVotersCount() == 4);
+    }
+  }
+
   @Test
   void aVoterThatAnAbandonedChangeWouldUnseatStillGetsVotes() throws IOException {
     try (Voters voters = Voters.found(dir)) {
