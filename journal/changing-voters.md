@@ -82,6 +82,10 @@ That left a gap, found by reading: if that one entry is itself the change, and a
 So a voter asks for no votes during the two calls, and if the second fails after such an entry, it asks for none until it has restarted and read its voters from the log.
 Locking out the newer leader instead wouldn't do, since the voter's own campaign also ends a term.
 
+Review found a third way. A leader that isn't yet deposed can add an entry after our search for overwritten ones, and the batch then takes the plain path. With that timing
+forced through Ratis's test hook, it was elected again with the old voters in three tries of three. A batch of a newer term is now preceded by an empty one, which
+deposes it; the same three tries then kept the change. That probe is not yet a test.
+
 ## Left as it is
 
 A newcomer can't vote until a leader has told it that it has its seat. If it is cut off at that instant and two other voters then die,

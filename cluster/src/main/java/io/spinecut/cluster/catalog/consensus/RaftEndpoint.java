@@ -148,6 +148,10 @@ final class RaftEndpoint {
    * entries. So the overwriting is done first, by as little of the batch as it takes.
    */
   private AppendEntriesReplyProto extend(AppendEntriesRequestProto request) throws IOException {
+    if (division.getInfo().getCurrentTerm() < request.getLeaderTerm()) {
+      // Until it is deposed, a leader may add entries that the search below would miss.
+      server.appendEntries(request.toBuilder().clearEntries().setLeaderCommit(-1).build());
+    }
     List<LogEntryProto> entries = request.getEntriesList();
     for (int i = 0; i < entries.size(); i++) {
       TermIndex held = division.getRaftLog().getTermIndex(entries.get(i).getIndex());
