@@ -67,15 +67,7 @@ class ClusterExecutorTest {
   @Test
   void bundledTasksEachGetTheirOwnResultOnceThoughCopiesAreBad() {
     int chunks = 40_001;
-    List<List<Locations.Holder>> groups =
-        List.of(
-            List.of(new Locations.Holder("0", 2), new Locations.Holder("1", 2)),
-            List.of(new Locations.Holder("1", 2), new Locations.Holder("0", 2)));
-    long[] costs = new long[chunks];
-    Arrays.fill(costs, 1);
-    var document =
-        new SimulatedCluster.Document(
-            IntStream.range(0, chunks).mapToObj(chunk -> groups.get(chunk % 2)).toList(), costs);
+    var document = SimulatedCluster.Document.onTwoWorkers(chunks);
     List<Superstep.Task> tasks =
         IntStream.range(0, chunks)
             .mapToObj(

@@ -12,7 +12,6 @@ import io.spinecut.query.SuperstepExecutor.Receiver;
 import io.spinecut.tree.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,15 +74,7 @@ class MergerTest {
   @ParameterizedTest
   @ValueSource(ints = {500, 40_001})
   void eachChunkCountsOnceThoughCopiesAreBad(int chunks) {
-    List<List<Locations.Holder>> groups =
-        List.of(
-            List.of(new Locations.Holder("0", 2), new Locations.Holder("1", 2)),
-            List.of(new Locations.Holder("1", 2), new Locations.Holder("0", 2)));
-    long[] costs = new long[chunks];
-    Arrays.fill(costs, 1);
-    var document =
-        new SimulatedCluster.Document(
-            IntStream.range(0, chunks).mapToObj(chunk -> groups.get(chunk % 2)).toList(), costs);
+    var document = SimulatedCluster.Document.onTwoWorkers(chunks);
     List<Superstep.Task> tasks = new ArrayList<>();
     IntStream.range(0, chunks).forEach(at -> tasks.add(new Superstep.Task(at, new byte[0])));
     TaskService.Engine sound = (_, task, _, _) -> output(task.getChunk());

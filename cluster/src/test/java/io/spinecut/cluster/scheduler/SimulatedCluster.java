@@ -6,6 +6,7 @@ import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -120,6 +121,18 @@ final class SimulatedCluster implements Network {
 
   /** A chunk's cost is its time in nanoseconds on a worker of ordinary speed. */
   record Document(List<List<Holder>> copies, long[] costs) implements Locations {
+    /** Equal chunks, which workers 0 and 1 both hold and prefer in turn. */
+    static Document onTwoWorkers(int chunks) {
+      List<List<Locations.Holder>> groups =
+          List.of(
+              List.of(new Locations.Holder("0", 2), new Locations.Holder("1", 2)),
+              List.of(new Locations.Holder("1", 2), new Locations.Holder("0", 2)));
+      long[] costs = new long[chunks];
+      Arrays.fill(costs, 1);
+      return new Document(
+          IntStream.range(0, chunks).mapToObj(chunk -> groups.get(chunk % 2)).toList(), costs);
+    }
+
     @Override
     public String upload() {
       return "upload";
