@@ -4,6 +4,7 @@ import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
  */
 record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 3;
+  private static final int ENGINE_VERSION = 4;
 
   static Recipe write(Query query, Profile profile, Page page) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
@@ -71,6 +72,11 @@ record Recipe(Plan plan, byte[] bytes) {
       @Override
       public boolean mayBeNonNumeric(LabelTest test) {
         return answerer.test(profile -> profile.mayBeNonNumeric(test));
+      }
+
+      @Override
+      public boolean mayHaveType(LabelTest test, JsonType type) {
+        return answerer.test(profile -> profile.mayHaveType(test, type));
       }
     };
   }

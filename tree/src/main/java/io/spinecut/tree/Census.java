@@ -64,6 +64,11 @@ final class Census implements Profile {
     return any(test, tally -> tally.hasChildRows || tally.hasOtherText);
   }
 
+  @Override
+  public boolean mayHaveType(LabelTest test, JsonType type) {
+    return any(test, tally -> (tally.types >> type.ordinal() & 1) != 0);
+  }
+
   Description describe(List<Description.DepthBand> depths) {
     List<Description.Name> names = new ArrayList<>();
     listed.forEach((key, tally) -> {

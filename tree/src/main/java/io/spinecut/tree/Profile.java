@@ -15,4 +15,7 @@ public interface Profile {
 
   /** Whether a node that passes may have a string value that is neither blank nor a number. */
   boolean mayBeNonNumeric(LabelTest test);
+
+  /** Whether a node that passes may have this JSON type. */
+  boolean mayHaveType(LabelTest test, JsonType type);
 }

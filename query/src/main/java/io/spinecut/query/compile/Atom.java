@@ -87,26 +87,35 @@ sealed interface Atom extends Value {
     DATE_TIME
   }
 
-  /** A string, or a node's untyped value. The text is arbitrary where it isn't present. */
-  record Textual(Text text, Mask present, boolean untyped) implements Atom {
+  /**
+   * A string, or a node's untyped value, which is the spelling of a JSON value. The text and the
+   * types are arbitrary where it isn't present.
+   */
+  record Textual(Text text, Mask present, boolean untyped, JsonTypes types) implements Atom {
+    /** A value that doesn't come from JSON. */
+    Textual(Text text, Mask present, boolean untyped) {
+      this(text, present, untyped, JsonTypes.NONE);
+    }
+
     static Textual of(Text text) {
       return new Textual(text, Mask.ALL, false);
     }
 
     @Override
     public Textual where(Mask rows) {
-      return new Textual(text, present.and(rows), untyped);
+      return new Textual(text, present.and(rows), untyped, types);
     }
 
     @Override
     public boolean isConstant() {
-      return present.isConstant() && text.isConstant();
+      return present.isConstant() && text.isConstant() && types.isConstant();
     }
 
     @Override
     public Textual via(Route route) {
+      Route found = route.keep(present);
       return new Textual(
-          text.via(route.keep(present)), route.backward(Gathers.ANY, present), untyped);
+          text.via(found), route.backward(Gathers.ANY, present), untyped, types.via(found));
     }
 
     @Override

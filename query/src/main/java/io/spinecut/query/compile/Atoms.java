@@ -29,7 +29,11 @@ final class Atoms {
             ? new Text.Attribute(
                 self.attribute(), profile.mayBeNonNumeric(context.labelsOf(self).toTest()))
             : new Text.StringValue(context.wanted(), profile);
-    return new Textual(context.wanted().isNone() ? Text.of("") : text, Mask.ALL, true);
+    JsonTypes types =
+        self.attribute() != null
+            ? JsonTypes.NONE
+            : JsonTypes.ofRows(context.wanted().labels(), profile);
+    return new Textual(context.wanted().isNone() ? Text.of("") : text, Mask.ALL, true, types);
   }
 
   /**
@@ -105,7 +109,10 @@ final class Atoms {
     }
     if (first instanceof Textual a && second instanceof Textual b) {
       return new Textual(
-          Text.choose(a.present(), a.text(), b.text()), present, a.untyped() || b.untyped());
+          Text.choose(a.present(), a.text(), b.text()),
+          present,
+          a.untyped() || b.untyped(),
+          JsonTypes.choose(a.present(), a.types(), b.types()));
     }
     throw Refusal.unsupported(
         ("this may be " + first.type() + " or " + second.type())
@@ -120,7 +127,7 @@ final class Atoms {
   static Atom alwaysPresent(Atom atom) {
     return switch (atom) {
       case Truth truth -> Truth.of(truth.value());
-      case Textual text -> new Textual(text.text(), Mask.ALL, text.untyped());
+      case Textual text -> new Textual(text.text(), Mask.ALL, text.untyped(), text.types());
       case Numeric number when number.nan().isNone() ->
           new Numeric(
               new Amounts(number.amounts().operator(), Mask.ALL, null), Mask.NONE, number.unit());

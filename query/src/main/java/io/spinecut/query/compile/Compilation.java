@@ -14,6 +14,7 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
 import io.spinecut.query.plan.Parts;
 import io.spinecut.query.syntax.Program;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
@@ -80,6 +81,11 @@ final class Compilation {
     @Override
     public boolean mayBeNonNumeric(LabelTest test) {
       return stored.mayBeNonNumeric(test);
+    }
+
+    @Override
+    public boolean mayHaveType(LabelTest test, JsonType type) {
+      return stored.mayHaveType(test, type);
     }
   }
 

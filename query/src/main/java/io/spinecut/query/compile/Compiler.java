@@ -6,6 +6,7 @@ import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Exprs;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.query.syntax.Program;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
@@ -30,6 +31,11 @@ public final class Compiler {
 
         @Override
         public boolean mayBeNonNumeric(LabelTest test) {
+          return true;
+        }
+
+        @Override
+        public boolean mayHaveType(LabelTest test, JsonType type) {
           return true;
         }
       };
