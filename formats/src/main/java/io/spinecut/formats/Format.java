@@ -8,7 +8,7 @@ import java.util.Locale;
 public enum Format {
   XML,
   JSON,
-  /** JSON Lines: one array of the values on its lines. */
+  /** JSON Lines: one array of its values, on a line each or not. */
   JSONL;
 
   /** The format named xml, json or jsonl. */

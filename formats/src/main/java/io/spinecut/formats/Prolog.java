@@ -20,6 +20,7 @@ import io.spinecut.tree.TokenSink;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,13 @@ public record Prolog(Format format, Charset charset, XmlHeader header) {
               : new JsonTokenizer(slice, charset, format == Format.JSONL, sink);
       SourceError error = tokenizer.run();
       return new SliceReport(
-          slice.from(), slice.to(), slice.isLast(), tokenizer.closedOuter(), sink.finish(), error);
+          slice.from(),
+          slice.to(),
+          slice.isLast(),
+          tokenizer.closedOuter(),
+          sink.finish(),
+          error,
+          tokenizer instanceof JsonTokenizer json ? json.longStrings() : List.of());
     }
   }
 

@@ -28,6 +28,7 @@ public final class SliceChain {
   /** What to add to each slice's lines, which count from the start of a guessed range. */
   private final List<Long> lineShifts = new ArrayList<>();
 
+  private final List<Long> longStrings = new ArrayList<>();
   private Boundary boundary = Boundary.START;
   private boolean complete;
   private @Nullable SourceError error;
@@ -58,6 +59,7 @@ public final class SliceChain {
     Boundary to = report.to();
     boundary = to.with(to.line() + lineShift, boundary.depth() + to.depth() - from.depth());
     drafts.add(report.draft());
+    longStrings.addAll(report.longStrings());
     lineShifts.add(lineShift);
     SourceError found = report.error();
     error = found == null ? null : found.onLine(found.line() + lineShift);
@@ -104,7 +106,9 @@ public final class SliceChain {
       // On a tie the syntax error came of a wrong assumption, and the mismatch is the real cause.
       if (mismatch != null && (first == null || mismatch.offset() <= first.offset())) {
         first =
-            format == Format.XML ? XmlTokenizer.explain(mismatch) : JsonTokenizer.explain(mismatch);
+            format == Format.XML
+                ? XmlTokenizer.explain(mismatch)
+                : JsonTokenizer.explain(mismatch, longStrings);
         first = first.onLine(first.line() + lineShifts.get(mismatch.chunk()));
       }
     }

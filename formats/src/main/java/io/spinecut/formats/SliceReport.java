@@ -4,12 +4,15 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.SourceError;
 import io.spinecut.formats.source.Wire;
 import io.spinecut.tree.DraftReport;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What tokenizing a slice found: a few hundred bytes.
  *
  * @param closedOuter elements or brackets of earlier slices that it closed
+ * @param longStrings the offsets of JSON strings that are too long if they turn out to be keys
  */
 public record SliceReport(
     Boundary from,
@@ -17,7 +20,10 @@ public record SliceReport(
     boolean last,
     int closedOuter,
     DraftReport draft,
-    @Nullable SourceError error) {
+    @Nullable SourceError error,
+    List<Long> longStrings) {
+  private static final int HAS_ERROR = 1;
+  private static final int HAS_LONG_STRINGS = 2;
 
   public byte[] toBytes() {
     return Wire.encode(out -> {
@@ -26,9 +32,13 @@ public record SliceReport(
       out.writeBoolean(last);
       out.writeInt(closedOuter);
       Wire.writeBytes(out, draft.toBytes());
-      out.writeBoolean(error != null);
+      out.writeByte((error != null ? HAS_ERROR : 0) | HAS_LONG_STRINGS);
       if (error != null) {
         error.write(out);
+      }
+      out.writeInt(longStrings.size());
+      for (long offset : longStrings) {
+        out.writeLong(offset);
       }
     });
   }
@@ -36,13 +46,19 @@ public record SliceReport(
   public static SliceReport fromBytes(byte[] bytes) {
     return Wire.decode(
         bytes,
-        in ->
-            new SliceReport(
-                Boundary.read(in),
-                Boundary.read(in),
-                in.readBoolean(),
-                in.readInt(),
-                DraftReport.fromBytes(Wire.readBytes(in)),
-                in.readBoolean() ? SourceError.read(in) : null));
+        in -> {
+          Boundary from = Boundary.read(in);
+          Boundary to = Boundary.read(in);
+          boolean last = in.readBoolean();
+          int closedOuter = in.readInt();
+          DraftReport draft = DraftReport.fromBytes(Wire.readBytes(in));
+          int parts = in.readByte();
+          SourceError error = (parts & HAS_ERROR) != 0 ? SourceError.read(in) : null;
+          List<Long> longStrings = new ArrayList<>();
+          for (int left = (parts & HAS_LONG_STRINGS) != 0 ? in.readInt() : 0; left > 0; left--) {
+            longStrings.add(in.readLong());
+          }
+          return new SliceReport(from, to, last, closedOuter, draft, error, longStrings);
+        });
   }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tokenizers against Woodstox and Jackson, and against themselves under other cuts. */
 class DifferentialTest {
@@ -84,6 +85,28 @@ class DifferentialTest {
       assertThat(ranges.refuted()).isZero();
       Cuts.assertSame(Outcome.of(Outcome.exported(source, options), options), expected, "export");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", "\n", "\r", "\n\036", ",\n"})
+  void valuesAreOneArrayHoweverTheyAreSeparated(String separator) {
+    for (String indent : List.of("", "\n", "\r\n  ")) {
+      String record = "{~\"n\":~[~1,~{~}~],~\"s\":~\"}{ \\\"x\"~}".replace("~", indent);
+      byte[] source = (record + separator).repeat(3_000).getBytes(UTF_8);
+      byte[] array = ("[" + (record + ",").repeat(2_999) + record + "]").getBytes(UTF_8);
+      var ranges = new RangeIngest(source, Outcome.whole(Format.JSONL).withChunkBytes(5_003));
+      Cuts.assertSame(ranges.outcome(9_973), Peers.read(array, Format.JSON), "in ranges");
+      assertThat(ranges.guesses()).isGreaterThan(5);
+      // A comma between records looks like one in an array.
+      assertThat(ranges.refuted() == 0).isEqualTo(!separator.contains(","));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 ", "\"a\"", "null\r"})
+  void scalarsOnOneLineCanBeCut(String value) {
+    IngestOptions options = Outcome.whole(Format.JSONL).withChunkBytes(100);
+    assertThat(LocalIngest.inMemory(value.repeat(1_000), options).chunks()).hasSizeGreaterThan(15);
   }
 
   /** Small tiles and many names make the quick loops hand over at cuts, spills and prunings. */

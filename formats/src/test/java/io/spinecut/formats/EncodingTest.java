@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.SourceSlice;
 import java.io.ByteArrayInputStream;
@@ -120,6 +121,33 @@ class EncodingTest {
     assertThat(Outcome.of(source, XML)).isEqualTo("(a 'onetwo')");
     assertThat(Outcome.of(Arrays.copyOf(source, source.length - 2), XML))
         .startsWith("!BAD_COMPRESSION");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2"})
+  void zerosMayFollowTheLastMemberAndNothingElse(String codec) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new CompressorStreamFactory().createCompressorOutputStream(codec, packed)) {
+      out.write("<a/>".getBytes(UTF_8));
+    }
+    for (int zeros : new int[] {1, 511, 100_000}) {
+      byte[] padded = Arrays.copyOf(packed.toByteArray(), packed.size() + zeros);
+      assertThat(Outcome.of(padded, XML)).isEqualTo("(a)");
+      padded[padded.length - 1] = 1;
+      assertThat(Outcome.of(padded, XML)).startsWith("!BAD_COMPRESSION");
+    }
+  }
+
+  @Test
+  void unpacksZstdWithTheLongestWindow() throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new ZstdOutputStream(packed)) {
+      out.write("<a>long</a>".getBytes(UTF_8));
+      out.flush();
+    }
+    byte[] source = packed.toByteArray();
+    source[5] = (byte) (31 - 10 << 3);
+    assertThat(Outcome.of(source, XML)).isEqualTo("(a 'long')");
   }
 
   @ParameterizedTest

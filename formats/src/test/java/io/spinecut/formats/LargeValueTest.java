@@ -92,7 +92,7 @@ class LargeValueTest {
           XML  | <r>       | x   | 200000   | ]]></r> | MALFORMED_XML Line 1, byte 200003
           JSON | [0,       | 1   | 20000000 | ]       | TOO_LONG Line 1, byte 3
           JSON | [0,       | ` ` | 20000000 | 1]      | TOO_LONG Line 1, byte 3
-          JSON | {"a":0,"  | k   | 200000   | ":1}    | MISMATCHED_BRACKET Line 1, byte 7
+          JSON | {"a":0,"  | k   | 200000   | ":1}    | TOO_LONG Line 1, byte 7
           """)
   void refusesAtOneByte(
       Format format, String before, String part, int count, String after, String start) {

@@ -12,7 +12,10 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.spinecut.tree.JsonType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.ByteBuffer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -28,6 +31,10 @@ final class Peers {
                   .maxNumberLength(Integer.MAX_VALUE)
                   .build())
           .build();
+
+  private static final Pattern BETWEEN_VALUES =
+      Pattern.compile("[ \t\r\n\036]+|,(?=[ \t\r\n\036{\\[]|\\z)");
+  private static final Pattern BARE_VALUE = Pattern.compile("[^ \t\r\n\036{\\[\",]+");
 
   private Peers() {}
 
@@ -86,10 +93,27 @@ final class Peers {
       return jackson(text, "json");
     }
     var nodes = new StringBuilder("(json:array");
-    for (String line : text.split("\n")) {
-      nodes.append(line.matches("[ \t\r]*") ? "" : jackson(line, "_"));
+    for (int at = 0; at < text.length(); ) {
+      Matcher between = BETWEEN_VALUES.matcher(text).region(at, text.length());
+      int end = between.lookingAt() ? between.end() : valueEnd(text, at);
+      nodes.append(between.lookingAt() ? "" : jackson(text.substring(at, end), "_"));
+      at = end;
     }
     return nodes.append(')').toString();
+  }
+
+  private static int valueEnd(String text, int from) throws IOException {
+    Matcher bare = BARE_VALUE.matcher(text).region(from, text.length());
+    if (bare.lookingAt()) {
+      return bare.end();
+    }
+    var rest = new StringReader(text);
+    var _ = rest.skip(from);
+    try (JsonParser parser = JACKSON.createParser(rest)) {
+      parser.nextToken();
+      parser.skipChildren().finishToken();
+      return from + (int) parser.currentLocation().getCharOffset();
+    }
   }
 
   private static String jackson(String text, String rootName) throws IOException {

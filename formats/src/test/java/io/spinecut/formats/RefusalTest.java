@@ -3,9 +3,11 @@ package io.spinecut.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first error, with its place and cause, under every cut. A ~ stands for a line feed. */
 class RefusalTest {
@@ -37,8 +39,14 @@ class RefusalTest {
           JSON  | {"a":NaN}                 | MALFORMED_JSON Line 1, byte 5  | expected a value
           JSON  | {"a":[1]                  | TRUNCATED Line 1, byte 8       | still open: 1
           JSON  | {}~{}                     | MALFORMED_JSON Line 2, byte 3  | --format jsonl
-          JSONL | {}~{"a":[1,~{}            | MALFORMED_JSON Line 2, byte 11 | ends inside a value
-          JSONL | {},~{}                    | MALFORMED_JSON Line 1, byte 2  | a line feed
+          JSON  | {}{}                      | MALFORMED_JSON Line 1, byte 2  | --format jsonl
+          JSONL | {"a":-Infinity}           | MALFORMED_JSON Line 1, byte 6  | Infinity or None: write null
+          XML   | <a b='&#x0E;'/>           | MALFORMED_XML Line 1, byte 6   | &#x0E;, even as a reference
+          JSONL | {}~{"a":[1,~{}            | TRUNCATED Line 3, byte 14      | still open: 2
+          JSONL | {"a":1~{"a":2}~           | MALFORMED_JSON Line 2, byte 7  | cut short
+          JSONL | 1,200~                    | MALFORMED_JSON Line 1, byte 1  | found ','
+          JSONL | 2024-11-12~               | MALFORMED_JSON Line 1, byte 4  | white space after
+          JSONL | {},~{}~]                  | MALFORMED_JSON Line 3, byte 7  | found ']'
           JSONL | ``                        | TRUNCATED Line 1, byte 0       | without a value
           """)
   void namesThePlaceAndTheCause(Format format, String source, String start, String cause) {
@@ -47,9 +55,17 @@ class RefusalTest {
         .contains(cause);
   }
 
-  @Test
-  void namesLinesThatEndInCarriageReturns() {
-    assertThat(Cuts.everywhere("{}\r{}\r", Format.JSONL)).contains("a carriage return alone");
+  /** The key comes first in its object, after a member, and after a slice's first closers. */
+  @ParameterizedTest
+  @ValueSource(ints = {16_400, 70_000, 300_000})
+  void aLongKeyIsPastALimit(int length) {
+    for (String before : List.of("{", "{\"a\":0,", "[[{\"a\":[[0]],")) {
+      byte[] source = (before + '"' + "k".repeat(length) + "\":1}").getBytes(UTF_8);
+      IngestOptions options = Outcome.whole(Format.JSON);
+      assertThat(Cuts.at(source, options, 1, 2, 3, 7, 8, 9, 10, 100_000))
+          .isEqualTo(new RangeIngest(source, options.withChunkBytes(1)).outcome(source.length))
+          .isEqualTo("!TOO_LONG Line 1, byte %d: a key is longer than 16 KiB", before.length());
+    }
   }
 
   @Test

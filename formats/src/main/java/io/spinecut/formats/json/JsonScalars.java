@@ -12,6 +12,9 @@ import java.util.HexFormat;
 final class JsonScalars {
   static final String SYNTAX = "MALFORMED_JSON";
 
+  static final String NOT_FINITE =
+      "; JSON has no NaN, Infinity or None: write null for a missing value";
+
   private static final int REPLACEMENT_CHARACTER = 0xfffd;
 
   private static final int TRUE = 't' | 'r' << 8 | 'u' << 16 | 'e' << 24;
@@ -177,7 +180,8 @@ final class JsonScalars {
   private static int digitsEnd(byte[] in, int from) {
     int at = skipDigits(in, from);
     if (at == from) {
-      throw expected(in, at, "a digit");
+      String hint = in[at] == 'I' || in[at] == 'N' ? NOT_FINITE : "";
+      throw new Malformed(at, SYNTAX, expected(in, at, "a digit").reason() + hint);
     }
     return at;
   }

@@ -10,16 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Skims JSON by masks of quotes and brackets, in the manner of simdjson (Langdale and Lemire 2019).
- * A cut falls after an opening bracket, before a comma or a closing bracket, after a line of JSON
- * Lines, or far enough into a string that it can't be a key.
+ * A cut falls after an opening bracket, before a comma or a closing bracket, between the values of
+ * JSON Lines, or far enough into a string that it can't be a key.
  */
 public final class JsonSkimmer implements Skimmer {
-  /** Before the document's value, or at the start of a line of JSON Lines. */
+  /** Before the document's value, or between two values of JSON Lines. */
   static final int AT_TOP = 0;
 
   static final int AFTER_OPEN = 1;
   static final int AFTER_VALUE = 2;
   static final int IN_STRING = 3;
+
+  /** What RFC 7464 puts before each value. */
+  private static final byte RECORD_SEPARATOR = 0x1e;
 
   private final boolean lines;
   private final long mostNodes;
@@ -115,11 +118,18 @@ public final class JsonSkimmer implements Skimmer {
           return cut(at, AFTER_VALUE);
         }
         depth -= next == ',' ? 0 : 1;
-      } else if (next == '\n' && lines && depth == 0 && at + 1 >= target && at + 1 < limit) {
+      }
+      boolean between = lines && depth == 0 && !inString && (next == '"' || separates(next));
+      if (between && at + 1 >= target && at + 1 < limit) {
         return cut(at + 1, AT_TOP);
       }
     }
     return -1;
+  }
+
+  /** Whether a byte may stand between two values of JSON Lines, and means nothing there. */
+  static boolean separates(byte next) {
+    return Bytes.isSpace(next) || next == RECORD_SEPARATOR;
   }
 
   private int cut(int at, int cutState) {
@@ -161,9 +171,11 @@ public final class JsonSkimmer implements Skimmer {
   /** Reads the window both as if it began inside a string and outside, and trusts the saner. */
   @Override
   public @Nullable Boundary guess(byte[] window, int length, long offset) {
+    // No string holds a line feed, so whatever ends a line is outside one or closes one.
     int lineFeed = lines ? Bytes.indexOf(window, 0, length, '\n') : length;
-    if (lineFeed + 1 < length) {
-      return Boundary.guessed(offset + lineFeed + 1, 0, AT_TOP);
+    Boundary top = lineFeed < length ? nextRecord(window, lineFeed, length, false, offset) : null;
+    if (top != null) {
+      return top;
     }
     int start = 1;
     while (start < length && window[start - 1] == '\\') {
@@ -171,6 +183,10 @@ public final class JsonSkimmer implements Skimmer {
     }
     int outside = plausibleUntil(window, start, length, false);
     int inside = plausibleUntil(window, start, length, true);
+    top = lines ? nextRecord(window, start, length, inside > outside, offset) : null;
+    if (top != null) {
+      return top;
+    }
     inString = inside > outside;
     escaped = false;
     lastQuote = length;
@@ -178,6 +194,35 @@ public final class JsonSkimmer implements Skimmer {
     // Starting one byte early shows whether the first candidate follows an opening bracket.
     int cut = stepToCut(window, start, start + 1, length);
     return cut < 0 ? null : Boundary.guessed(offset + cut, Boundary.UNKNOWN_DEPTH, state);
+  }
+
+  /** Inside brackets a value follows a comma, colon or opening bracket. Any other is a record. */
+  private static @Nullable Boundary nextRecord(
+      byte[] window, int from, int length, boolean startsInString, long offset) {
+    boolean quoted = startsInString;
+    int previous = from - 1;
+    while (previous >= 0 && separates(window[previous])) {
+      previous--;
+    }
+    for (int at = from; at < length; at++) {
+      byte next = window[at];
+      if (quoted) {
+        quoted = next != '"';
+        previous = at;
+        at += next == '\\' ? 1 : 0;
+      } else if (!separates(next)) {
+        boolean afterValue = previous >= 0 && ",:[{".indexOf(window[previous]) < 0;
+        if (afterValue && previous < at - 1 && next != ':' && !followsValue(next)) {
+          return Boundary.guessed(offset + at, 0, AT_TOP);
+        }
+        if (afterValue && (next | 0x20) == '{' && at + 1 < length) {
+          return Boundary.guessed(offset + at + 1, 1, AFTER_OPEN);
+        }
+        quoted = next == '"';
+        previous = at;
+      }
+    }
+    return null;
   }
 
   private static int plausibleUntil(byte[] window, int from, int to, boolean startsInString) {

@@ -22,7 +22,9 @@ import io.spinecut.tree.RowCursor;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TokenSink;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Tokenizes a slice of JSON or JSON Lines.
@@ -34,6 +36,7 @@ import java.util.Arrays;
  */
 public final class JsonTokenizer extends Tokenizer {
   private static final String MISMATCH = "MISMATCHED_BRACKET";
+  private static final String LONG_KEY = "a key is longer than 16 KiB";
   private static final byte[] ROOT = Arrays.copyOf("json".getBytes(UTF_8), Bytes.PADDING);
   private static final byte[] ITEM = Arrays.copyOf("_".getBytes(UTF_8), Bytes.PADDING);
 
@@ -70,6 +73,7 @@ public final class JsonTokenizer extends Tokenizer {
   private final int end;
   private final boolean lines;
   private final StringCopier strings;
+  private final List<Long> longStrings = new ArrayList<>();
   private int state;
 
   private int container = UNKNOWN;
@@ -85,16 +89,26 @@ public final class JsonTokenizer extends Tokenizer {
     state = slice.from().state();
   }
 
-  /** Words what sealing found just as a mismatch within one slice is worded. */
-  public static SourceError explain(Mismatch mismatch) {
-    return new SourceError(
-        MISMATCH, mismatch.offset(), mismatch.line(), mismatchCause(mismatch.open().type()));
+  /**
+   * Words what sealing found just as a mismatch within one slice is worded.
+   *
+   * @param longStrings the {@link #longStrings} of the source's slices
+   */
+  public static SourceError explain(Mismatch mismatch, List<Long> longStrings) {
+    return longStrings.contains(mismatch.offset())
+        ? new SourceError("TOO_LONG", mismatch.offset(), mismatch.line(), LONG_KEY)
+        : new SourceError(
+            MISMATCH, mismatch.offset(), mismatch.line(), mismatchCause(mismatch.open().type()));
+  }
+
+  /** The offsets of the strings that were taken for items only because no key is so long. */
+  public List<Long> longStrings() {
+    return longStrings;
   }
 
   private static String mismatchCause(JsonType open) {
     return open == JsonType.OBJECT
-        ? "an object is open, which takes members (a quoted key of at most 16 KiB, ':' and a value)"
-            + " and ends with '}'"
+        ? "an object is open, which takes members (a quoted key, ':' and a value) and ends with '}'"
         : "an array is open, which takes values without keys and ends with ']'";
   }
 
@@ -106,14 +120,14 @@ public final class JsonTokenizer extends Tokenizer {
       if (lines) {
         sink.openElement(ROOT, 0, 4, JsonType.ARRAY);
       }
-      at = atTop(at);
+      at = lines ? at : theValue(at);
     } else if (state == IN_STRING) {
       pending.resume(NodeKind.TEXT);
       at = restOfString(at);
     }
     try {
       while (at < end) {
-        at = depth() > 0 ? inContainer(at) : atTop(at);
+        at = depth() > 0 ? inContainer(at) : lines ? nextValue(at) : theValue(at);
       }
     } finally {
       if (assumed != UNKNOWN) {
@@ -133,27 +147,43 @@ public final class JsonTokenizer extends Tokenizer {
     }
   }
 
-  private int atTop(int from) {
+  /** Reads the one value of a JSON text, or the white space after it. */
+  private int theValue(int from) {
     int at = from;
-    for (; at < end && Bytes.isSpace(in[at]); at++) {
-      if (lines && in[at] == '\n') {
-        state = AT_TOP;
-        return at + 1;
-      }
+    while (at < end && Bytes.isSpace(in[at])) {
+      at++;
     }
     checkSpace(from, at);
     if (at == end && slice.isLast()) {
       return at;
     }
     if (state != AT_TOP) {
-      String hint =
-          !lines
-              ? "; if the file has one value on each line, give --format jsonl"
-              : at > from && in[at - 1] == '\r' ? "; a carriage return alone ends no line" : "";
-      String wanted = lines ? "a line feed after the value" : "the end of the input";
-      throw new Malformed(at, SYNTAX, expected(in, at, wanted).reason() + hint);
+      throw unexpected(
+          at, "the end of the input", "; if the file holds several values, give --format jsonl");
     }
-    return lines ? value(ITEM, 0, 1, at) : value(ROOT, 0, 4, at);
+    return value(ROOT, 0, 4, at);
+  }
+
+  /**
+   * Reads a value of JSON Lines, or one byte between two. It looks only ahead, so a cut changes
+   * nothing. Neither 1,200 nor 2024-11-12 may pass for several numbers.
+   */
+  private int nextValue(int at) {
+    byte first = in[at];
+    if (JsonSkimmer.separates(first) || (first == ',' && isBreak(at + 1, "{["))) {
+      return at + 1;
+    }
+    int next = value(ITEM, 0, 1, at);
+    if (first != '"' && (first | 0x20) != '{' && !isBreak(next, "{[\",")) {
+      throw expected(in, next, "white space after the value");
+    }
+    return next;
+  }
+
+  private boolean isBreak(int at, String others) {
+    return JsonSkimmer.separates(in[at])
+        || others.indexOf(in[at]) >= 0
+        || (at == end && slice.isLast());
   }
 
   /** Reads entries and closing brackets until the slice ends or nothing is open. */
@@ -178,7 +208,8 @@ public final class JsonTokenizer extends Tokenizer {
       }
       if (state == AFTER_VALUE) {
         if (next != ',') {
-          throw expected(in, at, "',' or a closing bracket");
+          String hint = lines ? "; if a new record starts here, the last one is cut short" : "";
+          throw unexpected(at, "',' or a closing bracket", (next | 0x20) == '{' ? hint : "");
         }
         at = skipSpace(at + 1);
       }
@@ -211,7 +242,7 @@ public final class JsonTokenizer extends Tokenizer {
       int token = at;
       int next = in[token];
       if (next <= ' ') {
-        token = Bytes.skipIndent(in, token, /* lineFeeds= */ !lines);
+        token = Bytes.skipIndent(in, token, /* lineFeeds= */ true);
         next = in[token];
         if (token >= end) {
           break;
@@ -367,7 +398,7 @@ public final class JsonTokenizer extends Tokenizer {
 
   /** Passes over some white space: none that {@link #skipSpace} would refuse, and maybe not all. */
   private int skipIndent(byte[] in, int from) {
-    return in[from] > ' ' ? from : Bytes.skipIndent(in, from, /* lineFeeds= */ !lines);
+    return in[from] > ' ' ? from : Bytes.skipIndent(in, from, /* lineFeeds= */ true);
   }
 
   private int innermostContainer() {
@@ -409,6 +440,11 @@ public final class JsonTokenizer extends Tokenizer {
       if (next >= end && slice.isLast()) {
         throw expected(in, next, "more");
       }
+    } else if (container == OBJECT) {
+      throw new Malformed(quote, "TOO_LONG", LONG_KEY);
+    } else if (container == UNKNOWN) {
+      locator.moveTo(quote);
+      longStrings.add(locator.offset());
     }
     require(ARRAY, quote);
     sink.openElement(ITEM, 0, 1, JsonType.STRING);
@@ -455,11 +491,15 @@ public final class JsonTokenizer extends Tokenizer {
     String hint =
         switch (in[at]) {
           case '/', '#' -> "; JSON has no comments";
-          case 'N', 'I' -> "; JSON has no NaN, Infinity or None";
+          case 'N', 'I' -> JsonScalars.NOT_FINITE;
           case '\'' -> "; JSON strings take double quotes";
           case ']', '}' -> "; a value is missing, or the last comma is one too many";
           default -> "";
         };
+    return unexpected(at, wanted, hint);
+  }
+
+  private Malformed unexpected(int at, String wanted, String hint) {
     return new Malformed(at, SYNTAX, expected(in, at, wanted).reason() + hint);
   }
 
@@ -525,13 +565,6 @@ public final class JsonTokenizer extends Tokenizer {
   private int skipSomeSpace(int from) {
     int at = Bytes.skipSpace(in, from);
     checkSpace(from, at);
-    int lineFeed = lines ? Bytes.indexOf(in, from, at, '\n') : at;
-    if (lineFeed < at) {
-      throw new Malformed(
-          lineFeed,
-          SYNTAX,
-          "the line ends inside a value; if the file is one JSON text, give --format json");
-    }
     return at;
   }
 

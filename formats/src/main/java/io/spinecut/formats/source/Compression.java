@@ -1,5 +1,7 @@
 package io.spinecut.formats.source;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStream;
 import io.spinecut.tree.SpinecutException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -9,8 +11,10 @@ import java.util.List;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
-import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
+import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.ArrayCache;
+import org.tukaani.xz.XZInputStream;
 
 /** Unpacks gzip, bzip2, xz and zstd, which are told by their first bytes and not by a name. */
 public final class Compression {
@@ -20,6 +24,19 @@ public final class Compression {
   public static final int SIGNATURE_BYTES = 8;
 
   private static final int XZ_MEMORY_KIB = 128 << 10;
+
+  private static final int ZSTD_HEADER_BYTES = 18;
+  private static final int ZSTD_USUAL_WINDOW_LOG = 27;
+  private static final int ZSTD_LARGEST_WINDOW_LOG = 31;
+
+  /** Hears of the memory that a source's bytes ask for before it is used, and may throw. */
+  public interface Budget {
+    /** The decoder will hold this much of the heap in all. */
+    void heap(long bytes);
+
+    /** The same outside the heap. */
+    void outsideHeap(long bytes);
+  }
 
   private Compression() {}
 
@@ -35,30 +52,89 @@ public final class Compression {
    * {@link SpinecutException}; a failure of the given stream stays an {@link IOException}.
    */
   public static InputStream unpack(InputStream source) throws IOException {
-    var peeked = new PushbackInputStream(source, SIGNATURE_BYTES);
-    byte[] head = peeked.readNBytes(SIGNATURE_BYTES);
-    peeked.unread(head);
-    return isCompressed(head) ? new Unpacked(peeked, head) : peeked;
+    return unpack(source, null);
   }
 
-  private static InputStream decoder(InputStream packed, byte[] head) throws IOException {
+  /** The same. Under a budget, only a zstd source's first frame can ask for an unusual window. */
+  public static InputStream unpack(InputStream source, @Nullable Budget budget) throws IOException {
+    var peeked = new PushbackInputStream(source, ZSTD_HEADER_BYTES);
+    byte[] head = peeked.readNBytes(ZSTD_HEADER_BYTES);
+    peeked.unread(head);
+    return isCompressed(head) ? new Unpacked(peeked, head, budget) : peeked;
+  }
+
+  private static InputStream decoder(
+      BufferedInputStream packed, byte[] head, @Nullable Budget budget) throws IOException {
     if (GzipCompressorInputStream.matches(head, head.length)) {
-      return GzipCompressorInputStream.builder()
-          .setInputStream(packed)
-          .setDecompressConcatenated(true)
-          .get();
+      return new Members(packed, GzipCompressorInputStream::new);
     }
     if (BZip2CompressorInputStream.matches(head, head.length)) {
-      return new BZip2CompressorInputStream(packed, true);
+      return new Members(packed, BZip2CompressorInputStream::new);
     }
     if (XZCompressorInputStream.matches(head, head.length)) {
-      return XZCompressorInputStream.builder()
-          .setInputStream(packed)
-          .setDecompressConcatenated(true)
-          .setMemoryLimitKiB(XZ_MEMORY_KIB)
-          .get();
+      return new XZInputStream(
+          packed, XZ_MEMORY_KIB, budget == null ? new ArrayCache() : new CountedArrays(budget));
     }
-    return new ZstdCompressorInputStream(packed);
+    return budget == null
+        ? new ZstdInputStream(packed).setLongMax(ZSTD_LARGEST_WINDOW_LOG)
+        : countedZstd(packed, windowLog(head), budget);
+  }
+
+  /** A window is allocated whole, but takes memory only as it is filled. */
+  private static InputStream countedZstd(InputStream packed, int windowLog, Budget budget)
+      throws IOException {
+    InputStream decoder = new ZstdInputStream(packed).setLongMax(windowLog);
+    return new BulkInputStream() {
+      private long unpacked;
+
+      @Override
+      public int read(byte[] into, int at, int length) throws IOException {
+        budget.outsideHeap(Math.min(unpacked + length, 1L << windowLog));
+        int count = decoder.read(into, at, length);
+        unpacked += Math.max(0, count);
+        return count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        decoder.close();
+      }
+    };
+  }
+
+  /** Enough for the window of the first frame (RFC 8878, 3.1.1.1), and for any usual one. */
+  private static int windowLog(byte[] head) {
+    if (head.length < ZSTD_HEADER_BYTES || head[0] != 0x28) {
+      return ZSTD_USUAL_WINDOW_LOG;
+    }
+    boolean singleSegment = (head[4] & 0x20) != 0;
+    int log =
+        singleSegment
+            ? Long.SIZE - Long.numberOfLeadingZeros(Zstd.getFrameContentSize(head))
+            : 10 + ((head[5] & 0xff) + 7 >> 3);
+    return Math.clamp(log, ZSTD_USUAL_WINDOW_LOG, ZSTD_LARGEST_WINDOW_LOG);
+  }
+
+  /** An xz decoder gets its dictionary here. */
+  private static final class CountedArrays extends ArrayCache {
+    private final Budget budget;
+    private long held;
+
+    CountedArrays(Budget budget) {
+      this.budget = budget;
+    }
+
+    @Override
+    public byte[] getByteArray(int size, boolean fillWithZeros) {
+      held += size;
+      budget.heap(held);
+      return new byte[size];
+    }
+
+    @Override
+    public void putArray(byte[] array) {
+      held -= array.length;
+    }
   }
 
   /** Tells the decoder's complaints from failures of the stream beneath it. */
@@ -67,7 +143,7 @@ public final class Compression {
     private boolean sourceFailed;
     private long unpacked;
 
-    Unpacked(InputStream packed, byte[] head) throws IOException {
+    Unpacked(InputStream packed, byte[] head, @Nullable Budget budget) throws IOException {
       InputStream watched =
           new BulkInputStream() {
             @Override
@@ -84,7 +160,7 @@ public final class Compression {
             }
           };
       try {
-        decoder = decoder(new BufferedInputStream(watched, 1 << 16), head);
+        decoder = decoder(new BufferedInputStream(watched, 1 << 16), head, budget);
       } catch (IOException e) {
         throw blame(e);
       }

@@ -81,10 +81,13 @@ final class References {
       throw expected(in, at, at == first ? "a digit" : "';'");
     }
     if (!XmlCharacters.isLegal(codePoint)) {
+      String reference = Malformed.quote(in, ampersand, at + 1);
       throw new Malformed(
           ampersand,
           SYNTAX,
-          "XML doesn't allow the character " + Malformed.quote(in, ampersand, at + 1));
+          "XML doesn't allow the character "
+              + reference
+              + ", even as a reference; remove it or write &#xFFFD;");
     }
     end = at + 1;
     return codePoint;
