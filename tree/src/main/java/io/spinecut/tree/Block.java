@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,6 +15,11 @@ import java.util.List;
  * @param tiles what fills the hole
  */
 record Block(BlobFile file, Blob blob, int skipped, int levels, long weight, TileForest tiles) {
+  /**
+   * Between two points of a {@link RunCost} lies one block, or at most this share of the weight.
+   */
+  private static final int COST_STEPS = 16;
+
   /** The blocks that hold a range of a run's levels. */
   static List<Block> range(List<Block> run, int first, int levels) {
     List<Block> range = new ArrayList<>();
@@ -73,5 +79,22 @@ record Block(BlobFile file, Blob blob, int skipped, int levels, long weight, Til
               TileForest.read(in)));
     }
     return blocks;
+  }
+
+  static RunCost costOf(List<Block> blocks) {
+    long step = blocks.stream().mapToLong(Block::weight).sum() / COST_STEPS;
+    int[] levels = new int[blocks.size() + 1];
+    long[] weights = new long[blocks.size() + 1];
+    int last = 0;
+    for (Block block : blocks) {
+      if (last == 0 || weights[last] - weights[last - 1] + block.weight() > step) {
+        last++;
+        levels[last] = levels[last - 1];
+        weights[last] = weights[last - 1];
+      }
+      levels[last] = Math.addExact(levels[last], block.levels());
+      weights[last] += block.weight();
+    }
+    return new RunCost(Arrays.copyOf(levels, last + 1), Arrays.copyOf(weights, last + 1));
   }
 }

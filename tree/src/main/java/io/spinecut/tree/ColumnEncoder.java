@@ -4,8 +4,6 @@ import java.util.function.IntFunction;
 
 /** Encodes the values of one column of a tile. {@link ColumnHeader} gives the layout. */
 final class ColumnEncoder {
-  /** No unscaled number of a narrow column has this magnitude. */
-  static final long NARROW_LIMIT = 1L << 62;
 
   private static final int MAX_DICTIONARY_STRING_BYTES = 256;
   private static final int DICTIONARY_SAMPLE = 1024;
@@ -299,16 +297,9 @@ final class ColumnEncoder {
   private void rescale() {
     for (int slot = 0; slot < count && narrow; slot++) {
       long factor = Numeral.powerOfTen(scale - scales[slot]);
-      narrow = staysNarrow(unscaled[slot], factor);
+      narrow = ColumnHeader.staysNarrow(unscaled[slot], factor);
       unscaled[slot] *= factor;
     }
-  }
-
-  static boolean staysNarrow(long number, long factor) {
-    long product = Math.abs(number) * factor;
-    return Math.multiplyHigh(Math.abs(number), factor) == 0
-        && product >= 0
-        && product < NARROW_LIMIT;
   }
 
   /** Finds the range of the numbers. Slots without one take a value from it, to cost no bits. */

@@ -26,6 +26,9 @@ record ColumnHeader(
     boolean padded) {
   static final int BYTES = 32;
 
+  /** No unscaled number of a narrow column has this magnitude. */
+  private static final long NARROW_LIMIT = 1L << 62;
+
   int numberBits() {
     return Planes.bitsFor(maximum - minimum);
   }
@@ -54,5 +57,13 @@ record ColumnHeader(
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0);
+  }
+
+  /** Whether a number times a factor is still one that a narrow column can hold. */
+  static boolean staysNarrow(long number, long factor) {
+    long product = Math.abs(number) * factor;
+    return Math.multiplyHigh(Math.abs(number), factor) == 0
+        && product >= 0
+        && product < NARROW_LIMIT;
   }
 }

@@ -71,8 +71,8 @@ final class GatheredColumn implements ValueColumn {
       if (column.hasNumbers()) {
         long factor = factor(column);
         narrow &=
-            ColumnEncoder.staysNarrow(column.minimum(), factor)
-                && ColumnEncoder.staysNarrow(column.maximum(), factor);
+            ColumnHeader.staysNarrow(column.minimum(), factor)
+                && ColumnHeader.staysNarrow(column.maximum(), factor);
         minimum = Math.min(first ? Long.MAX_VALUE : minimum, column.minimum() * factor);
         maximum = Math.max(first ? Long.MIN_VALUE : maximum, column.maximum() * factor);
         first = false;

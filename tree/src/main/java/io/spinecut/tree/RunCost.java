@@ -1,32 +1,12 @@
 package io.spinecut.tree;
 
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The weight of a draft's unmatched opens or closes, as a rising line through a few points: the
  * first {@code levels[i]} levels weigh {@code weights[i]}.
  */
 record RunCost(int[] levels, long[] weights) {
-  /** Between two points of the line lies one block, or at most this share of the weight. */
-  private static final int STEPS = 16;
-
-  static RunCost of(List<Block> blocks) {
-    long step = blocks.stream().mapToLong(Block::weight).sum() / STEPS;
-    int[] levels = new int[blocks.size() + 1];
-    long[] weights = new long[blocks.size() + 1];
-    int last = 0;
-    for (Block block : blocks) {
-      if (last == 0 || weights[last] - weights[last - 1] + block.weight() > step) {
-        last++;
-        levels[last] = levels[last - 1];
-        weights[last] = weights[last - 1];
-      }
-      levels[last] = Math.addExact(levels[last], block.levels());
-      weights[last] += block.weight();
-    }
-    return new RunCost(Arrays.copyOf(levels, last + 1), Arrays.copyOf(weights, last + 1));
-  }
 
   int levelCount() {
     return levels[levels.length - 1];

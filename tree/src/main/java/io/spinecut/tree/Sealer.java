@@ -61,7 +61,7 @@ final class Sealer {
   ChunkReport finish() {
     out.finish(index -> {
       index.writeVarint(pieces.size());
-      pieces.forEach(parts -> StoredPiece.write(parts, index));
+      pieces.forEach(parts -> writePiece(parts, index));
     });
     workspace.giveBack();
     return new ChunkReport(
@@ -105,5 +105,17 @@ final class Sealer {
       levels += parts.get(i).entry().extent().levels();
     }
     return new Extent(all - after, after, levels);
+  }
+
+  /** Writes what a {@link StoredPiece} reads. */
+  private static void writePiece(List<TileForest.Part> parts, ByteWriter index) {
+    index.writeVarint(parts.size());
+    for (TileForest.Part part : parts) {
+      index.writeVarint(part.parent() + 1L);
+      index.writeVarint(part.entry().blob().offset());
+      index.writeVarint(part.entry().blob().length());
+      index.writeInt(part.entry().headerChecksum());
+      part.entry().extent().write(index);
+    }
   }
 }

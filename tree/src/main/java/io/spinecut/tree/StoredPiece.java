@@ -1,7 +1,5 @@
 package io.spinecut.tree;
 
-import java.util.List;
-
 /** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
 final class StoredPiece implements Piece {
   private final BlobFile file;
@@ -30,17 +28,6 @@ final class StoredPiece implements Piece {
       hole = lengths[part] == 0 ? part : hole;
     }
     skeleton = new Skeleton(parents, extents, hole);
-  }
-
-  static void write(List<TileForest.Part> parts, ByteWriter index) {
-    index.writeVarint(parts.size());
-    for (TileForest.Part part : parts) {
-      index.writeVarint(part.parent() + 1L);
-      index.writeVarint(part.entry().blob().offset());
-      index.writeVarint(part.entry().blob().length());
-      index.writeInt(part.entry().headerChecksum());
-      part.entry().extent().write(index);
-    }
   }
 
   @Override

@@ -64,11 +64,11 @@ final class TileEncoder {
     labels = table;
     namespaces.clear();
     int weight = source.weight(from, to);
-    if (!Namespaces.occurIn(source, from, to, table)) {
+    if (!NamespaceEncoder.occurIn(source, from, to, table)) {
       rows = source;
       return encode(from, to, hole, weight);
     }
-    Namespaces.separate(source, from, to, table, withoutNamespaces, namespaces);
+    NamespaceEncoder.separate(source, from, to, table, withoutNamespaces, namespaces);
     rows = withoutNamespaces;
     return encode(0, to - from, hole < 0 ? -1 : hole - from, weight);
   }
@@ -246,7 +246,7 @@ final class TileEncoder {
     sectionStart = out.size();
     out.writeLongs(parentheses, Bits.words(2 * header.rows()));
     endSection();
-    TileLabels.write(codes, labels, columnOf, out);
+    writeLabels(codes, labels, columnOf, out);
     endSection();
     int codePlanes = PlaneWriter.lowest(Planes.bitsFor(header.rowLabels() - 1));
     planes.write(rowCodes, header.rows(), 0, codePlanes, out);
@@ -368,5 +368,25 @@ final class TileEncoder {
     Bytes.setInt(out.array(), entry, out.size());
     Bytes.setInt(out.array(), entry + 4, Bytes.checksum(out.array(), sectionStart, out.size()));
     sectionStart = out.size();
+  }
+
+  /** Writes the section of {@link TileLabels}, given each code's column or -1. */
+  private static void writeLabels(
+      LabelCodes codes, LabelTable table, int[] columns, ByteWriter out) {
+    int start = out.size();
+    out.reserve(7 * codes.size());
+    out.resize(start + codes.size());
+    for (int code = 0; code < codes.size(); code++) {
+      int id = codes.idOf(code);
+      out.array()[start + code] = TileLabels.hash(table.bytes(), table.start(id), table.end(id));
+      out.writeShort((columns[code] + 1) << TileLabels.TAG_BITS | table.tag(id));
+    }
+    for (int code = 0, end = 0; code < codes.size(); code++) {
+      end += table.length(codes.idOf(code));
+      out.writeInt(end);
+    }
+    for (int code = 0; code < codes.size(); code++) {
+      out.write(table.bytes(), table.start(codes.idOf(code)), table.end(codes.idOf(code)));
+    }
   }
 }

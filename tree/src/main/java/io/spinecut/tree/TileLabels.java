@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * time, so a tile with thousands of names is not much slower to query than one with ten.
  */
 final class TileLabels extends AbstractList<Label> implements RandomAccess {
-  private static final int TAG_BITS = 6;
+  static final int TAG_BITS = 6;
   private static final long LOW_BITS = 0x0101010101010101L;
 
   private final byte[] bytes;
@@ -26,25 +26,6 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
   TileLabels(TileSections sections) {
     bytes = sections.read(TileHeader.LABELS, sections.scratch.kept);
     stored = sections.header.labels();
-  }
-
-  /** Writes the section, given each code's column or -1. */
-  static void write(LabelCodes codes, LabelTable table, int[] columns, ByteWriter out) {
-    int start = out.size();
-    out.reserve(7 * codes.size());
-    out.resize(start + codes.size());
-    for (int code = 0; code < codes.size(); code++) {
-      int id = codes.idOf(code);
-      out.array()[start + code] = hash(table.bytes(), table.start(id), table.end(id));
-      out.writeShort((columns[code] + 1) << TAG_BITS | table.tag(id));
-    }
-    for (int code = 0, end = 0; code < codes.size(); code++) {
-      end += table.length(codes.idOf(code));
-      out.writeInt(end);
-    }
-    for (int code = 0; code < codes.size(); code++) {
-      out.write(table.bytes(), table.start(codes.idOf(code)), table.end(codes.idOf(code)));
-    }
   }
 
   int holeCode() {
@@ -127,7 +108,7 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
     return name.length == 0 ? Math.max(from, stored) : size();
   }
 
-  private static byte hash(byte[] name, int start, int end) {
+  static byte hash(byte[] name, int start, int end) {
     int hash = 0;
     for (int at = start; at < end; at++) {
       hash = (hash + name[at]) * 0x9E3779B1;

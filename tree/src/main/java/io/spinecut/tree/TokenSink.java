@@ -227,7 +227,8 @@ public final class TokenSink implements AutoCloseable {
     workspace.giveBack();
     opens.replaceAll(block -> block.withRowsIn(out));
     out.finish(index -> Draft.writeIndex(limits, closes, opens, middle, census, index));
-    return new DraftReport(RunCost.of(closes), !middle.isEmpty(), RunCost.of(opens), requirement);
+    return new DraftReport(
+        Block.costOf(closes), !middle.isEmpty(), Block.costOf(opens), requirement);
   }
 
   /** Frees the memory held outside the heap. */
