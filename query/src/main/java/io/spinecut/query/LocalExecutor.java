@@ -1,8 +1,8 @@
 package io.spinecut.query;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;

@@ -4,10 +4,10 @@ import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.Plan;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.util.List;
 
 /** An accepted query, which can run on any document. It is immutable. */
@@ -52,7 +52,8 @@ public final class Query {
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     Recipe recipe = Recipe.write(this, layout.profile(), page);
     try {
-      Answer answer = new Driver(recipe.plan(), layout).run(recipe.bytes(), executor);
+      Answer answer =
+          Heap.within(() -> new Driver(recipe.plan(), layout).run(recipe.bytes(), executor));
       return new Result(answer, recipe.plan().supersteps(), recipe.plan().hints());
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;

@@ -6,10 +6,10 @@ import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Sweep;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.Collections;
@@ -58,7 +58,7 @@ public final class TaskRunner {
    * @param cancelled polled between tiles; if it says so, this throws
    */
   public byte[] run(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
-    Supplier<byte[]> task = () -> attempt(shared, chunk, input, cancelled);
+    Supplier<byte[]> task = () -> Heap.within(() -> attempt(shared, chunk, input, cancelled));
     heap.readLock().lock();
     try {
       return task.get();
@@ -95,7 +95,7 @@ public final class TaskRunner {
    * One output that stands for these, of a {@linkplain Superstep#mergeable mergeable} superstep.
    */
   public byte[] merge(byte[] shared, List<byte[]> outputs) {
-    return Messages.encode(out -> prepared(shared).sweep.merge(outputs, out));
+    return Heap.within(() -> Messages.encode(out -> prepared(shared).sweep.merge(outputs, out)));
   }
 
   /** Drops all that it keeps. */

@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 
 /** One thread's arrays for reading tiles, so that reading allocates none. They come back dirty. */
@@ -84,6 +85,7 @@ final class Scratch {
 
     private int capacity(int length, long elementBytes) {
       int capacity = length + length / 8 + SPARE;
+      Heap.expect(capacity * elementBytes);
       retainedBytes += capacity * elementBytes;
       return capacity;
     }

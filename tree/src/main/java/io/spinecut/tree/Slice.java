@@ -1,10 +1,16 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 
 /** A movable view of UTF-8 bytes, so that reading a value allocates nothing. */
 public final class Slice {
   private static final byte[] NOTHING = {};
+
+  /** What the objects around a string take, and each of its bytes while it is decoded. */
+  private static final long STRING_BYTES = 64;
+
+  private static final long DECODING_BYTES = 4;
 
   private byte[] bytes = NOTHING;
   private int start;
@@ -44,6 +50,7 @@ public final class Slice {
 
   @Override
   public String toString() {
+    Heap.expect(STRING_BYTES + DECODING_BYTES * length());
     return new String(bytes, start, end - start, StandardCharsets.UTF_8);
   }
 }

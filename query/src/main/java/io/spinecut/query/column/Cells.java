@@ -1,8 +1,8 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Bits;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -4,9 +4,9 @@ import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -210,6 +210,7 @@ public final class NumberMath {
     if (scratch.isEmpty(rows)) {
       return Numbers.none(scratch);
     }
+    Heap.expect((long) Long.BYTES * scratch.rows());
     BigDecimal[] computed = new BigDecimal[scratch.rows()];
     long[] valid = scratch.emptyMask();
     int scale = 0;

@@ -1,10 +1,10 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import io.spinecut.query.kernel.TextChange;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -87,6 +88,7 @@ public abstract class Texts {
         int code = codes[row];
         if (entries[code] == null) {
           entries[code] = decode.apply(code);
+          Heap.expect(entries[code].length);
         }
         into.set(entries[code], 0, entries[code].length);
       }

@@ -1,7 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;

@@ -4,11 +4,10 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Slice;
-import java.io.ByteArrayOutputStream;
+import io.spinecut.tree.memory.GrowingBytes;
 import java.util.List;
 
 /** The functions that take a pattern. */
@@ -61,10 +60,9 @@ final class Regexes {
     return text -> {
       Searcher searcher = regex.searcher();
       if (searcher.find(text, text.start())) {
-        var result = new ByteArrayOutputStream(text.length());
+        var result = new GrowingBytes();
         int from = text.start();
         do {
-          Heap.expect(3L * (searcher.matchStart() - from + plain.length()), 3L * result.size());
           result.write(text.bytes(), from, searcher.matchStart() - from);
           result.write(plain.bytes(), 0, plain.length());
           from = searcher.matchEnd();

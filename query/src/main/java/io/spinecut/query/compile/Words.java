@@ -16,6 +16,7 @@ import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -56,7 +57,10 @@ record Words(Textual source, Regex separator) implements Value {
         findPart(
             text,
             new Slice(),
-            (_, part) -> !all.add(new Datum.Plain(Answer.Type.STRING, part.toString())));
+            (index, part) -> {
+              Heap.expect(Datum.OVERHEAD_BYTES, (long) Long.BYTES * index);
+              return !all.add(new Datum.Plain(Answer.Type.STRING, part.toString()));
+            });
     return all;
   }
 

@@ -4,8 +4,8 @@ import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.memory.GrowingBytes;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
@@ -32,7 +32,7 @@ public final class Messages {
   }
 
   public static byte[] encode(Writer writer) {
-    ByteArrayOutputStream bytes = new UnlockedOutput();
+    GrowingBytes bytes = new GrowingBytes();
     try {
       writer.write(new DataOutputStream(bytes));
     } catch (IOException e) {
@@ -63,19 +63,7 @@ public final class Messages {
     return new DataInputStream(new UnlockedInput(bytes, offset, length));
   }
 
-  /** Messages are written a byte at a time, and the parent's lock costs more than the byte. */
-  @SuppressWarnings("UnsynchronizedOverridesSynchronized")
-  private static final class UnlockedOutput extends ByteArrayOutputStream {
-    @Override
-    public void write(int value) {
-      if (count < buf.length) {
-        buf[count++] = (byte) value;
-      } else {
-        super.write(value);
-      }
-    }
-  }
-
+  /** Messages are read a byte at a time, and the parent's lock costs more than the byte. */
   @SuppressWarnings({"UnsynchronizedOverridesSynchronized", "InputStreamSlowMultibyteRead"})
   private static final class UnlockedInput extends ByteArrayInputStream {
     UnlockedInput(byte[] bytes, int offset, int length) {

@@ -1,7 +1,7 @@
 package io.spinecut.query.group;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.ByteTable;
+import io.spinecut.tree.memory.Heap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

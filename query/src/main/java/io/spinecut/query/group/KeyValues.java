@@ -3,10 +3,10 @@ package io.spinecut.query.group;
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.ByteTable;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -124,17 +124,22 @@ public final class KeyValues {
 
   private int add(Form form, byte[] bytes, int start, int end) {
     int known = table.size();
+    long growth = growth(end - start);
+    if (growth > 0 && table.find(form.ordinal(), bytes, start, end) == ABSENT) {
+      Heap.expect(growth);
+    }
     int id = table.intern(form.ordinal(), bytes, start, end);
     if (id == known) {
-
       GroupTable.checkSize(known + 1, table.totalBytes());
-      Heap.expect(ENTRY_BYTES + 2L * (end - start), footprint());
     }
     return id;
   }
 
-  private long footprint() {
-    return (long) ENTRY_BYTES * table.size() + 2L * table.totalBytes();
+  /** The arrays that the table would replace to take a new value of this length. */
+  private long growth(int length) {
+    boolean outgrown = table.totalBytes() + length > table.bytes().length;
+    return (outgrown ? length + 3L * table.totalBytes() / 2 : 0)
+        + (Integer.bitCount(size()) == 1 ? (long) ENTRY_BYTES * size() : 0);
   }
 
   int size() {
@@ -260,7 +265,7 @@ public final class KeyValues {
 
   void write(DataOutput out) throws IOException {
     Wire.writeLong(out, size());
-    Wire.writeBytes(out, Arrays.copyOf(table.bytes(), table.totalBytes()));
+    Wire.writeBytes(out, table.bytes(), table.totalBytes());
     for (int id = 0; id < size(); id++) {
       Wire.writeLong(
           out, (long) (table.end(id) - table.start(id)) * Form.ALL.length + table.tag(id));
@@ -269,7 +274,9 @@ public final class KeyValues {
 
   /** Adds the values of a table that was written, and gives their numbers here by those there. */
   int[] addAll(DataInput in) throws IOException {
-    int[] ids = new int[Wire.readInt(in)];
+    int count = Wire.readInt(in);
+    Heap.expect((long) Integer.BYTES * count);
+    int[] ids = new int[count];
     byte[] bytes = Wire.readBytes(in);
     for (int id = 0, start = 0; id < ids.length; id++) {
       int header = Wire.readInt(in);

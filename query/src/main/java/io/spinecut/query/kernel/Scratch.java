@@ -1,7 +1,7 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Bits;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +37,7 @@ public final class Scratch {
   public void reset(int rows) {
     boolean outgrown = rows + SPARE_ROWS > capacity;
     if (outgrown) {
+      Heap.expect(6L * rows);
       capacity = rows + rows / 4 + SPARE_ROWS;
       intStack = new int[capacity];
       temporary = new long[capacity / 64 + 2];

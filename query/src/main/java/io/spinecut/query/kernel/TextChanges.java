@@ -1,7 +1,7 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.ByteVector;

@@ -3,6 +3,7 @@ package io.spinecut.query.operator;
 import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -61,7 +62,7 @@ public sealed interface Abridgement {
   record Squeezed(int bytes) implements Abridgement {
     @Override
     public byte[] abridge(Slice text) {
-      byte[] kept = new byte[Math.min(bytes, text.length())];
+      byte[] kept = Heap.bytes(Math.min(bytes, text.length()));
       int length = 0;
       for (int at = text.start(); at < text.end() && length < kept.length; at++) {
         byte next = text.bytes()[at];

@@ -1,9 +1,9 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.spinecut.query.operator;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;

@@ -11,6 +11,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.memory.Heap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ final class NodeReader {
     frame.tile().ranks(ranks);
     Tile expanded = frame.tile().expanded();
     expandedRows = expanded.rows();
+    Heap.expect((long) (Long.BYTES + Integer.BYTES) * expandedRows);
     expandedRanks = new long[expandedRows + 128];
     expanded.ranks(expandedRanks);
     codes = new int[expandedRows + 128];

@@ -1,9 +1,8 @@
 package io.spinecut.query.operator;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.memory.GrowingBytes;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
@@ -34,7 +33,7 @@ final class PackedValues {
   }
 
   static PackedValues of(ValueTrie trie) throws IOException {
-    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    GrowingBytes buffer = new GrowingBytes();
     DataOutputStream out = new DataOutputStream(buffer);
     List<byte[]> entries = new ArrayList<>(trie.size());
     for (Datum value : trie.values()) {
@@ -74,7 +73,7 @@ final class PackedValues {
     if (Arrays.equals(bytes, other.bytes)) {
       return this;
     }
-    ByteArrayOutputStream merged = new ByteArrayOutputStream();
+    GrowingBytes merged = new GrowingBytes();
     int added = 0;
     int addedCharacters = 0;
     int copied = 0;
@@ -94,7 +93,6 @@ final class PackedValues {
       return this;
     }
     merged.write(bytes, copied, bytes.length - copied);
-    Heap.expect(merged.size());
     return new PackedValues(merged.toByteArray(), size + added, characters + addedCharacters);
   }
 

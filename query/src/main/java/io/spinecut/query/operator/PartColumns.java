@@ -9,6 +9,7 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Parts;
 import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
@@ -103,6 +104,7 @@ public final class PartColumns {
         frame -> {
           Parts.Split<?> split = frame.get(parts);
           Numbers numbers = frame.get(input);
+          Heap.expect(Datum.OVERHEAD_BYTES * split.size());
           BigDecimal[] sums = new BigDecimal[split.size()];
           BigDecimal sum = BigDecimal.ZERO;
           for (int done = 0; done < sums.length; done++) {

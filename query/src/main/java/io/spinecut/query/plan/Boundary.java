@@ -1,6 +1,6 @@
 package io.spinecut.query.plan;
 
-import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.memory.Heap;
 
 /**
  * All that a part needs to know about the rest of the document, as two summaries.

@@ -1,8 +1,8 @@
 package io.spinecut.query.plan;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.memory.Heap;
 import io.spinecut.tree.Bits;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +32,9 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
       starts = new int[rows + 1];
       for (int row = 0; row < rows; row++) {
         if (Bits.get(owners.real(), row) && lists.get(row) instanceof List<V> list) {
-          Heap.expect((long) BYTES_PER_PART * list.size(), (long) BYTES_TO_COPY * values.size());
+          Heap.expect(
+              (long) BYTES_PER_PART * list.size(),
+              (long) BYTES_TO_COPY * (values.size() + list.size()));
           values.addAll(list);
         }
         starts[row + 1] = values.size();

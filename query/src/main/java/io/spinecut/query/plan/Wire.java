@@ -1,9 +1,9 @@
 package io.spinecut.query.plan;
 
-import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Wire {
   /** About what the objects around a value that has been read take. */
   private static final long VALUE_BYTES = 100;
+
+  /** What a character may take while it is encoded. */
+  private static final long UTF8_BYTES = 4;
 
   private Wire() {}
 
@@ -40,11 +43,13 @@ public final class Wire {
   }
 
   public static void writeBytes(DataOutput out, byte[] bytes) throws IOException {
-    // A message's buffer doubles as it grows, and is copied at the end.
-    long written = out instanceof DataOutputStream stream ? stream.size() : 0;
-    Heap.expect(2L * bytes.length, 2 * (written + bytes.length));
-    writeLong(out, bytes.length);
-    out.write(bytes);
+    writeBytes(out, bytes, bytes.length);
+  }
+
+  /** Writes only the first bytes of the array. */
+  public static void writeBytes(DataOutput out, byte[] bytes, int length) throws IOException {
+    writeLong(out, length);
+    out.write(bytes, 0, length);
   }
 
   public static byte[] readBytes(DataInput in) throws IOException {
@@ -56,11 +61,13 @@ public final class Wire {
   }
 
   public static void writeString(DataOutput out, String text) throws IOException {
+    Heap.expect(UTF8_BYTES * text.length());
     writeBytes(out, text.getBytes(StandardCharsets.UTF_8));
   }
 
   public static String readString(DataInput in) throws IOException {
-    return new String(readBytes(in), StandardCharsets.UTF_8);
+    byte[] bytes = readBytes(in);
+    return new Slice().set(bytes, 0, bytes.length).toString();
   }
 
   public static void writeNumber(DataOutput out, BigDecimal number) throws IOException {

@@ -1,7 +1,7 @@
 package io.spinecut.query.regex;
 
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.spinecut.query.regex;
 
-import io.spinecut.query.memory.Heap;
+import io.spinecut.tree.memory.Heap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

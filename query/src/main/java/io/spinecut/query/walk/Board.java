@@ -1,8 +1,8 @@
 package io.spinecut.query.walk;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.operator.Ledger;
 import io.spinecut.query.walk.Circuit.Share;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.spinecut.query.walk;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.walk.Circuit.Passage;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.spinecut.query.walk;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.walk.Circuit.Passage;
 import io.spinecut.query.walk.Circuit.Share;
 import io.spinecut.query.walk.Walker.Edge;
 import io.spinecut.query.walk.Walker.Motion;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.spinecut.query.walk;
 
-import io.spinecut.query.memory.Heap;
 import io.spinecut.query.walk.Forms.Source;
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package io.spinecut.query.memory;
+package io.spinecut.tree.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

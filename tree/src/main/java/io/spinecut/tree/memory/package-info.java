@@ -1,2 +1,2 @@
 /** Keeps queries from exhausting the heap. */
-package io.spinecut.query.memory;
+package io.spinecut.tree.memory;
