@@ -43,13 +43,14 @@ final class Borrowed {
   static Parted values(Context context, Each each) {
     Context inner = context.enter(each.over());
     Atom value = Singles.anyOne(inner, each.body()).here();
+    Tagging tagging = new Tagging(value);
     ItemSets sets =
         ItemSets.singletons(
             inner.where(value.present()),
             new ItemSet.Union(Ordering.ASCENDING, 2, 0),
-            List.of(SortKey.DOCUMENT_ORDER.value(), value));
+            List.of(SortKey.DOCUMENT_ORDER.value(), tagging.tagged(inner, value)));
     PartRows rows = parts(context, sets.along(each.over().route()));
-    return new Parted(rows, Mask.ALL, rows.value(value));
+    return new Parted(rows, Mask.ALL, tagging.untagged(rows.value(tagging.taggedModel())));
   }
 
   private static PartRows parts(Context context, ItemSets sets) {

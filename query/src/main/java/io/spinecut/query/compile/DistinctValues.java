@@ -35,16 +35,15 @@ final class DistinctValues {
 
   /** The distinct values, in ascending order. */
   static Value distinct(Context context, Value value) {
-    Value atoms = Sequences.atomize(context, value);
-    if (!atoms.isConstant()) {
+    Value all = Sequences.atomize(context, value);
+    Value atoms = Keys.toTellApart(context, all, !all.isConstant());
+    if (!all.isConstant()) {
       return Singles.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
     }
     Context detached = context.detach();
     List<Tables.Flat> parts = distinctRows(detached, atoms);
     Tables.Flat merged =
-        parts.size() > 1
-            ? Lists.ofValues(detached, parts, ItemTypes.oneType(context, atoms))
-            : null;
+        parts.size() > 1 ? Lists.ofValues(detached, parts, Keys.model(context, atoms)) : null;
     Tables.Flat part = merged != null ? merged : Tables.only(context, parts, "distinct-values");
     Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
     return new Table(detached.enter(groups), List.of(), groups.key(0));
@@ -62,7 +61,7 @@ final class DistinctValues {
         ItemSets.of(context, ItemSets.DISTINCT, atoms)
             .checked(context, "distinct-values", ADVICE)
             .parts(context);
-    return new Parted(rows, Mask.ALL, rows.value(ItemTypes.oneType(context, atoms)));
+    return new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
   }
 
   /** How many distinct values each row's own sequence has. */

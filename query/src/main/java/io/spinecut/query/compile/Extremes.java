@@ -40,8 +40,10 @@ final class Extremes {
       case Textual text -> {
         Tables.Flat sorted =
             new Tables.Flat(rows, List.of(new SortKey(text, greatest, false)), text);
-        var first = Rankings.first(sorted.part(List.of(Fields.key(rows, text))));
-        yield new Textual(text.text().derived(first), any, text.untyped());
+        Tagging tagging = new Tagging(text);
+        var first =
+            Rankings.first(sorted.part(List.of(Fields.key(rows, tagging.tagged(rows, text)))));
+        yield tagging.untagged(new Textual(text.text().derived(first), any, text.untyped()));
       }
       case Remote remote -> extreme(context, remote.here(), greatest);
     };

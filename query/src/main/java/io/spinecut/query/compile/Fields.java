@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.Answer;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
@@ -8,28 +9,74 @@ import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Datum;
+import io.spinecut.query.operator.Strings;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.tree.JsonType;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Turns values into the fields that sinks show, sort and group by. */
 final class Fields {
   private Fields() {}
 
-  /** A value to sort or group by. */
+  /**
+   * A value to sort or group by. A JSON scalar has its own type, and any other JSON value is empty:
+   * see {@link Keys}.
+   */
   static Field key(Context context, Atom value) {
     Atom atom = value.here();
     var when = atom.present().operator();
-    return Field.of(
-        switch (atom) {
-          case Truth truth -> new Field.BooleanCase(when, truth.value().operator());
-          case Numeric number -> new Field.NumberCase(when, number.amounts().operator());
-          case Textual text ->
-              new Field.StringCase(when, text.text().whole(context.where(text.present())));
-          case Remote _ -> throw new IllegalStateException("the value was brought here");
-        });
+    return switch (atom) {
+      case Truth truth -> Field.of(new Field.BooleanCase(when, truth.value().operator()));
+      case Numeric number -> Field.of(new Field.NumberCase(when, number.amounts().operator()));
+      case Textual text -> byType(context, text);
+      case Remote _ -> throw new IllegalStateException("the value was brought here");
+    };
+  }
+
+  private static Field byType(Context context, Textual value) {
+    JsonTypes types = value.types();
+    Mask scalars = value.present().and(types.is(JsonType.ARRAY, JsonType.OBJECT).not());
+    var text = value.text().whole(context.where(scalars));
+    List<Field.Case> cases = new ArrayList<>();
+    if (types.mayBe(JsonType.NUMBER)) {
+      cases.add(
+          new Field.NumeralCase(value.present().and(types.is(JsonType.NUMBER)).operator(), text));
+    }
+    if (types.mayBe(JsonType.BOOLEAN)) {
+      cases.add(
+          new Field.BooleanCase(
+              value.present().and(types.is(JsonType.BOOLEAN)).operator(),
+              Strings.startsWith(text, Strings.constant("true"))));
+    }
+    if (types.mayBe(JsonType.STRING, JsonType.NONE)) {
+      Mask strings = value.present().and(types.is(JsonType.STRING, JsonType.NONE));
+      cases.add(new Field.StringCase(strings.operator(), text));
+    }
+    return new Field(List.copyOf(cases));
+  }
+
+  /** The JSON types of values that were made keys, given the rows whose key has each type. */
+  static JsonTypes typesOfKeys(JsonTypes before, Function<Answer.Type, Mask> rows) {
+    Set<JsonType> possible = EnumSet.copyOf(before.possible());
+    possible.removeAll(Set.of(JsonType.ARRAY, JsonType.OBJECT, JsonType.NULL));
+    if (possible.contains(JsonType.STRING)) {
+      possible.remove(JsonType.NONE);
+    }
+    return JsonTypes.of(
+        possible,
+        type ->
+            rows.apply(
+                switch (type) {
+                  case NUMBER -> Answer.Type.NUMBER;
+                  case BOOLEAN -> Answer.Type.BOOLEAN;
+                  default -> Answer.Type.STRING;
+                }));
   }
 
   /** The way back: values that fields gave, as an atom of the same type as the model. */
@@ -44,7 +91,10 @@ final class Fields {
           new Textual(
               text.text().derived(Carrying.texts("result", values, Datum::text)),
               present,
-              text.untyped());
+              text.untyped(),
+              typesOfKeys(
+                  text.types(),
+                  type -> Mask.of(Carrying.test("is " + type, values, it -> it.type() == type))));
       default ->
           new Truth(
               Mask.of(Carrying.test("true", values, it -> it.text().equals("true"))), present);
@@ -80,7 +130,7 @@ final class Fields {
     }
     return new Field(
         Singles.singleOfEachType(context, value).stream()
-            .flatMap(atom -> shown(context, atom).cases().stream())
+            .flatMap(atom -> shown(context, Keys.checked(context, atom)).cases().stream())
             .toList());
   }
 
@@ -90,7 +140,7 @@ final class Fields {
     return key(
         context,
         printed instanceof Textual text
-            ? new Textual(text.text().forShowing(), text.present(), text.untyped())
+            ? new Textual(text.text().forShowing(), text.present(), text.untyped(), text.types())
             : printed);
   }
 }

@@ -251,7 +251,7 @@ final class Flwors {
     List<SortKey> keys = new ArrayList<>();
     for (Clause.OrderKey key : clause.keys()) {
       Atom value = Singles.single(tuples, translator.translate(tuples, key.value()));
-      keys.add(new SortKey(value, key.descending(), key.emptyGreatest()));
+      keys.add(new SortKey(Keys.toSortBy(tuples, value), key.descending(), key.emptyGreatest()));
     }
     return keys;
   }
@@ -259,7 +259,9 @@ final class Flwors {
   private Context group(Context tuples, List<String> names) {
     // A key that may be of several types is one key for each.
     Map<String, List<Atom>> typed = new LinkedHashMap<>();
-    names.forEach(name -> typed.put(name, Singles.singleOfEachType(tuples, tuples.variable(name))));
+    names.forEach(name ->
+        typed.put(
+            name, Keys.toGroupBy(tuples, Singles.singleOfEachType(tuples, tuples.variable(name)))));
     List<Atom> keys = typed.values().stream().flatMap(List::stream).toList();
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");

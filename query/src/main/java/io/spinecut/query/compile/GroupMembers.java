@@ -48,12 +48,14 @@ final class GroupMembers {
     }
     Atom atom = Singles.anyOne(context, value).here();
     ItemSet.Union one = ItemSets.ONE;
-    ItemSets own = ItemSets.singletons(context.where(atom.present()), one, List.of(atom));
+    Tagging tagging = new Tagging(atom);
+    Context rows = context.where(atom.present());
+    ItemSets own = ItemSets.singletons(rows, one, List.of(tagging.tagged(rows, atom)));
     Context members = groups.members();
     var sent =
         byKey(context, groups.keys(), one, own.cells())
             .at(members.wanted().operator(), fields(members, groups.memberKeys()));
-    return new ItemSets(one, sent).first(atom);
+    return tagging.untagged(new ItemSets(one, sent).first(tagging.taggedModel()));
   }
 
   /** Each group's items in a range of positions. */

@@ -64,8 +64,9 @@ final class Groups {
       case Textual text ->
           new Textual(
               text.text().derived(sink.keyText(index)),
-              has(index, Answer.Type.STRING),
-              text.untyped());
+              has(index, Answer.Type.EMPTY).not(),
+              text.untyped(),
+              Fields.typesOfKeys(text.types(), type -> has(index, type)));
       default -> {
         Mask present = has(index, Answer.Type.BOOLEAN);
         var isTrue = Strings.startsWith(sink.keyText(index), Strings.constant("true"));

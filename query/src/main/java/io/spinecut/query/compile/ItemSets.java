@@ -55,8 +55,22 @@ record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   /** The least or greatest of an atomized sequence. NaN is the least. */
   static Atom extreme(Context context, Value atoms, boolean greatest) {
     Ordering order = new Ordering(List.of(new Ordering.Direction(greatest, false)));
-    return of(context, new ItemSet.Union(order, 1, 1), atoms)
-        .first(ItemTypes.oneType(context, atoms));
+    Tagging tagging = new Tagging(Keys.model(context, atoms));
+    if (tagging.keysAreFaithful()) {
+      return of(context, new ItemSet.Union(order, 1, 1), atoms).first(tagging.model());
+    }
+    ItemSet.Union union = new ItemSet.Union(order, 2, 1);
+    var best =
+        Sequences.total(
+            context,
+            atoms,
+            new Carried<>(union),
+            (inner, item) -> {
+              Atom atom = ((Atom) item).here();
+              Context rows = inner.where(atom.present());
+              return singletons(rows, union, List.of(atom, tagging.tagged(rows, atom))).cells();
+            });
+    return tagging.untagged(new ItemSets(union, best).first(tagging.taggedModel()));
   }
 
   /** Each start's union of the sets on its targets. */

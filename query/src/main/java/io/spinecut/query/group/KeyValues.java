@@ -2,9 +2,11 @@ package io.spinecut.query.group;
 
 import io.spinecut.query.Answer;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.ByteTable;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,8 @@ public final class KeyValues {
     private final boolean adds;
     private final byte[] compact = new byte[2 * Long.BYTES];
 
+    private final Numeral numeral = new Numeral();
+
     private Numbering(boolean adds) {
       this.adds = adds;
     }
@@ -80,6 +85,18 @@ public final class KeyValues {
 
     public int ofString(Slice text) {
       return of(Form.STRING, text);
+    }
+
+    /** The number that a text spells, or NaN. */
+    public int ofNumeral(Slice text) {
+      return switch (numeral.scan(text.bytes(), text.start(), text.end())) {
+        case NARROW -> ofNumber(numeral.unscaled(), numeral.scale());
+        case WIDE ->
+            PlainNumerals.precision(text) > MAX_COMPACT_DIGITS
+                ? of(Form.PRINTED_NUMBER, text)
+                : ofNumber(Objects.requireNonNull(Numeral.parse(text)));
+        case BLANK, NOT_A_NUMBER -> ofNan();
+      };
     }
 
     /** The scale is zero or more. */

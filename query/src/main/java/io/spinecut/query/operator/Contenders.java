@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Narrows a frame's rows to those that may be among the first in some order, by the columns of the
@@ -33,17 +34,27 @@ final class Contenders {
     this.order = order;
   }
 
-  private boolean hasKey() {
-    return !order.isEmpty() && !order.getFirst().key().cases().isEmpty();
+  /** The forms of the first key, of which no row has two. */
+  private List<Field.Case> keys() {
+    return order.isEmpty() ? List.of() : order.getFirst().key().cases();
   }
 
-  private Field.Case key() {
-    return order.getFirst().key().cases().getFirst();
+  /** Null unless the key is a number. */
+  private @Nullable Numbers numbers(Field.Case key, long[] rows) {
+    return switch (key) {
+      case Field.NumberCase it -> frame.get(it.column());
+      case Field.NumeralCase it -> frame.get(it.column()).numbers(rows);
+      default -> null;
+    };
   }
 
   /** Clears rows that come after an entry. With {@code allLater}, so do those that tie with it. */
   void dropAfter(Shortlist.Entry last, boolean allLater, long[] rows) {
-    long[] beaten = hasKey() ? frame.among(rows, key().when()) : scratch.none();
+    keys().forEach(key -> dropAfter(key, last, allLater, rows));
+  }
+
+  private void dropAfter(Field.Case key, Shortlist.Entry last, boolean allLater, long[] rows) {
+    long[] beaten = frame.among(rows, key.when());
     if (scratch.isEmpty(beaten)) {
       return;
     }
@@ -51,10 +62,10 @@ final class Contenders {
     Relation ascending = ties ? Relation.GREATER_OR_EQUAL : Relation.GREATER;
     Relation worse = order.getFirst().descending() ? ascending.swapped() : ascending;
     Datum threshold = last.keys().getFirst();
-    if (key() instanceof Field.NumberCase it
-        && threshold instanceof Datum.Decimal(BigDecimal number)) {
-      NumberMath.retain(frame.get(it.column()), worse, Numbers.constant(scratch, number), beaten);
-    } else if (key() instanceof Field.StringCase it
+    if (threshold instanceof Datum.Decimal(BigDecimal number)
+        && numbers(key, beaten) instanceof Numbers numbers) {
+      NumberMath.retain(numbers, worse, Numbers.constant(scratch, number), beaten);
+    } else if (key instanceof Field.StringCase it
         && threshold instanceof Datum.Plain(Answer.Type type, String text)
         && type == Answer.Type.STRING) {
       Slice bytes = Slice.of(text);
@@ -67,19 +78,22 @@ final class Contenders {
 
   /** Clears rows that come after at least {@code keep} others of the mask. */
   void keepBest(int keep, long[] rows) {
-    if (!hasKey() || scratch.count(rows) <= 2L * keep) {
+    keys().forEach(key -> keepBest(key, keep, rows));
+  }
+
+  private void keepBest(Field.Case key, int keep, long[] rows) {
+    if (scratch.count(rows) <= 2L * keep) {
       return;
     }
-    long[] keyed = frame.among(rows, key().when());
+    long[] keyed = frame.among(rows, key.when());
     if (scratch.isEmpty(keyed)) {
       return;
     }
-    if (key() instanceof Field.NumberCase it
-        && frame.get(it.column()).where(keyed) instanceof Narrow numbers) {
+    if (numbers(key, keyed) instanceof Numbers all && all.where(keyed) instanceof Narrow numbers) {
       long[] values = numbers.values();
       keepBest(
           keep, numbers.valid(), (left, right) -> Long.compare(values[left], values[right]), rows);
-    } else if (key() instanceof Field.StringCase it) {
+    } else if (key instanceof Field.StringCase it) {
       Texts texts = frame.get(it.column());
       Slice pivot = new Slice();
       Slice other = new Slice();

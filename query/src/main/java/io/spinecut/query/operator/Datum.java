@@ -42,6 +42,11 @@ public sealed interface Datum extends Comparable<Datum> {
     };
   }
 
+  /** A node counts as its text. */
+  default Type type() {
+    return this instanceof Decimal ? Type.NUMBER : Type.STRING;
+  }
+
   /** The value as a string. */
   default String text() {
     return cell() instanceof Atom atom ? atom.text() : ((Answer.Node) cell()).text();

@@ -10,6 +10,9 @@ import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Bits;
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -90,6 +93,7 @@ final class FieldReader {
         switch (field.cases().getFirst()) {
           case Field.NumberCase it -> frame.get(it.column()).codes(rows, codes);
           case Field.StringCase it -> frame.get(it.column()).codes(rows, codes);
+          case Field.NumeralCase it -> frame.get(it.column()).codes(rows, codes);
           default -> -1;
         };
     return bound < 0 ? ofRow : new CodedCells<>(codes, bound, ofRow);
@@ -101,6 +105,16 @@ final class FieldReader {
         Numbers numbers = frame.get(it.column());
         yield row ->
             Bits.get(numbers.valid(), row) ? new Datum.Decimal(numbers.get(row)) : Datum.Plain.NAN;
+      }
+      case Field.NumeralCase it -> {
+        Texts texts = frame.get(it.column());
+        Slice spelling = new Slice();
+        yield row -> {
+          texts.read(row, spelling);
+          return Numeral.parse(spelling) instanceof BigDecimal number
+              ? new Datum.Decimal(number)
+              : Datum.Plain.NAN;
+        };
       }
       case Field.StringCase it -> {
         Texts texts = frame.get(it.column());

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 
 /**
  * Numbers the keys of some rows. Where a column has codes, only the first row with each code is
@@ -62,7 +63,10 @@ final class RowKeys implements GroupTable.KeyReader {
 
   private void read(Field.Case alternative, long[] chosen, Numbering numbering, int[] ids) {
     switch (alternative) {
-      case Field.StringCase it -> readStrings(frame.get(it.column()), chosen, numbering, ids);
+      case Field.StringCase it ->
+          readTexts(frame.get(it.column()), chosen, numbering::ofString, ids);
+      case Field.NumeralCase it ->
+          readTexts(frame.get(it.column()), chosen, numbering::ofNumeral, ids);
       case Field.NumberCase it -> {
         Numbers numbers = frame.get(it.column()).where(chosen);
         readNumbers(numbers, numbering, ids);
@@ -78,14 +82,14 @@ final class RowKeys implements GroupTable.KeyReader {
     }
   }
 
-  private void readStrings(Texts texts, long[] chosen, Numbering numbering, int[] ids) {
+  private void readTexts(Texts texts, long[] chosen, ToIntFunction<Slice> idOf, int[] ids) {
     Slice value = new Slice();
     int[] codes = scratch.ints();
     int bound = texts.codes(chosen, codes);
     IntUnaryOperator idOfRow =
         row -> {
           texts.read(row, value);
-          return numbering.ofString(value);
+          return idOf.applyAsInt(value);
         };
     read(chosen, codes, bound, idOfRow, ids);
   }

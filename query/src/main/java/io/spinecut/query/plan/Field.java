@@ -25,6 +25,12 @@ public record Field(List<Case> cases) {
   /** Prints as NaN where the number isn't valid. */
   public record NumberCase(Operator<long[]> when, Operator<Numbers> column) implements Case {}
 
+  /**
+   * A number that is given by its spelling, and parsed only on the rows that are read. It is NaN
+   * where the text spells none.
+   */
+  public record NumeralCase(Operator<long[]> when, Operator<Texts> column) implements Case {}
+
   public record StringCase(Operator<long[]> when, Operator<Texts> column) implements Case {}
 
   public record BooleanCase(Operator<long[]> when, Operator<long[]> column) implements Case {}
