@@ -61,31 +61,6 @@ final class Atoms {
     return apply(context, List.of(argument), (there, atoms) -> body.apply(there, atoms.getFirst()));
   }
 
-  /**
-   * For two operands that are used as numbers. One that would be brought here as a node's text is
-   * converted on its own row first, since a number is far cheaper to carry.
-   */
-  static List<Atom> convertedThere(Context context, List<Atom> operands) {
-    if (!areCarried(operands)) {
-      return operands;
-    }
-    return operands.stream()
-        .map(atom ->
-            atom instanceof Remote && isUntyped(atom) ? apply(context, atom, Atoms::number) : atom)
-        .toList();
-  }
-
-  /** Whether {@link #apply} has to bring two operands here, and can't go to one of them. */
-  static boolean areCarried(List<Atom> operands) {
-    return operands.stream().noneMatch(Atom::isConstant);
-  }
-
-  private static boolean isUntyped(Atom atom) {
-    return atom instanceof Remote(_, Atom there, Atom otherwise)
-        ? isUntyped(there) && isUntyped(otherwise)
-        : atom instanceof Textual text && text.untyped();
-  }
-
   private static boolean othersAreConstant(List<Atom> arguments, int index) {
     for (int i = 0; i < arguments.size(); i++) {
       if (i != index && !arguments.get(i).isConstant()) {
@@ -141,37 +116,23 @@ final class Atoms {
       case Numeric number when number.unit() == Unit.NUMBER -> number;
       case Truth truth -> Numeric.of(truth.value().indicator().orZero().where(truth.present()));
       case Textual text -> {
-        Amounts amounts = text.text().number(context.where(text.present())).where(text.present());
+        Coercions.refuseArrays(context, text);
+        Amounts amounts = Coercions.number(context, text);
         yield new Numeric(amounts, text.present().and(amounts.valid().not()), Unit.NUMBER);
       }
       default -> throw Refusal.type("a date is not a number: to-unix-time() gives its seconds");
     };
   }
 
-  /** An atom as an operand of arithmetic. */
+  /** An atom as an operand of arithmetic. A node's blank value is missing. */
   static Numeric operand(Context context, Atom atom) {
     if (atom instanceof Truth || (atom instanceof Textual text && !text.untyped())) {
       throw Refusal.type(
           "expected a number but found " + atom.type() + ": convert it with number()");
     }
-    return number(context, atom);
-  }
-
-  /**
-   * The number of a text, failing the query where it is neither a number nor, if allowed, blank.
-   */
-  static Amounts checkedNumber(Context context, Textual text, boolean allowBlank, String advice) {
-    Context present = context.where(text.present());
-    Amounts amounts = text.text().number(present);
-    Mask failing = allowBlank ? text.text().nonNumeric(present, amounts) : amounts.valid().not();
-    String subject = text.text() instanceof Text.Attribute(String name, _) ? "@" + name : "a value";
-    refuseValue(
-        present,
-        text.text(),
-        failing,
-        "NOT_A_NUMBER",
-        subject + " has to be a number here" + advice);
-    return amounts.where(text.present());
+    return atom instanceof Textual text
+        ? Coercions.operand(context, text, Coercions.NUMBER_ADVICE)
+        : number(context, atom);
   }
 
   /** Fails the query on the first live row of the mask, quoting its text. */
@@ -216,28 +177,15 @@ final class Atoms {
     return Truth.of(
         switch (atom) {
           case Truth truth -> truth.value();
-          case Textual text ->
-              Comparisons.atoms(context, Relation.NOT_EQUAL, text, Textual.of(Text.of("")));
+          case Textual text -> Coercions.effectiveTruth(context, text);
           default -> number(context, atom).amounts().compare(Relation.NOT_EQUAL, Amounts.ZERO);
         });
   }
 
-  /** A cast to a Boolean, which takes true, false, 1 and 0 from a string. */
+  /** A cast to a Boolean. */
   static Truth castToTruth(Context context, Atom atom) {
-    if (!(atom instanceof Textual text)) {
-      return new Truth(truth(context, atom), atom.present());
-    }
-    Context present = context.where(text.present());
-    Text word = StringFunctions.normalized(present, text.text());
-    Mask yes = isOneOf(present, word, "true", "1");
-    Mask failing = yes.or(isOneOf(present, word, "false", "0")).not();
-    refuseValue(
-        present, text.text(), failing, "TYPE_ERROR", "a value has to be true or false here");
-    return new Truth(yes.and(text.present()), text.present());
-  }
-
-  private static Mask isOneOf(Context context, Text text, String first, String second) {
-    return Comparisons.texts(context, Relation.EQUAL, text, Text.of(first))
-        .or(Comparisons.texts(context, Relation.EQUAL, text, Text.of(second)));
+    return atom instanceof Textual text
+        ? Coercions.truth(context, text)
+        : new Truth(truth(context, atom), atom.present());
   }
 }

@@ -26,13 +26,19 @@ final class Comparisons {
 
   /** A value comparison, which is empty if a side is. */
   static Atom value(Context context, Relation relation, Value left, Value right) {
-    return Atoms.apply(
-        context,
-        typedThere(context, Singles.operands(context, left, right)),
-        (there, both) ->
-            new Truth(
-                atomsHere(there, relation, both.getFirst(), both.getLast()),
-                both.getFirst().present().and(both.getLast().present())));
+    Value first = Sequences.atomize(context, left);
+    Value second = Sequences.atomize(context, right);
+    Singles.requireOperands(context, first, second);
+    Mask holds =
+        ValueComparison.of(
+            context,
+            relation,
+            first,
+            second,
+            (a, b) ->
+                atoms(context, relation, Singles.anyOne(context, a), Singles.anyOne(context, b)));
+    return new Truth(
+        holds, Sequences.exists(context, first).and(Sequences.exists(context, second)));
   }
 
   /** {@code is}, {@code <<} or {@code >>}. */
@@ -53,11 +59,12 @@ final class Comparisons {
   }
 
   static Mask general(Context context, Relation relation, Value left, Value right) {
-    return sequences(
+    return ValueComparison.of(
         context,
         relation,
         pool(Sequences.atomize(context, left)),
-        pool(Sequences.atomize(context, right)));
+        pool(Sequences.atomize(context, right)),
+        (first, second) -> sequences(context, relation, first, second));
   }
 
   /** The same values, in any order and number, as paths that each end in values of one type. */
@@ -185,15 +192,9 @@ final class Comparisons {
     Atom result =
         Atoms.apply(
             context,
-            typedThere(context, List.of(left, right)),
+            List.of(left, right),
             (there, both) -> Truth.of(atomsHere(there, relation, both.getFirst(), both.getLast())));
     return ((Truth) result.here()).value();
-  }
-
-  private static List<Atom> typedThere(Context context, List<Atom> sides) {
-    return Atoms.areCarried(sides) && sides.stream().map(Atom::here).anyMatch(Atoms::isNumber)
-        ? Atoms.convertedThere(context, sides)
-        : sides;
   }
 
   private static Mask atomsHere(Context outer, Relation relation, Atom left, Atom right) {

@@ -36,6 +36,9 @@ final class Compilation {
   /** The most characters of a value that an error quotes. */
   static final int QUOTED_CHARACTERS = 40;
 
+  /** In a check's message, it stands for the name of the node at fault. */
+  static final String NODE_NAME = "{name}";
+
   /** Abandons an attempt in the stored view. */
   static final class ExpandedViewNeeded extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -174,17 +177,30 @@ final class Compilation {
             failing.operator(),
             Field.of(new Field.StringCase(failing.operator(), subject)),
             code,
-            cell ->
-                message + ((Answer.Atom) cell).text() + "\n" + program.source().pointAt(place)));
+            cell -> message(message, (Answer.Atom) cell) + "\n" + program.source().pointAt(place)));
   }
 
+  private static String message(String template, Answer.Atom subject) {
+    String[] lines = subject.text().split("\n", 2);
+    return template.replace(NODE_NAME, lines[0].isEmpty() ? "json" : lines[0]) + lines[1];
+  }
+
+  /** The node's name on one line, and the end of the message on the next. */
   private static String subject(RowFunctions.Row row, boolean inDocument) {
     String found = row.text(0).isEmpty() ? "" : "; found '" + quoted(row.text(0)) + "'";
     if (!inDocument) {
-      return found;
+      return "\n" + found;
     }
-    String name = row.text(1).isEmpty() ? "the node" : "'" + quoted(row.text(1)) + "'";
-    return found + " (at " + name + ", position " + row.number(2) + " in the document)";
+    String name = quoted(row.text(1));
+    String node = name.isEmpty() ? "the node" : "'" + name + "'";
+    return name
+        + "\n"
+        + found
+        + " (at "
+        + node
+        + ", position "
+        + row.number(2)
+        + " in the document)";
   }
 
   private static String quoted(String text) {

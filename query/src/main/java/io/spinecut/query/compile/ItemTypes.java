@@ -2,11 +2,17 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
+import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Items;
+import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
+import io.spinecut.query.compile.Value.Parted;
+import io.spinecut.query.compile.Value.Row;
+import io.spinecut.query.compile.Value.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,22 +89,51 @@ final class ItemTypes {
         });
   }
 
-  private static boolean hasUntyped(Value atoms) {
-    return leaves(atoms).anyMatch(leaf -> leaf instanceof Textual text && text.untyped());
+  static boolean hasUntyped(Value atoms) {
+    return anyUntyped(atoms, _ -> true);
+  }
+
+  /** Whether the sequence has nodes' values that pass a test of what is known about them. */
+  static boolean anyUntyped(Value atoms, Predicate<Textual> test) {
+    return leaves(atoms)
+        .anyMatch(leaf -> model(leaf) instanceof Textual text && text.untyped() && test.test(text));
+  }
+
+  /** A leaf of an atomized sequence, as it is on its own rows. */
+  private static Atom model(Value leaf) {
+    return leaf instanceof Remote remote ? model(remote.there()) : sample(leaf);
+  }
+
+  /** The items of each type in turn. Nodes' values are one type. */
+  static List<Value> byType(Value atoms) {
+    return leaves(atoms)
+        .map(leaf -> model(leaf).type())
+        .distinct()
+        .map(type -> Objects.requireNonNull(only(atoms, atom -> atom.type().equals(type))))
+        .toList();
   }
 
   /** The items that are of a type, or null if none can be. */
   static @Nullable Value ofType(Value atoms, Class<?> type) {
+    return only(atoms, type::isInstance);
+  }
+
+  private static @Nullable Value only(Value atoms, Predicate<Atom> test) {
+    List<Value> kept =
+        atoms.sources().stream().map(item -> only(item, test)).filter(Objects::nonNull).toList();
+    if (kept.isEmpty()) {
+      boolean leaf = atoms instanceof Atom || atoms instanceof Words;
+      return leaf && test.test(model(atoms)) ? atoms : null;
+    }
+    Value body = kept.getFirst();
     return switch (atoms) {
-      case Each(Nodes over, Value body) ->
-          ofType(body, type) instanceof Value kept ? new Each(over, kept) : null;
-      case Items(List<Value> items, boolean exclusive) -> {
-        List<Value> kept =
-            items.stream().map(item -> ofType(item, type)).filter(Objects::nonNull).toList();
-        yield kept.isEmpty() ? null : new Items(kept, exclusive);
-      }
-      case Remote remote -> ofType(remote.there(), type) == null ? null : remote;
-      default -> type.isInstance(sample(atoms)) ? atoms : null;
+      case Items items -> kept.size() == 1 ? body : new Items(kept, items.exclusive());
+      case Each each -> new Each(each.over(), body);
+      case Table table -> new Table(table.rows(), table.order(), body);
+      case Members members -> members.with(body);
+      case Parted parted -> parted.with(body);
+      case Arranged arranged -> arranged.with(body);
+      case Atom _, Words _, Nodes _, Row _ -> throw new IllegalStateException("it has no sources");
     };
   }
 }

@@ -58,20 +58,23 @@ final class NumberFunctions {
   }
 
   static Atom arithmetic(Context context, Expr.Operator operator, Value left, Value right) {
+    Value first = Sequences.atomize(context, left);
+    Value second = Sequences.atomize(context, right);
+    Singles.requireOperands(context, first, second);
     return Atoms.apply(
         context,
-        Atoms.convertedThere(
-            context,
-            Singles.operands(
-                context,
-                ItemTypes.convertible(context, left),
-                ItemTypes.convertible(context, right))),
+        List.of(operand(context, first), operand(context, second)),
         (there, both) ->
             arithmetic(
                 there,
                 operator,
                 Atoms.operand(there, both.getFirst()),
                 Atoms.operand(there, both.getLast())));
+  }
+
+  /** A node's value is converted on its own row, since a number is far cheaper to carry. */
+  static Atom operand(Context context, Value atoms) {
+    return Singles.anyOne(context, Sequences.convertUntyped(context, atoms, Atoms::operand));
   }
 
   private static Numeric arithmetic(
@@ -105,8 +108,14 @@ final class NumberFunctions {
   }
 
   private static Numeric cast(Context context, Atom atom) {
+    if (atom instanceof Textual text && text.untyped()) {
+      return Atoms.operand(context, text);
+    }
     if (atom instanceof Textual text) {
-      return Numeric.of(Atoms.checkedNumber(context, text, false, ""));
+      Amounts amounts = Coercions.number(context, text);
+      Coercions.refuseNonNumber(
+          context.where(text.present()), text.text(), amounts.valid().not(), "");
+      return Numeric.of(amounts);
     }
     Numeric number = Atoms.number(context, atom);
     context.check(number.nan(), "NOT_A_NUMBER", "NaN can't be cast to a number");

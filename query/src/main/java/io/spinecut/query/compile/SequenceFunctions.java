@@ -45,7 +45,7 @@ final class SequenceFunctions {
           Atom atom = ((Atom) item).here();
           if (atom instanceof Textual text && text.untyped()) {
             String advice = datesToo ? ", unless xs:date, xs:dateTime or string converts it" : "";
-            return Numeric.of(Atoms.checkedNumber(inner, text, true, advice));
+            return Coercions.operand(inner, text, advice);
           }
           return datesToo && atom instanceof Numeric ? atom : Atoms.operand(inner, atom);
         });

@@ -45,6 +45,41 @@ final class Sequences {
                 });
   }
 
+  /**
+   * Converts each node's value in an atomized sequence, on the row where it is. The order of the
+   * items is lost, and so is their being distinct.
+   */
+  static Value convertUntyped(
+      Context context, Value atoms, BiFunction<Context, Atom.Textual, Atom> conversion) {
+    if (!ItemTypes.hasUntyped(atoms)) {
+      return atoms;
+    }
+    return switch (atoms) {
+      case Atom atom ->
+          Atoms.apply(
+              context,
+              atom,
+              (there, one) ->
+                  one instanceof Atom.Textual text && text.untyped()
+                      ? conversion.apply(there, text)
+                      : one);
+      case Items(List<Value> items, boolean exclusive) ->
+          new Items(
+              items.stream().map(item -> convertUntyped(context, item, conversion)).toList(),
+              exclusive);
+      case Each(Nodes over, Value body) ->
+          new Each(over, convertUntyped(context.enter(over), body, conversion));
+      case Table(Context rows, List<SortKey> order, Value body) ->
+          new Table(rows, order, convertUntyped(context.enter(rows), body, conversion));
+      case Members members ->
+          members.with(convertUntyped(members.enter(context), members.body(), conversion));
+      case Parted parted ->
+          parted.with(convertUntyped(parted.enter(context), parted.body(), conversion));
+      case Arranged arranged -> convertUntyped(context, arranged.items(), conversion);
+      case Nodes _, Row _, Words _ -> throw new IllegalArgumentException("not a node's value");
+    };
+  }
+
   /** The total of what each item gives. An item is an atom, a row or the row's node. */
   static <T> T total(
       Context context, Value value, Gather<T> gather, BiFunction<Context, Value, T> share) {

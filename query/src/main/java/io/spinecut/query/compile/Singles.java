@@ -21,15 +21,12 @@ import java.util.stream.Stream;
 final class Singles {
   private Singles() {}
 
-  /** The operands of an operator that gives nothing, and can't fail, if either is empty. */
-  static List<Atom> operands(Context context, Value left, Value right) {
-    Value first = Sequences.atomize(context, left);
-    Value second = Sequences.atomize(context, right);
+  /** For an operator that gives nothing if either operand is empty, however many the other has. */
+  static void requireOperands(Context context, Value first, Value second) {
     if (!isAtMostOne(first) || !isAtMostOne(second)) {
       requireAtMostOne(context.where(Sequences.exists(context, second)), first);
       requireAtMostOne(context.where(Sequences.exists(context, first)), second);
     }
-    return List.of(anyOne(context, first), anyOne(context, second));
   }
 
   /** The rows on which a sequence has two items or more. */

@@ -183,8 +183,10 @@ final class StringFunctions {
     Text text = Atoms.text(atoms.getFirst());
     List<Amounts> bounds = new ArrayList<>();
     for (Atom bound : atoms.subList(1, atoms.size())) {
-      context.check(bound.present().not(), "TYPE_ERROR", "substring needs a number but found none");
-      bounds.add(Atoms.operand(context, bound).amounts());
+      Numeric number = Atoms.operand(context, bound);
+      context.check(
+          number.present().not(), "TYPE_ERROR", "substring needs a number but found none");
+      bounds.add(number.amounts());
     }
     boolean toEnd = bounds.size() == 1;
     BigDecimal start = bounds.getFirst().literal();

@@ -34,18 +34,13 @@ final class Terms {
 
   private Term known(Site site, Expr expr) {
     Context context = site.context();
-    Atom atom =
-        Atoms.apply(
-            context,
-            Singles.single(context, ItemTypes.convertible(context, cycle.translate(site, expr))),
-            Terms::checked);
+    Value atoms = Sequences.atomize(context, cycle.translate(site, expr));
+    Singles.requireAtMostOne(context, atoms);
+    Atom atom = Atoms.apply(context, NumberFunctions.operand(context, atoms), Terms::checked);
     return new Term.Known(((Atom.Numeric) atom.here()).amounts());
   }
 
   private static Atom checked(Context context, Atom atom) {
-    if (atom instanceof Atom.Textual text && text.untyped()) {
-      return Atom.Numeric.of(Atoms.checkedNumber(context, text, false, ""));
-    }
     Atom.Numeric number = Atoms.operand(context, atom);
     context.check(number.nan(), "NOT_A_NUMBER", "a recursive function can't work with NaN");
     return Atom.Numeric.of(number.amounts());

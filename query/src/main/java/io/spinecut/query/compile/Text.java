@@ -116,10 +116,15 @@ sealed interface Text {
             rows.operator(), abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));
   }
 
-  /** The rows whose string is neither a number nor blank, given the numbers. */
-  default Mask nonNumeric(Context context, Amounts numbers) {
-    Operator<Texts> start = abridged(context, new Abridgement.Squeezed(2));
-    return numbers.valid().not().and(Mask.of(Strings.test("blank", start, Utf8::isBlank)).not());
+  /** False if every string is known to be a number or blank. */
+  default boolean mayBeNonNumeric() {
+    return true;
+  }
+
+  /** The rows whose string is empty or all whitespace. */
+  default Mask blank(Context context) {
+    return Mask.of(
+        Strings.test("blank", abridged(context, new Abridgement.Squeezed(2)), Utf8::isBlank));
   }
 
   /** The string on the target of a route that has at most one. */
@@ -184,11 +189,6 @@ sealed interface Text {
     public Amounts number(Context context) {
       return Amounts.within(
           Mask.hasAttribute(name), Strings.toNumber(Mask.ALL.operator(), Nodes.attribute(name)));
-    }
-
-    @Override
-    public Mask nonNumeric(Context context, Amounts numbers) {
-      return mayBeNonNumeric ? Text.super.nonNumeric(context, numbers) : Mask.NONE;
     }
   }
 
@@ -278,10 +278,8 @@ sealed interface Text {
     }
 
     @Override
-    public Mask nonNumeric(Context context, Amounts numbers) {
-      return profile.mayBeNonNumeric(wanted.labels().toTest())
-          ? Text.super.nonNumeric(context, numbers)
-          : Mask.NONE;
+    public boolean mayBeNonNumeric() {
+      return profile.mayBeNonNumeric(wanted.labels().toTest());
     }
   }
 

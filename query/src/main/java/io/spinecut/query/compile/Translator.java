@@ -11,15 +11,11 @@ import io.spinecut.query.syntax.FunctionDeclaration;
 import io.spinecut.query.syntax.Program;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Gives each kind of expression its {@link Value}. */
 final class Translator {
   private static final int MAX_PARTS = 2_000;
-
-  /** The functions that only ask whether there are nodes. */
-  private static final Set<String> EMPTINESS = Set.of("exists", "empty", "boolean", "not");
 
   private final Program program;
   private final CallGraph calls;
@@ -58,18 +54,29 @@ final class Translator {
         .compilation()
         .at(
             expr.position(),
-            () -> Predicates.truth(context, asCondition(context, expr, this::dispatch)));
+            () ->
+                Predicates.truth(
+                    context,
+                    Conditions.checked(context, expr, asCondition(context, expr, this::dispatch))));
+  }
+
+  /** The value of an expression that stands as a condition. */
+  Value condition(Context context, Expr expr) {
+    Value value = existence(context, expr);
+    return context
+        .compilation()
+        .at(expr.position(), () -> Conditions.checked(context, expr, value));
   }
 
   /** The value of an expression whose nodes, if it gives nodes, only have to exist. */
-  Value condition(Context context, Expr expr) {
+  private Value existence(Context context, Expr expr) {
     return asCondition(context, expr, this::translate);
   }
 
   private Value asCondition(Context context, Expr expr, BiFunction<Context, Expr, Value> plain) {
     if (expr instanceof Expr.Flwor(_, List<Clause> clauses, Expr result)
         && clauses.stream().allMatch(Clause.Let.class::isInstance)) {
-      return new Flwors(this).nest(context, clauses, inner -> condition(inner, result));
+      return new Flwors(this).nest(context, clauses, inner -> existence(inner, result));
     }
     Value found = new Witnesses(this, context).of(expr);
     return found != null ? found : plain.apply(context, expr);
@@ -185,9 +192,11 @@ final class Translator {
       Library.Body body = Library.find(program, call.name(), call.arguments().size());
       return body.call(
           context,
-          EMPTINESS.contains(call.name())
-              ? List.of(condition(context, call.arguments().getFirst()))
-              : translateAll(context, call.arguments()));
+          switch (call.name()) {
+            case "exists", "empty" -> List.of(existence(context, call.arguments().getFirst()));
+            case "boolean", "not" -> List.of(condition(context, call.arguments().getFirst()));
+            default -> translateAll(context, call.arguments());
+          });
     }
     List<Value> arguments = translateAll(context, call.arguments());
     if (calls.isRecursive(function)) {
