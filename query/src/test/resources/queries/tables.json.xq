@@ -60,7 +60,7 @@ count(distinct-values(//nothing ! //by)) (: => 0 :)
 (: Long lists :)
 //by[. = ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'an', 'bob', 'cy')]/string() (: => bob; cy :)
 //score[. = (0.50, -1, 10, 11, 12, 13, 14, 15, 16)]/string() (: => -1; 0.5 :)
-count(//*[. = (1 to 200)]) (: => 3 :)
+count(//*[json-type(.) = 'number'][. = (1 to 200)]) (: => 3 :)
 
 for $p in /json/posts/_ return (string($p/by), $p/tags/_, count($p//by)) (: => ann; _#9; _#11; 3; cy; 1; ; _#35; 0 :)
 for $p in /json/posts/_ order by number($p/score) return ($p/score, $p/by) (: => score#32; score#6; by#4; score#27; by#25 :)

@@ -70,7 +70,7 @@ class PlansTest {
 
   @Test
   void explainsInTheQuerysOwnTerms() {
-    assertThat(Query.parse("count(//a[@w > 900]//b)").explain())
+    assertThat(Query.parse("count(//a[@w > 900]//b)").explain(DOCUMENT.manifest().profile()))
         .startsWith("1 pass, 2 supersteps\n")
         .contains("#1 = any over ancestor(element a and @w and @w > 900)")
         .contains("#2 = sum(1 where element b and #1)");
@@ -142,7 +142,7 @@ class PlansTest {
       textBlock =
           """
           for $p in //_ order by number($p/score), $p/by return $p ~ 2
-          /json/posts[_]/_[score > 5][score = views or by < score] ~ 1
+          /json/posts[_]/_[score > 5][score = views or by < by] ~ 1
           """)
   void givesNoHintForASoundQuery(String query, int rows) {
     Query.Result result = Answers.run(query, POSTS);
