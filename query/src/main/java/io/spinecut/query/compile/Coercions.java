@@ -62,11 +62,19 @@ final class Coercions {
 
   /** Fails the query where a value is neither a number nor blank. */
   static void refuseNonNumbers(Context context, Textual value, String advice) {
-    if (!value.present().isNone() && value.text().mayBeNonNumeric()) {
-      Context present = context.where(value.present());
-      Mask unread = value.text().number(present).valid().not();
-      refuseNonNumber(present, value.text(), unread.and(value.text().blank(present).not()), advice);
+    refuseNonNumber(context, value.text(), nonNumeric(context, value), advice);
+  }
+
+  /** The rows whose value is neither a number nor blank. */
+  static Mask nonNumeric(Context context, Textual value) {
+    if (value.present().isNone() || !value.text().mayBeNonNumeric()) {
+      return Mask.NONE;
     }
+    Context present = context.where(value.present());
+    return value
+        .present()
+        .and(value.text().number(present).valid().not())
+        .and(value.text().blank(present).not());
   }
 
   static void refuseNonNumber(Context context, Text text, Mask failing, String advice) {

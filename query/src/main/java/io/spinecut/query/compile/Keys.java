@@ -48,25 +48,14 @@ final class Keys {
   }
 
   private static Atom refuseContainers(Context context, Atom atom) {
-    if (atom instanceof Textual text) {
-      Context present = context.where(text.present());
-      present.check(
-          text.types().is(ARRAY),
-          "TYPE_ERROR",
-          "an array is not one value: go to its items, as in xs/_, and take one or join them");
-      present.check(
-          text.types().is(OBJECT), "TYPE_ERROR", "an object is not one value: name a member");
-    }
-    return atom;
+    return atom instanceof Textual text ? Coercions.scalar(context, text) : atom;
   }
 
   private static Atom isUnreadable(Context context, Atom atom) {
     if (!(atom instanceof Textual text) || !text.types().mayBe(NUMBER)) {
       return Truth.of(Mask.NONE);
     }
-    Mask numbers = text.present().and(text.types().is(NUMBER));
-    Context rows = context.where(numbers);
-    return Truth.of(numbers.and(text.text().nonNumeric(rows, text.text().number(rows))));
+    return Truth.of(Coercions.nonNumeric(context, Coercions.ofType(text, NUMBER)));
   }
 
   /** A checked value to sort by. Numbers are read where they are stored, and carried as such. */
