@@ -55,6 +55,10 @@ public final class TreeNode {
     return name;
   }
 
+  public JsonType jsonType() {
+    return jsonType;
+  }
+
   /** Its place in document order, attributes included. The document node is 0. */
   public int position() {
     return position;

@@ -41,6 +41,7 @@ public final class TreeReader {
     factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
     factory.setProperty(XMLInputFactory.IS_COALESCING, true);
     factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, Integer.MAX_VALUE);
+    factory.setProperty(WstxInputProperties.P_MAX_ATTRIBUTES_PER_ELEMENT, Integer.MAX_VALUE);
     factory.setXMLResolver((_, _, _, _) -> new ByteArrayInputStream(dtd));
     TreeBuilder tree = new TreeBuilder();
     try {

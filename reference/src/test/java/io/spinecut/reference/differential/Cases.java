@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 
 /** A random document and the random queries to ask of it, all from one seed. */
 final class Cases {
@@ -36,47 +38,90 @@ final class Cases {
     Palette(String jsonValue) {
       documents =
           new Grammar(
-              "documents.grammar",
-              Map.of("value", name().toLowerCase(Locale.ROOT), "json-value", jsonValue));
+              List.of("documents.grammar"),
+              Map.of("value", name().toLowerCase(Locale.ROOT), "json-value", jsonValue),
+              Map.of());
     }
   }
 
-  private static final Map<String, Grammar> QUERIES_BY_FIELD = new ConcurrentHashMap<>();
+  private static final Grammar ON_ATTRIBUTES = queryGrammar(true);
+  private static final Grammar ON_CHILDREN = queryGrammar(false);
 
   final Notation notation;
-  final Derivation document;
   final List<Derivation> queries = new ArrayList<>();
-  private final Grammar documentGrammar;
-  private final Grammar queryGrammar;
+  private final Source source;
 
-  Cases(long seed, List<Palette> palettes) {
+  /** A document's derivation, how it is written out, and the grammar of its queries. */
+  private record Source(
+      Grammar documents, Derivation document, UnaryOperator<String> writer, Grammar queries) {}
+
+  private Cases(Notation notation, Source source) {
+    this.notation = notation;
+    this.source = source;
+  }
+
+  /** A tree of any form, with values from one of the palettes, and queries of any form. */
+  static Cases ofTree(long seed, List<Palette> palettes) {
     SplittableRandom random = new SplittableRandom(seed);
     int kind = random.nextInt(20);
-    notation = kind < 13 ? Notation.XML : kind < 19 ? Notation.JSON : Notation.JSONL;
-    documentGrammar = palettes.get(random.nextInt(palettes.size())).documents;
+    Notation notation = kind < 13 ? Notation.XML : kind < 19 ? Notation.JSON : Notation.JSONL;
+    Grammar documents = palettes.get(random.nextInt(palettes.size())).documents;
     // One document in ten has enough nodes to fill several words of a mask.
     boolean large = random.nextInt(10) == 0;
-    document =
-        documentGrammar.derive(
+    Derivation document =
+        documents.derive(
             notation.toString(), large ? random.nextInt(30, 90) : random.nextInt(2, 20), random);
-    queryGrammar = queryGrammar(notation);
-    TreeNode tree = TreeReader.read(document.toString().getBytes(UTF_8), notation);
+    Grammar queries = queryGrammar(notation);
+    return new Cases(notation, new Source(documents, document, text -> text, queries))
+        .ask(random, () -> queries.derive("query", random.nextInt(1, large ? 4 : 8), random));
+  }
+
+  /** Records like real ones, and mostly everyday questions. */
+  static Cases ofRecords(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Records records = new Records(false, random);
+    int size = random.nextInt(10) == 0 ? random.nextInt(30, 90) : random.nextInt(2, 12);
+    Derivation document = records.grammar.derive("document", size, random);
+    Grammar queries = records.questions(document.toString());
+    return new Cases(
+            records.notation, new Source(records.grammar, document, records::write, queries))
+        .ask(
+            random,
+            () ->
+                queries.derive(
+                    random.nextInt(4) == 0 ? "query" : "question", random.nextInt(1, 5), random));
+  }
+
+  private Cases ask(RandomGenerator random, Supplier<Derivation> draw) {
+    TreeNode tree = TreeReader.read(document().getBytes(UTF_8), notation);
     while (queries.size() < QUERIES) {
-      Derivation query = queryGrammar.derive("query", random.nextInt(1, large ? 4 : 8), random);
-      // Most random queries select nothing, which proves little: keep few of those.
-      if (random.nextInt(6) == 0
-          || !isTrivial(Evaluator.evaluate(query.toString(), tree, MAX_WORK))) {
+      Derivation query = draw.get();
+      Outcome outcome = Evaluator.evaluate(query.toString(), tree, MAX_WORK);
+      // Many random queries select nothing or fail, which proves little: keep few of those.
+      int keptOneIn = isTrivial(outcome) ? 6 : outcome instanceof Outcome.Failure ? 2 : 1;
+      if (random.nextInt(keptOneIn) == 0) {
         queries.add(query);
       }
     }
+    return this;
+  }
+
+  String document() {
+    return source.writer.apply(source.document.toString());
   }
 
   static Grammar queryGrammar(Notation notation) {
-    return QUERIES_BY_FIELD.computeIfAbsent(
-        notation == Notation.XML ? "attribute" : "child",
-        field ->
-            new Grammar(
-                "queries.grammar", Map.of("field", field + "-field", "label", field + "-label")));
+    return notation == Notation.XML ? ON_ATTRIBUTES : ON_CHILDREN;
+  }
+
+  private static Grammar queryGrammar(boolean attributes) {
+    return new Grammar(List.of("queries.grammar"), fields(attributes), Map.of());
+  }
+
+  /** The bindings of queries.grammar. */
+  static Map<String, String> fields(boolean attributes) {
+    String kind = attributes ? "attribute" : "child";
+    return Map.of("field", kind + "-field", "label", kind + "-label");
   }
 
   /** Whether it holds nothing but empty strings and zeros. */
@@ -89,13 +134,15 @@ final class Cases {
 
   Minimal shrink(Derivation query, BiPredicate<String, String> fails) {
     Derivation smallQuery = query;
-    Derivation smallDocument = document;
+    Derivation smallDocument = source.document;
     for (int round = 0; round < 2; round++) {
-      String documentText = smallDocument.toString();
-      smallQuery = smallQuery.shrink(queryGrammar, text -> fails.test(text, documentText));
+      String documentText = source.writer.apply(smallDocument.toString());
+      smallQuery = smallQuery.shrink(source.queries, text -> fails.test(text, documentText));
       String queryText = smallQuery.toString();
-      smallDocument = smallDocument.shrink(documentGrammar, text -> fails.test(queryText, text));
+      smallDocument =
+          smallDocument.shrink(
+              source.documents, text -> fails.test(queryText, source.writer.apply(text)));
     }
-    return new Minimal(smallQuery.toString(), smallDocument.toString());
+    return new Minimal(smallQuery.toString(), source.writer.apply(smallDocument.toString()));
   }
 }

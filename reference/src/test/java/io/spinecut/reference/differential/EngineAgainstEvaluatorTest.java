@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,18 +26,27 @@ class EngineAgainstEvaluatorTest {
   private static final String SHOWN = System.getProperty("spinecut.show", "");
 
   @Test
-  void randomCasesAgree() {
-    Tally tally = new Tally();
-    Seeds.forCases(3_000).forEach(seed -> check(seed, tally));
-    tally.conclude("The engine against the evaluator");
-    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.06);
+  void treesAgree() {
+    check("trees", 3_000, seed -> Cases.ofTree(seed, List.of(Palette.values())));
   }
 
-  private static void check(long seed, Tally tally) {
-    Cases cases = new Cases(seed, List.of(Palette.values()));
+  @Test
+  void recordsAgree() {
+    check("records", 1_500, Cases::ofRecords);
+  }
+
+  private static void check(String title, int usual, LongFunction<Cases> cases) {
+    Tally tally = new Tally();
+    Seeds.forCases(usual).forEach(seed -> check(cases.apply(seed), seed, tally));
+    tally.conclude("The engine against the evaluator, on " + title);
+    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.06);
+    assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.6);
+  }
+
+  private static void check(Cases cases, long seed, Tally tally) {
     Function<String, Trial> trials =
         document -> Trial.of(document, cases.notation, chunkSizes(document, seed));
-    Trial trial = trials.apply(cases.document.toString());
+    Trial trial = trials.apply(cases.document());
     for (Derivation query : cases.queries) {
       Verdict verdict = trial.judge(query.toString());
       if (verdict.failed() || verdict.name().matches(SHOWN)) {

@@ -15,12 +15,14 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random queries on documents large enough for full tiles, vector loops and sums that overflow. The
- * largest are past the evaluator, so there full tiles are held against small ones.
+ * largest trees are past the evaluator, so there full tiles are held against small ones.
  */
 class EngineOnLargeDocumentsTest {
   private static final int MEDIUM_ITEMS = 1_500;
   private static final int LARGE_ITEMS = 70_000;
-  private static final long MEDIUM_WORK = 5_000_000;
+  private static final int SOME_RECORDS = 700;
+  private static final int MANY_RECORDS = 9_000;
+  private static final long MAX_WORK = 5_000_000;
 
   /**
    * What is appended to the weights that end in 3, so that a column is narrow, or only just, or
@@ -37,6 +39,14 @@ class EngineOnLargeDocumentsTest {
     assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.3);
   }
 
+  @Test
+  void everydayQuestionsAgree() {
+    Tally tally = new Tally();
+    Seeds.forCases(160).sequential().forEach(seed -> checkRecords(seed, tally));
+    tally.conclude("The engine on many records");
+    assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.4);
+  }
+
   private static void check(long seed, Tally tally) {
     SplittableRandom random = new SplittableRandom(seed);
     boolean large = seed % 4 == 0;
@@ -45,15 +55,37 @@ class EngineOnLargeDocumentsTest {
     var document =
         new SyntheticDocument(shape, notation, large ? LARGE_ITEMS : MEDIUM_ITEMS, 0, seed);
     byte[] text = vary(document, TAILS.get(random.nextInt(TAILS.size())));
+    Trial trial = trial(text, notation, large ? 0 : MAX_WORK, random);
+    ask(trial, Cases.queryGrammar(notation), "query", random, document.toString(), tally);
+  }
+
+  private static void checkRecords(long seed, Tally tally) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Records records = new Records(true, random);
+    String values = records.many(seed % 2 == 0 ? MANY_RECORDS : SOME_RECORDS, random);
+    Trial trial = trial(records.write(values).getBytes(UTF_8), records.notation, MAX_WORK, random);
+    ask(trial, records.questions(values), "question", random, "seed " + seed, tally);
+  }
+
+  private static Trial trial(
+      byte[] text, Notation notation, long maxWork, SplittableRandom random) {
     List<Cut> cuts =
         List.of(
             Cut.of(text, notation, text.length),
             Cut.of(text, notation, text.length / 3),
             new Cut(text, notation, text.length / 7, TileLimits.ofRows(random.nextInt(40, 400))));
-    Trial trial = new Trial(TreeReader.read(text, notation), cuts, large ? 0 : MEDIUM_WORK);
-    Grammar grammar = Cases.queryGrammar(notation);
+    return new Trial(TreeReader.read(text, notation), cuts, maxWork);
+  }
+
+  private static void ask(
+      Trial trial,
+      Grammar grammar,
+      String sort,
+      SplittableRandom random,
+      String document,
+      Tally tally) {
     for (int i = 0; i < Cases.QUERIES; i++) {
-      Derivation query = grammar.derive("query", random.nextInt(1, 6), random);
+      Derivation query = grammar.derive(sort, random.nextInt(1, 6), random);
       Verdict verdict = trial.judge(query.toString());
       if (verdict.failed()) {
         tally.fail(

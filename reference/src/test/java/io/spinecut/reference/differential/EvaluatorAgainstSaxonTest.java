@@ -70,8 +70,8 @@ class EvaluatorAgainstSaxonTest {
   }
 
   private static void check(long seed, Tally tally) {
-    Cases cases = new Cases(seed, EXACT_IN_BINARY);
-    Sides sides = Sides.of(cases.document.toString(), cases.notation);
+    Cases cases = Cases.ofTree(seed, EXACT_IN_BINARY);
+    Sides sides = Sides.of(cases.document(), cases.notation);
     for (Derivation query : cases.queries) {
       String verdict = sides.verdict(query.toString());
       if (verdict.equals(DIFFERENT)) {

@@ -12,10 +12,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * A weighted grammar, read from a resource.
+ * A weighted grammar, read from resources.
  *
  * <p>A sort's name starts a line, and each indented line below it is a weight and a template, in
  * which {@code %name%} stands for a sort. {@code %space%} and {@code %newline%} are built in.
@@ -25,6 +26,8 @@ final class Grammar {
   private static final int SPARE_BUDGET = 3;
 
   private final Map<String, List<Rule>> rules = new HashMap<>();
+  private final Map<String, String> bindings;
+  private final Map<String, Token> tokens;
 
   /** How few levels a derivation of each sort can have. */
   private final Map<String, Integer> heights = new HashMap<>();
@@ -35,30 +38,44 @@ final class Grammar {
   /** {@code texts} surround the {@code sorts}, so there is one more of them. */
   record Rule(int weight, List<String> texts, List<String> sorts) {}
 
+  /** A sort whose texts are drawn by code. */
+  interface Token {
+    String draw(RandomGenerator random);
+  }
+
   /** Each binding makes one sort stand for another. */
-  Grammar(String resource, Map<String, String> bindings) {
+  Grammar(List<String> resources, Map<String, String> bindings, Map<String, Token> tokens) {
+    this.bindings = bindings;
+    this.tokens = tokens;
     List<Rule> current = new ArrayList<>();
-    for (String line : read(resource).lines().toList()) {
+    for (String line : resources.stream().flatMap(name -> read(name).lines()).toList()) {
       if (line.startsWith(" ")) {
         String[] parts = line.strip().split(" ", 2);
-        current.add(rule(Integer.parseInt(parts[0]), parts.length > 1 ? parts[1] : "", bindings));
+        current.add(rule(Integer.parseInt(parts[0]), parts.length > 1 ? parts[1] : ""));
       } else if (!line.isEmpty() && !line.startsWith("#")) {
         current = rules.computeIfAbsent(line, _ -> new ArrayList<>());
       }
     }
+    tokens.keySet().forEach(sort -> heights.put(sort, 1));
     unbounded = new HashSet<>(rules.keySet());
-    for (int round = 0; round < rules.size(); round++) {
-      rules.forEach((sort, choices) -> {
-        heights.put(sort, choices.stream().mapToInt(this::height).min().orElseThrow());
-        if (choices.stream().noneMatch(this::grows)) {
-          unbounded.remove(sort);
-        }
-      });
+    for (boolean changed = true; changed; ) {
+      changed = false;
+      for (Map.Entry<String, List<Rule>> sort : rules.entrySet()) {
+        Integer height = sort.getValue().stream().mapToInt(this::height).min().orElseThrow();
+        changed |= !height.equals(heights.put(sort.getKey(), height));
+        changed |=
+            sort.getValue().stream().noneMatch(this::grows) && unbounded.remove(sort.getKey());
+      }
     }
   }
 
   /** A derivation that expands about {@code budget} recursive rules. */
-  Derivation derive(String sort, int budget, RandomGenerator random) {
+  Derivation derive(String name, int budget, RandomGenerator random) {
+    String sort = bindings.getOrDefault(name, name);
+    Token token = tokens.get(sort);
+    if (token != null) {
+      return new Derivation(sort, List.of(token.draw(random)), List.of());
+    }
     Rule rule = choose(choices(sort, budget), random);
     int growing = (int) rule.sorts.stream().filter(unbounded::contains).count();
     int left = budget - 1;
@@ -76,6 +93,9 @@ final class Grammar {
 
   /** The derivation by the first of the lowest rules, all the way down. */
   Derivation simplest(String sort) {
+    if (tokens.containsKey(sort)) {
+      return derive(sort, 0, new SplittableRandom(0));
+    }
     Rule rule = lowest(sort).getFirst();
     return new Derivation(sort, rule.texts, rule.sorts.stream().map(this::simplest).toList());
   }
@@ -118,7 +138,7 @@ final class Grammar {
     return choices.get(index);
   }
 
-  private static Rule rule(int weight, String template, Map<String, String> bindings) {
+  private Rule rule(int weight, String template) {
     String[] pieces = template.split("%", -1);
     List<String> texts = new ArrayList<>(List.of(pieces[0]));
     List<String> sorts = new ArrayList<>();

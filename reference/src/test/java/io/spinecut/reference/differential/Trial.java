@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  */
 record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   static final String EQUAL = "equal";
+  static final String ANSWERED = EQUAL + ", and an answer";
   static final String REFUSED = "refused: ";
   private static final String TOO_LARGE = "RESULT_TOO_LARGE";
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
@@ -118,7 +119,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     List<List<Cell>> rows = ((Rows) expected).rows().stream().limit(Page.MAX_LIMIT).toList();
     List<List<Cell>> given = pagedOn(query, (Rows) actual, rows.size());
     if (matches(rows, given)) {
-      return new Verdict(EQUAL + (Cases.isTrivial(expected) ? ", and empty or 0" : ""), "");
+      return new Verdict(Cases.isTrivial(expected) ? EQUAL + ", and empty or 0" : ANSWERED, "");
     }
     return stopsAtTheLimit(query, rows, given)
         ? new Verdict(REFUSED + TOO_LARGE, both)
