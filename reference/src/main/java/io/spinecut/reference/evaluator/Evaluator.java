@@ -100,9 +100,7 @@ public final class Evaluator {
   }
 
   List<Object> value(Expr expr, Scope scope) {
-    if (--workLeft < 0) {
-      throw SpinecutException.invalid(TOO_SLOW, "the evaluator gave up");
-    }
+    spend(1);
     return switch (expr) {
       case Expr.NumberLiteral number -> List.of(number.value());
       case Expr.StringLiteral string -> List.of(string.value());
@@ -115,7 +113,7 @@ public final class Evaluator {
       case Expr.Filter filter -> filter(value(filter.base(), scope), filter.predicate(), scope);
       case Expr.Sequence sequence ->
           values(sequence.items(), scope).stream().flatMap(List::stream).toList();
-      case Expr.ArrayConstructor array -> List.of(new Row(values(array.members(), scope)));
+      case Expr.ArrayConstructor array -> List.of(row(array, scope));
       case Expr.Range range -> range(range, scope);
       case Expr.Call call -> call(call, scope);
       case Expr.Arithmetic sum ->
@@ -135,17 +133,35 @@ public final class Evaluator {
     };
   }
 
+  private void spend(int work) {
+    workLeft -= work;
+    if (workLeft < 0) {
+      throw SpinecutException.invalid(TOO_SLOW, "the evaluator gave up");
+    }
+  }
+
   boolean test(Expr condition, Scope scope) {
-    return Values.truth(value(condition, scope));
+    return Conditions.truth(condition, value(condition, scope));
   }
 
   private List<List<Object>> values(List<Expr> exprs, Scope scope) {
     return exprs.stream().map(expr -> value(expr, scope)).toList();
   }
 
+  /** A variable or the context item may stay a node. Any other member shows its value. */
+  private Row row(Expr.ArrayConstructor array, Scope scope) {
+    return new Row(
+        array.members().stream()
+            .map(member ->
+                member instanceof Expr.Variable || member instanceof Expr.ContextItem
+                    ? value(member, scope)
+                    : Values.atomize(value(member, scope)))
+            .toList());
+  }
+
   private List<Object> step(Expr.Step step, Scope scope) {
     List<Object> nodes = List.copyOf(Values.node(scope.item()).along(step.axis(), step.test()));
-    workLeft -= nodes.size();
+    spend(nodes.size());
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
     }
@@ -175,7 +191,7 @@ public final class Evaluator {
       List<Object> verdict = value(predicate, scope.at(items, i));
       if (verdict.size() == 1 && verdict.getFirst() instanceof BigDecimal position
           ? position.compareTo(BigDecimal.valueOf(i + 1L)) == 0
-          : Values.truth(verdict)) {
+          : Conditions.truth(predicate, verdict)) {
         kept.add(items.get(i));
       }
     }
@@ -194,6 +210,9 @@ public final class Evaluator {
   }
 
   private List<Object> call(Expr.Call call, Scope scope) {
+    if (call.name().equals("not") || call.name().equals("boolean")) {
+      return List.of(test(call.arguments().getFirst(), scope) != call.name().equals("not"));
+    }
     List<List<Object>> arguments = values(call.arguments(), scope);
     return program.function(call.name(), arguments.size()).isPresent()
         ? invoke(new Invocation(call.name(), arguments))
@@ -202,12 +221,17 @@ public final class Evaluator {
 
   private static List<Object> arithmetic(
       Expr.Operator operator, List<Object> left, List<Object> right) {
-    if (left.isEmpty() || right.isEmpty()) {
+    List<Object> first = Values.operands(left);
+    List<Object> second = Values.operands(right);
+    if (!left.isEmpty() && !right.isEmpty()) {
+      Values.atMostOne(left);
+      Values.atMostOne(right);
+    }
+    if (first.isEmpty() || second.isEmpty()) {
       return List.of();
     }
-    Object first = Values.operand(Values.atom(left).orElseThrow());
-    Object second = Values.operand(Values.atom(right).orElseThrow());
-    if (!(first instanceof BigDecimal a) || !(second instanceof BigDecimal b)) {
+    if (!(first.getFirst() instanceof BigDecimal a)
+        || !(second.getFirst() instanceof BigDecimal b)) {
       return List.of(Special.NAN);
     }
     return List.of(
@@ -238,10 +262,16 @@ public final class Evaluator {
       Values.atMostOne(left);
       Values.atMostOne(right);
     }
-    return List.of(
-        left.stream()
-            .anyMatch(
-                a -> right.stream().anyMatch(b -> Values.holds(comparison.relation(), a, b))));
+    Comparison pairs = new Comparison(comparison.relation());
+    boolean holds = false;
+    // Every pair is tried, since only predicates, 'and', 'or' and 'if' spare a node its error.
+    for (Object first : left) {
+      spend(right.size());
+      for (Object second : right) {
+        holds |= pairs.holds(first, second);
+      }
+    }
+    return List.of(holds);
   }
 
   private List<Object> compareNodes(Expr.NodeComparison comparison, Scope scope) {
@@ -251,7 +281,7 @@ public final class Evaluator {
       return List.of();
     }
     int order = Integer.compare(onlyNode(left).position, onlyNode(right).position);
-    return List.of(Values.holds(comparison.relation(), order));
+    return List.of(new Comparison(comparison.relation()).holdsFor(order));
   }
 
   private static TreeNode onlyNode(List<Object> value) {

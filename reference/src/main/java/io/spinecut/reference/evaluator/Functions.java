@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.syntax.Axis;
 import io.spinecut.reference.evaluator.Values.Special;
-import io.spinecut.reference.evaluator.Values.Untyped;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
@@ -12,12 +11,11 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,7 +36,7 @@ final class Functions {
     return switch (name) {
       case "sum", "avg", "min", "max" -> aggregate(name);
       case "data" -> Values.atomize(first());
-      case "distinct-values" -> distinct();
+      case "distinct-values" -> Values.distinct(Values.atomize(first()));
       case "tokenize" -> tokenize();
       case "head" -> first().stream().limit(1).toList();
       case "tail" -> first().stream().skip(1).toList();
@@ -53,16 +51,30 @@ final class Functions {
       case "round" -> numeric(number -> round(number, places()));
       case "round-half-to-even" ->
           numeric(number -> number.setScale(places(), RoundingMode.HALF_EVEN));
-      case "xs:date" -> cast(atom -> Moment.parse(Values.string(atom), false));
-      case "xs:dateTime" -> cast(atom -> Moment.parse(Values.string(atom), true));
+      case "xs:date", "xs:dateTime" -> dated(atom -> Moment.cast(atom, name.endsWith("Time")));
+      case "year-from-date",
+          "month-from-date",
+          "day-from-date",
+          "year-from-dateTime",
+          "month-from-dateTime",
+          "day-from-dateTime",
+          "hours-from-dateTime",
+          "minutes-from-dateTime",
+          "seconds-from-dateTime",
+          "to-unix-time" ->
+          dated(atom -> Moment.of(atom).map(moment -> moment.part(name)));
       case "xs:boolean" ->
-          cast(atom ->
-              Values.isText(atom)
-                  ? Values.castToBoolean(Values.string(atom))
-                  : Values.truth(List.of(atom)));
+          cast(
+              Untyped::asBoolean,
+              atom ->
+                  atom instanceof String text
+                      ? Values.castToBoolean(text)
+                      : Values.truth(List.of(atom)));
       case "xs:string" -> cast(Values::string);
-      case "xs:decimal", "xs:double", "xs:float" -> cast(Functions::castToNumber);
-      case "xs:integer" -> cast(atom -> castToNumber(atom).setScale(0, RoundingMode.DOWN));
+      case "xs:decimal", "xs:double", "xs:float" ->
+          cast(Untyped::asNumber, Functions::castToNumber);
+      case "xs:integer" ->
+          cast(value -> value.asNumber().map(_ -> value), Functions::castToInteger);
       default -> List.of(single(name));
     };
   }
@@ -77,8 +89,6 @@ final class Functions {
       case "count" -> BigDecimal.valueOf(first().size());
       case "exists" -> !first().isEmpty();
       case "empty" -> first().isEmpty();
-      case "boolean" -> Values.truth(first());
-      case "not" -> !Values.truth(first());
       case "name" -> node().map(TreeNode::name).orElse("");
       case "local-name" ->
           node().map(node -> node.name.substring(node.name.indexOf(':') + 1)).orElse("");
@@ -139,17 +149,18 @@ final class Functions {
   }
 
   private Object number(int index) {
-    return Values.operand(
-        Values.atom(arguments.get(index)).orElseThrow(() -> Values.typeError("expected a number")));
+    return Values.atom(arguments.get(index))
+        .flatMap(Values::operand)
+        .orElseThrow(() -> Values.typeError("expected a number"));
   }
 
   private List<Object> aggregate(String name) {
     List<Object> atoms = new ArrayList<>();
     for (Object atom : Values.atomize(first())) {
-      if (!(atom instanceof Untyped untyped)) {
+      if (atom instanceof Untyped untyped) {
+        untyped.asNumber().ifPresent(atoms::add);
+      } else {
         atoms.add(atom);
-      } else if (!Values.trim(untyped.text()).isEmpty()) {
-        atoms.add(castToNumber(untyped));
       }
     }
     if (atoms.isEmpty()) {
@@ -161,16 +172,16 @@ final class Functions {
     }
     return List.of(
         switch (name) {
-          case "min" -> Collections.min(atoms, Values::order);
-          case "max" -> Collections.max(atoms, Values::order);
+          case "min" -> Collections.min(atoms, Moment::orderAsShown);
+          case "max" -> Collections.max(atoms, Moment::orderAsShown);
           case "sum" -> sum(atoms);
           default -> Values.divide(sum(atoms), BigDecimal.valueOf(atoms.size()));
         });
   }
 
   private static BigDecimal sum(List<Object> atoms) {
-    return atoms.stream()
-        .map(atom -> (BigDecimal) Values.operand(atom))
+    return Values.operands(atoms).stream()
+        .map(BigDecimal.class::cast)
         .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
@@ -178,12 +189,23 @@ final class Functions {
     if (Values.number(atom) instanceof BigDecimal number) {
       return number;
     }
-    String where = atom instanceof Untyped value ? " at position " + value.node().position : "";
-    throw SpinecutException.invalid("NOT_A_NUMBER", "the value" + where + " is not a number");
+    throw SpinecutException.invalid("NOT_A_NUMBER", "the value is not a number");
+  }
+
+  private static BigDecimal castToInteger(Object atom) {
+    BigDecimal number = castToNumber(atom);
+    if (Values.isText(atom) && number.stripTrailingZeros().scale() > 0) {
+      throw SpinecutException.invalid("NOT_A_NUMBER", number + " is not a whole number");
+    }
+    return number.setScale(0, RoundingMode.DOWN);
+  }
+
+  private List<Object> dated(Function<Object, Optional<?>> function) {
+    return Values.atom(first()).<Object>flatMap(function).stream().toList();
   }
 
   static long whole(Object atom) {
-    if (Values.operand(atom) instanceof BigDecimal number
+    if (Values.operand(atom).orElse(Special.NAN) instanceof BigDecimal number
         && number.stripTrailingZeros().scale() <= 0) {
       return number.longValueExact();
     }
@@ -198,9 +220,23 @@ final class Functions {
     return Values.atom(first()).map(conversion).stream().toList();
   }
 
+  /** A node's value is read first, and may turn out to be missing. */
+  private List<Object> cast(
+      Function<Untyped, Optional<Object>> reading, UnaryOperator<Object> conversion) {
+    return Values.atom(first())
+        .flatMap(atom -> atom instanceof Untyped value ? reading.apply(value) : Optional.of(atom))
+        .map(conversion)
+        .stream()
+        .toList();
+  }
+
   private List<Object> numeric(UnaryOperator<BigDecimal> function) {
-    return cast(atom ->
-        Values.operand(atom) instanceof BigDecimal number ? function.apply(number) : Special.NAN);
+    return cast(
+        Untyped::asNumber,
+        atom ->
+            Values.operand(atom).orElseThrow() instanceof BigDecimal number
+                ? function.apply(number)
+                : Special.NAN);
   }
 
   /** A half goes toward positive infinity. */
@@ -221,13 +257,6 @@ final class Functions {
         .filter(position -> arguments.size() < 3 || to.compareTo(BigDecimal.valueOf(position)) > 0)
         .mapToObj(position -> items.get(position - 1))
         .toList();
-  }
-
-  /** Distinct values come in ascending order. */
-  private List<Object> distinct() {
-    Map<Object, Object> atoms = new LinkedHashMap<>();
-    Values.atomize(first()).forEach(atom -> atoms.putIfAbsent(Values.identity(atom), atom));
-    return atoms.values().stream().sorted(Values::order).toList();
   }
 
   /** An element is an ancestor of its attributes, though they aren't its descendants. */

@@ -1,38 +1,116 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.tree.SpinecutException;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A date, or a date and time, as the instant at which it starts. No time zone means UTC. */
-record Moment(Instant start, boolean hasTime) {
+/** A date, or a date and time, as it was written. With no time zone it counts as UTC. */
+record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
+  /** By instant. Of equal ones UTC is first, then no zone, then the others from west to east. */
+  private static final Comparator<Moment> ORDER_AS_SHOWN =
+      Comparator.comparing(Moment::start)
+          .thenComparing(moment -> !ZoneOffset.UTC.equals(moment.zone))
+          .thenComparing(moment -> moment.zone != null)
+          .thenComparing(Moment::local);
+
   private static final Pattern PARTS =
-      Pattern.compile("([0-9]{4}-[0-9-]{5})(T[0-9:.]{8,})?(Z|[+-][0-9:]{5})?");
+      Pattern.compile(
+          "([0-9]{4}-[0-9]{2}-[0-9]{2})(?:(Z|[+-][0-9]{2}:[0-9]{2})?"
+              + "|[T ]([0-9]{2}:[0-9]{2}(?::[0-9]{2}(?:\\.[0-9]{1,9})?)?)"
+              + "(?: ?(Z|UTC|[+-][0-9]{2}(?::?[0-9]{2})?))?)");
 
-  static Moment parse(String text, boolean hasTime) {
-    Matcher parts = PARTS.matcher(Values.trim(text));
-    if (!parts.matches() || hasTime != (parts.group(2) != null)) {
-      throw malformed(text);
+  /** What {@code xs:date} or {@code xs:dateTime} makes of an atom: nothing, if it is blank. */
+  static Optional<Moment> cast(Object atom, boolean hasTime) {
+    Optional<Moment> found = of(atom);
+    if (!(atom instanceof Moment) && found.filter(it -> it.hasTime != hasTime).isPresent()) {
+      throw malformed(atom);
     }
-    String time = hasTime ? parts.group(2) : "T00:00:00";
-    String zone = Objects.requireNonNullElse(parts.group(3), "Z");
+    return found.map(it ->
+        new Moment(hasTime ? it.local : it.local.truncatedTo(ChronoUnit.DAYS), it.zone, hasTime));
+  }
+
+  /** A date, or a text that spells one with or without a time. */
+  static Optional<Moment> of(Object atom) {
+    if (atom instanceof Moment moment) {
+      return Optional.of(moment);
+    }
+    if (!Values.isText(atom)) {
+      throw Values.typeError("expected a date, found " + atom);
+    }
+    String text =
+        Values.trim(atom instanceof Untyped value ? value.scalar().text() : Values.string(atom));
+    if (text.isEmpty()) {
+      return Optional.empty();
+    }
+    Matcher parts = PARTS.matcher(text);
+    if (!parts.matches()) {
+      throw malformed(atom);
+    }
+    boolean hasTime = parts.group(3) != null;
+    String zone = parts.group(hasTime ? 4 : 2);
     try {
-      return new Moment(OffsetDateTime.parse(parts.group(1) + time + zone).toInstant(), hasTime);
-    } catch (DateTimeParseException _) {
-      throw malformed(text);
+      return Optional.of(
+          new Moment(
+              LocalDateTime.parse(parts.group(1) + "T" + (hasTime ? parts.group(3) : "00:00")),
+              zone == null ? null : ZoneOffset.of(zone.replace("UTC", "Z")),
+              hasTime));
+    } catch (DateTimeException _) {
+      throw malformed(atom);
     }
   }
 
-  private static SpinecutException malformed(String text) {
-    return SpinecutException.invalid("NOT_A_DATE", "'" + text + "' is not a date");
+  /** The order of any atoms, in which dates at one instant differ by their zones. */
+  static int orderAsShown(Object left, Object right) {
+    int order = Values.order(left, right);
+    return order == 0 && left instanceof Moment a && right instanceof Moment b
+        ? ORDER_AS_SHOWN.compare(a, b)
+        : order;
+  }
+
+  /** Which of two equal atoms stands for both. */
+  static Object shown(Object earlier, Object later) {
+    return later instanceof Moment && orderAsShown(later, earlier) < 0 ? later : earlier;
+  }
+
+  private static SpinecutException malformed(Object atom) {
+    return SpinecutException.invalid("NOT_A_DATE", "'" + Values.string(atom) + "' is not a date");
+  }
+
+  Instant start() {
+    return local.toInstant(Objects.requireNonNullElse(zone, ZoneOffset.UTC));
+  }
+
+  /** The value of a function such as {@code year-from-date}, or of {@code to-unix-time}. */
+  BigDecimal part(String function) {
+    BigDecimal fraction = BigDecimal.valueOf(local.getNano(), 9);
+    return switch (function.substring(0, function.indexOf('-'))) {
+      case "year" -> BigDecimal.valueOf(local.getYear());
+      case "month" -> BigDecimal.valueOf(local.getMonthValue());
+      case "day" -> BigDecimal.valueOf(local.getDayOfMonth());
+      case "hours" -> BigDecimal.valueOf(local.getHour());
+      case "minutes" -> BigDecimal.valueOf(local.getMinute());
+      case "seconds" -> BigDecimal.valueOf(local.getSecond()).add(fraction);
+      default -> BigDecimal.valueOf(start().getEpochSecond()).add(fraction);
+    };
   }
 
   @Override
   public String toString() {
-    return hasTime ? start.toString() : start.toString().replace("T00:00:00Z", "");
+    String text =
+        hasTime
+            ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(local)
+            : local.toLocalDate().toString();
+    return text + Objects.toString(zone, "");
   }
 }

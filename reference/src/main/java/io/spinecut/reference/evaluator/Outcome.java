@@ -70,6 +70,12 @@ public sealed interface Outcome {
       return new Answer.Node(
           node.position, node.depth, kind, node.name, attributes, node.stringValue());
     }
+    return item instanceof Untyped value
+        ? value.typed().map(Outcome::atom).orElse(new Answer.Atom(Answer.Type.EMPTY, ""))
+        : atom(item);
+  }
+
+  private static Answer.Atom atom(Object item) {
     Answer.Type type =
         item instanceof Boolean
             ? Answer.Type.BOOLEAN

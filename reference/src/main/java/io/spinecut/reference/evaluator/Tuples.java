@@ -6,11 +6,11 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,7 +39,7 @@ final class Tuples {
             case Clause.Where where ->
                 tuples.stream().filter(tuple -> evaluator.test(where.condition(), tuple)).toList();
             case Clause.GroupBy group -> group(group.variables());
-            case Clause.OrderBy order -> sorted(tuples, order.keys(), Values::order);
+            case Clause.OrderBy order -> sorted(order.keys());
           };
     }
     return tuples.stream()
@@ -63,59 +63,58 @@ final class Tuples {
     return tuple.with(name, value);
   }
 
-  /** Groups come in the order of their keys: numbers, then Booleans, then strings. */
+  /** Groups come in the order of their keys. */
   private List<Scope> group(List<String> keyNames) {
-    Map<List<Optional<Object>>, List<Scope>> groups = new LinkedHashMap<>();
-    for (Scope tuple : tuples) {
-      List<Optional<Object>> keys =
-          keyNames.stream()
-              .map(name -> Values.atom(tuple.variable(name)).map(Values::identity))
-              .toList();
-      groups.computeIfAbsent(keys, _ -> new ArrayList<>()).add(tuple);
-    }
+    List<Clause.OrderKey> keys =
+        keyNames.stream()
+            .map(name -> new Clause.OrderKey(new Expr.Variable(0, name), false, false))
+            .toList();
+    Map<Keyed, List<Scope>> groups = new TreeMap<>(order(keys));
+    tuples.forEach(
+        tuple -> groups.computeIfAbsent(keyed(tuple, keys), _ -> new ArrayList<>()).add(tuple));
     List<Scope> merged = new ArrayList<>();
     for (List<Scope> members : groups.values()) {
       Scope tuple = members.getFirst();
       for (String name : bound) {
         List<Object> all = members.stream().flatMap(each -> each.variable(name).stream()).toList();
         tuple =
-            tuple.with(name, keyNames.contains(name) ? Values.atomize(tuple.variable(name)) : all);
+            tuple.with(name, keyNames.contains(name) ? Values.distinct(Values.atomize(all)) : all);
       }
       merged.add(tuple);
     }
-    return sorted(
-        merged,
-        keyNames.stream()
-            .map(name -> new Clause.OrderKey(new Expr.Variable(0, name), false, false))
-            .toList(),
-        Comparator.comparing(Values::isText)
-            .thenComparing(Boolean.class::isInstance)
-            .thenComparing(Values::order));
+    return merged;
   }
 
-  private List<Scope> sorted(
-      List<Scope> unsorted, List<Clause.OrderKey> keys, Comparator<Object> atoms) {
-    Comparator<Keyed> order = (_, _) -> 0;
-    for (int i = 0; i < keys.size(); i++) {
-      int index = i;
-      order = order.thenComparing(keyed -> keyed.keys.get(index), comparator(keys.get(i), atoms));
-    }
-    return unsorted.stream()
-        .map(tuple ->
-            new Keyed(
-                keys.stream().map(key -> Values.atom(evaluator.value(key.value(), tuple))).toList(),
-                tuple))
-        .sorted(order)
+  private List<Scope> sorted(List<Clause.OrderKey> keys) {
+    return tuples.stream()
+        .map(tuple -> keyed(tuple, keys))
+        .sorted(order(keys))
         .map(Keyed::tuple)
         .toList();
   }
 
-  private static Comparator<Optional<Object>> comparator(
-      Clause.OrderKey key, Comparator<Object> atoms) {
+  private Keyed keyed(Scope tuple, List<Clause.OrderKey> keys) {
+    return new Keyed(
+        keys.stream()
+            .map(key -> Values.atom(evaluator.value(key.value(), tuple)).flatMap(Values::key))
+            .toList(),
+        tuple);
+  }
+
+  private static Comparator<Keyed> order(List<Clause.OrderKey> keys) {
+    Comparator<Keyed> order = (_, _) -> 0;
+    for (int i = 0; i < keys.size(); i++) {
+      int index = i;
+      order = order.thenComparing(keyed -> keyed.keys.get(index), comparator(keys.get(i)));
+    }
+    return order;
+  }
+
+  private static Comparator<Optional<Object>> comparator(Clause.OrderKey key) {
     int direction = key.emptyGreatest() ? 1 : -1;
     Comparator<Optional<Object>> ascending =
         Comparator.<Optional<Object>>comparingInt(atom -> direction * remoteness(atom))
-            .thenComparing((a, b) -> remoteness(a) > 0 ? 0 : atoms.compare(a.get(), b.get()));
+            .thenComparing((a, b) -> remoteness(a) > 0 ? 0 : Values.orderKeys(a.get(), b.get()));
     return key.descending() ? ascending.reversed() : ascending;
   }
 

@@ -1,11 +1,13 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.syntax.Expr.Relation;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.SpinecutException;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,9 +33,6 @@ final class Values {
     NAN
   }
 
-  /** A node's string value, a comment's too, which takes its type from its use. */
-  record Untyped(String text, TreeNode node) {}
-
   /** An array. */
   record Row(List<List<Object>> members) {}
 
@@ -47,7 +46,7 @@ final class Values {
     List<Object> atoms = new ArrayList<>();
     for (Object item : value) {
       switch (item) {
-        case TreeNode node -> atoms.add(new Untyped(node.stringValue(), node));
+        case TreeNode node -> atoms.add(Untyped.of(node));
         case Row row -> row.members.forEach(member -> atoms.addAll(atomize(member)));
         default -> atoms.add(item);
       }
@@ -89,6 +88,9 @@ final class Values {
       case BigDecimal number -> number.signum() != 0;
       case Special _ -> false;
       case Row _ -> throw typeError("an array is neither true nor false");
+      case Untyped atom when atom.scalar().type() == JsonType.BOOLEAN -> castToBoolean(atom.text());
+      case Untyped atom when atom.type() == JsonType.NUMBER ->
+          !(number(atom) instanceof BigDecimal number && number.signum() == 0);
       case Object text -> !string(text).isEmpty();
     };
   }
@@ -96,7 +98,7 @@ final class Values {
   static String string(Object item) {
     return switch (item) {
       case TreeNode node -> node.stringValue();
-      case Untyped untyped -> untyped.text;
+      case Untyped untyped -> untyped.text();
       case BigDecimal number -> number.stripTrailingZeros().toPlainString();
       case Special _ -> "NaN";
       case Row _ -> throw typeError("an array has no string value");
@@ -120,7 +122,10 @@ final class Values {
     if (atom instanceof Boolean truth) {
       return truth ? BigDecimal.ONE : BigDecimal.ZERO;
     }
-    String text = string(atom);
+    if (atom instanceof Untyped value && value.type() == JsonType.OBJECT) {
+      return Special.NAN;
+    }
+    String text = atom instanceof Untyped value ? value.scalar().text() : string(atom);
     if (text.length() > MAX_NUMBER_LENGTH) {
       return Special.NAN;
     }
@@ -131,52 +136,27 @@ final class Values {
         : Special.NAN;
   }
 
-  /** An atom as an operand of arithmetic. */
-  static Object operand(Object atom) {
-    if (!isNumber(atom) && !(atom instanceof Untyped)) {
+  /** An atom as an operand of arithmetic, or nothing if it is missing. */
+  static Optional<Object> operand(Object atom) {
+    if (atom instanceof Untyped value) {
+      return value.asNumber();
+    }
+    if (!isNumber(atom)) {
       throw typeError("expected a number, found " + atom);
     }
-    return number(atom);
+    return Optional.of(atom);
+  }
+
+  /** The operands among a value's atoms. */
+  static List<Object> operands(List<Object> value) {
+    return atomize(value).stream().flatMap(atom -> operand(atom).stream()).toList();
   }
 
   static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
-    return dividend.divide(divisor, 18, RoundingMode.HALF_EVEN);
-  }
-
-  /** Compares two atoms. An untyped one takes the other's type, or is a string. */
-  static boolean holds(Relation relation, Object left, Object right) {
-    Object first = typedLike(left, right);
-    Object second = typedLike(right, left);
-    if (isNumber(first)
-        && isNumber(second)
-        && (first instanceof Special || second instanceof Special)) {
-      return relation == Relation.NOT_EQUAL;
-    }
-    return holds(relation, order(first, second));
-  }
-
-  static boolean holds(Relation relation, int order) {
-    return switch (relation) {
-      case EQUAL -> order == 0;
-      case NOT_EQUAL -> order != 0;
-      case LESS -> order < 0;
-      case LESS_OR_EQUAL -> order <= 0;
-      case GREATER -> order > 0;
-      case GREATER_OR_EQUAL -> order >= 0;
-    };
-  }
-
-  private static Object typedLike(Object atom, Object other) {
-    if (!(atom instanceof Untyped untyped)) {
-      return atom;
-    }
-    if (other instanceof Moment moment) {
-      return Moment.parse(untyped.text, moment.hasTime());
-    }
-    if (other instanceof Boolean) {
-      return castToBoolean(untyped.text);
-    }
-    return isNumber(other) ? number(atom) : untyped.text;
+    BigDecimal significant = dividend.divide(divisor, new MathContext(15, RoundingMode.HALF_EVEN));
+    return significant.scale() > 18
+        ? significant
+        : dividend.divide(divisor, 18, RoundingMode.HALF_EVEN);
   }
 
   static boolean castToBoolean(String text) {
@@ -214,10 +194,28 @@ final class Values {
     return atom instanceof String || atom instanceof Untyped;
   }
 
-  /** An object that equals another atom's exactly if {@code distinct-values} would merge them. */
-  static Object identity(Object atom) {
-    return atom instanceof BigDecimal number
-        ? number.stripTrailingZeros()
-        : isText(atom) ? string(atom) : atom;
+  /** What an atom sorts and groups as, which for a null is nothing. */
+  static Optional<Object> key(Object atom) {
+    return atom instanceof Untyped value ? value.typed() : Optional.of(atom);
+  }
+
+  /** The order of keys: numbers, then Booleans, then strings. */
+  static int orderKeys(Object left, Object right) {
+    return Comparator.comparing(Values::isText)
+        .thenComparing(Boolean.class::isInstance)
+        .thenComparing(Values::order)
+        .compare(left, right);
+  }
+
+  /** One atom for each key among these, in the order of keys. */
+  static List<Object> distinct(List<Object> atoms) {
+    Map<Object, Object> byKey = new TreeMap<>(Values::orderKeys);
+    for (Object atom : atoms) {
+      key(atom)
+          .ifPresent(key ->
+              byKey.merge(
+                  key, atom instanceof Untyped value ? value.canonical() : atom, Moment::shown));
+    }
+    return List.copyOf(byKey.values());
   }
 }

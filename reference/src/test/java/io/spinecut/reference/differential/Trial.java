@@ -39,9 +39,17 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final String OTHER_ERROR = "both raise an error, but not the same";
   private static final String FOLD_ERROR = "a recursion raises an error, as docs/folds.md allows";
 
-  /** Errors of a query that goes past a stated limit, which the evaluator doesn't have. */
+  /**
+   * Errors of a query that goes past a stated limit or is refused for this document. The evaluator
+   * has neither.
+   */
   private static final Set<String> LIMITS =
-      Set.of("STRING_TOO_LONG", "TOO_MANY_DIGITS", "TOO_MANY_ITEMS", "TOO_MANY_GROUPS");
+      Set.of(
+          "STRING_TOO_LONG",
+          "TOO_MANY_DIGITS",
+          "TOO_MANY_ITEMS",
+          "TOO_MANY_GROUPS",
+          "MISLEADING_PATH");
 
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
 

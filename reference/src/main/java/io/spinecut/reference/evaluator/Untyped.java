@@ -1,0 +1,81 @@
+package io.spinecut.reference.evaluator;
+
+import io.spinecut.query.syntax.Axis;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.SpinecutException;
+import java.math.BigDecimal;
+import java.util.Optional;
+
+/**
+ * A node's value. From XML it takes its type from its use; from JSON it also has one of its own.
+ */
+record Untyped(String text, JsonType type, TreeNode node) {
+  static Untyped of(TreeNode node) {
+    TreeNode holder =
+        switch (node.kind) {
+          case TEXT -> node.along(Axis.PARENT).getFirst();
+          case DOCUMENT -> node.children.getFirst();
+          default -> node;
+        };
+    return new Untyped(node.stringValue(), holder.jsonType, node);
+  }
+
+  /** Null, or text that is only white space: missing beside a number, a date or a Boolean. */
+  boolean isBlank() {
+    return !isContainer() && Values.trim(text).isEmpty();
+  }
+
+  boolean isContainer() {
+    return type == JsonType.ARRAY || type == JsonType.OBJECT;
+  }
+
+  static boolean isFalseMember(TreeNode node) {
+    return node.jsonType == JsonType.BOOLEAN
+        && !node.name.equals("_")
+        && node.stringValue().equals("false");
+  }
+
+  /** Itself, unless it is an array or an object. */
+  Untyped scalar() {
+    if (isContainer()) {
+      throw fault("TYPE_ERROR", type == JsonType.ARRAY ? "an array" : "an object");
+    }
+    return this;
+  }
+
+  /** Its number, or nothing if it is blank. */
+  Optional<Object> asNumber() {
+    if (scalar().isBlank()) {
+      return Optional.empty();
+    }
+    if (Values.number(text) instanceof BigDecimal number) {
+      return Optional.of(number);
+    }
+    throw fault("NOT_A_NUMBER", "not a number");
+  }
+
+  /** Its truth value, or nothing if it is blank. */
+  Optional<Object> asBoolean() {
+    return scalar().isBlank() ? Optional.empty() : Optional.of(Values.castToBoolean(text));
+  }
+
+  /** What it sorts, groups and prints as, which for null is nothing. */
+  Optional<Object> typed() {
+    return switch (scalar().type) {
+      case NULL -> Optional.empty();
+      case NUMBER -> asNumber();
+      case BOOLEAN -> asBoolean();
+      default -> Optional.of(text);
+    };
+  }
+
+  /** The value that stands for all that equal it: a JSON number is spelled as it prints. */
+  Untyped canonical() {
+    return new Untyped(typed().map(Values::string).orElse(""), type, node);
+  }
+
+  SpinecutException fault(String code, String what) {
+    return SpinecutException.invalid(
+        code, "the value at position " + node.position + " is " + what);
+  }
+}
