@@ -37,7 +37,7 @@ class EngineAgainstEvaluatorTest {
 
   private static void check(String title, int usual, LongFunction<Cases> cases) {
     Tally tally = new Tally();
-    Seeds.forCases(usual).forEach(seed -> check(cases.apply(seed), seed, tally));
+    Seeds.forCases(usual, seed -> check(cases.apply(seed), seed, tally));
     tally.conclude("The engine against the evaluator, on " + title);
     assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.06);
     assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.6);

@@ -34,7 +34,7 @@ class EngineOnLargeDocumentsTest {
   @Test
   void randomQueriesAgree() {
     Tally tally = new Tally();
-    Seeds.forCases(160).sequential().forEach(seed -> check(seed, tally));
+    Seeds.forCases(160, 1, seed -> check(seed, tally));
     tally.conclude("The engine on large documents");
     assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.3);
   }
@@ -42,7 +42,7 @@ class EngineOnLargeDocumentsTest {
   @Test
   void everydayQuestionsAgree() {
     Tally tally = new Tally();
-    Seeds.forCases(160).sequential().forEach(seed -> checkRecords(seed, tally));
+    Seeds.forCases(160, 1, seed -> checkRecords(seed, tally));
     tally.conclude("The engine on many records");
     assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.4);
   }

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Checks the yardstick itself. Documents hold only numbers on which doubles are exact, and a case
- * counts only if neither side raises an error, since the data models differ on errors.
+ * counts only if neither side raises an error, since the data models differ on errors. Saxon has no
+ * typed JSON tree, so both sides read a JSON document as the XML of the same shape.
  */
 class EvaluatorAgainstSaxonTest {
   private static final List<Palette> EXACT_IN_BINARY = List.of(Palette.INTEGER, Palette.FRACTION);
@@ -41,6 +42,7 @@ class EvaluatorAgainstSaxonTest {
               // It prints doubles, with -0 and 17 digits.
               " \\|\\| ",
               "string\\(\\(-",
+              " div 7e19",
               // It says that contains(name(/), '') is false.
               "contains\\(.*, ''\\)",
               // It says that @w = -@w is false for 0.
@@ -64,7 +66,7 @@ class EvaluatorAgainstSaxonTest {
   @Test
   void randomCasesAgree() {
     Tally tally = new Tally();
-    Seeds.forCases(4_000).forEach(seed -> check(seed, tally));
+    Seeds.forCases(4_000, seed -> check(seed, tally));
     tally.conclude("The evaluator against Saxon");
     assertThat(tally.share(EQUAL)).isGreaterThan(0.8);
   }
@@ -98,9 +100,8 @@ class EvaluatorAgainstSaxonTest {
 
   private record Sides(TreeNode tree, Saxon saxon) {
     static Sides of(String text, Notation notation) {
-      String document = text.replace("a key", "a.key"); // Saxon needs XML names.
-      return new Sides(
-          TreeReader.read(document.getBytes(UTF_8), notation), new Saxon(document, notation));
+      String xml = Saxon.asXml(text.replace("a key", "a.key"), notation); // XML needs names.
+      return new Sides(TreeReader.read(xml.getBytes(UTF_8), Notation.XML), new Saxon(xml));
     }
 
     String verdict(String query) {

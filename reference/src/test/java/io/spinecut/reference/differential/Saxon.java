@@ -25,16 +25,14 @@ import net.sf.saxon.s9api.XdmItem;
 import net.sf.saxon.s9api.XdmNode;
 import net.sf.saxon.s9api.XdmValue;
 
-/** Saxon's answers on one small document. JSON reaches it as the XML of the same tree. */
+/** Saxon's answers on one small XML document. */
 final class Saxon {
   private static final Processor PROCESSOR = new Processor(false);
 
   private final XdmNode document;
   private final Map<XdmItem, Integer> positions = new HashMap<>();
 
-  Saxon(String text, Notation notation) {
-    String xml =
-        notation == Notation.XML ? text : asXml(TreeReader.read(text.getBytes(UTF_8), notation));
+  Saxon(String xml) {
     try {
       document = PROCESSOR.newDocumentBuilder().build(new StreamSource(new StringReader(xml)));
       for (XdmItem node : run(". | //node() | //@*")) {
@@ -79,7 +77,11 @@ final class Saxon {
     return item.isNode() ? "#" + positions.get(item) : item.getStringValue();
   }
 
-  private static String asXml(TreeNode document) {
+  static String asXml(String source, Notation notation) {
+    if (notation == Notation.XML) {
+      return source;
+    }
+    TreeNode document = TreeReader.read(source.getBytes(UTF_8), notation);
     StringBuilder xml = new StringBuilder();
     Deque<Object> pending = new ArrayDeque<>(document.along(Axis.CHILD));
     while (!pending.isEmpty()) {
