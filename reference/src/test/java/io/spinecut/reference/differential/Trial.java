@@ -166,19 +166,18 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   }
 
   /**
-   * A query with several errors may report any of them. But the engine names the first node in
-   * document order that isn't a number, so never a later one than the evaluator met.
+   * The engine names the earliest node at fault, and the evaluator the first that it meets. So the
+   * engine's is never the later one.
    */
   private String errors(Failure expected, Failure actual) {
-    if (!expected.code().equals(actual.code())) {
-      return OTHER_ERROR;
-    }
     int ours = culprit(expected);
     int theirs = culprit(actual);
-    if (ours < 0 || ours == theirs) {
-      return EQUAL + ", and an error";
+    if (ours >= 0 && theirs > ours) {
+      return "names a later node";
     }
-    return theirs < ours ? OTHER_ERROR : "names a later node";
+    return expected.code().equals(actual.code()) && (ours < 0 || ours == theirs)
+        ? EQUAL + ", and an error"
+        : OTHER_ERROR;
   }
 
   /** The position of the node that an error names, or -1. An attribute counts as its element. */
