@@ -51,6 +51,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
           "TOO_MANY_GROUPS",
           "MISLEADING_PATH");
 
+  private static final int MAX_SHOWN = 300;
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
 
   /** What became of a case. */
@@ -131,7 +132,20 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     }
     return stopsAtTheLimit(query, rows, given)
         ? new Verdict(REFUSED + TOO_LARGE, both)
-        : new Verdict("wrong answer", both);
+        : new Verdict("wrong answer", firstDifference(rows, given));
+  }
+
+  private static String firstDifference(List<List<Cell>> expected, List<List<Cell>> given) {
+    int row = 0;
+    while (row < Math.min(expected.size(), given.size())
+        && matches(expected.subList(row, row + 1), given.subList(row, row + 1))) {
+      row++;
+    }
+    return "from row %d expected %s, got %s"
+        .formatted(
+            row + 1,
+            show(new Rows(expected.subList(row, expected.size()))),
+            show(new Rows(given.subList(row, given.size()))));
   }
 
   /**
@@ -227,15 +241,17 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   }
 
   private static String show(Outcome outcome) {
-    return switch (outcome) {
-      case Failure failure ->
-          failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
-      case Rows rows ->
-          rows.rows().stream()
-              .limit(40)
-              .toList()
-              .toString()
-              .replaceAll("Atom\\[type=|text=|Node", "");
-    };
+    String text =
+        switch (outcome) {
+          case Failure failure ->
+              failure.code() + " (" + failure.message().lines().findFirst().orElse("") + ")";
+          case Rows rows ->
+              rows.rows().stream()
+                  .limit(10)
+                  .toList()
+                  .toString()
+                  .replaceAll("Atom\\[type=|text=|Node", "");
+        };
+    return text.substring(0, Math.min(text.length(), MAX_SHOWN)).replace("\n", "\\n");
   }
 }
