@@ -13,6 +13,7 @@ import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.tree.NativeCodecs;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.net.URI;
@@ -107,7 +108,7 @@ public final class Node implements AutoCloseable {
 
   private void assemble(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
     NodeIdentity identity = NodeIdentity.load(config.secrets());
-    lock(config.dir());
+    occupy(config.dir());
     Channels channels = parts.add(new Channels(identity));
     Catalog catalog = parts.add(RemoteCatalog.connect(channels, config.catalogAddresses()));
     if (config.role() == NodeConfig.Role.CATALOG) {
@@ -128,7 +129,7 @@ public final class Node implements AutoCloseable {
         .log("started");
   }
 
-  private void lock(Path dir) {
+  private void occupy(Path dir) {
     try {
       Files.createDirectories(dir);
       FileChannel file =
@@ -138,6 +139,7 @@ public final class Node implements AutoCloseable {
       if (file.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
+      NativeCodecs.load(dir);
     } catch (OverlappingFileLockException e) {
       throw NodeConfig.bad("another node is running in " + dir);
     } catch (IOException e) {
