@@ -97,6 +97,13 @@ class ClientTest(unittest.TestCase):
             self.client.ingest("entities", b"<a/>", if_version=7)
         self.assertEqual(caught.exception.status, 409)
 
+    def test_an_id_takes_only_the_bytes_that_it_stored(self) -> None:
+        first = self.client.ingest("once", b"<a>1</a>", id="one")
+        self.assertEqual(self.client.ingest("once", gzip.compress(b"<a>1</a>"), id="one"), first)
+        with self.assertRaisesRegex(SpinecutError, "SOURCE_CHANGED") as caught:
+            self.client.ingest("once", b"<a>2</a>", id="one")
+        self.assertEqual(caught.exception.status, 409)
+
     def test_a_file_that_changes_size_is_never_sent_whole(self) -> None:
         path = cluster().folder / "changing.jsonl"
         for later in (b"1\n", b"1\n2\n3\n"):

@@ -26,6 +26,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,7 +36,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -149,6 +153,80 @@ final class UploadTest {
         .isEqualTo(1);
     assertThat(firstSent.get()).isGreaterThan(8 * MB);
     assertStored(source, Format.XML);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8,1", "UTF-8,3", "UTF-16,1"})
+  void aCommittedIdTakesItsOwnSourceAndNoOther(Charset charset, int connections) throws Exception {
+    String text = "<r>" + ITEMS + "é</r>";
+    byte[] source = text.getBytes(charset);
+    Upload first = Upload.of("d", "xml", new Counted(source, _ -> {})).withId("key");
+    client.ingest(first.withParts(new Parts(0, 1, connections)));
+    List<Function<byte[], DocumentVersion>> ways =
+        List.of(
+            bytes -> put(bytes),
+            bytes -> put(gzip(bytes)),
+            bytes -> again(new Counted(bytes, _ -> {}), Parts.WHOLE),
+            bytes -> again(new Counted(gzip(bytes), _ -> {}), Parts.WHOLE),
+            bytes -> again(new Counted(bytes, _ -> {}), new Parts(0, 1, 3)),
+            bytes -> again(new Counted(bytes, _ -> {}), new Parts(0, 4, 1)),
+            bytes -> again(Source.of(new ByteArrayInputStream(bytes)), Parts.WHOLE));
+    for (var way : ways) {
+      assertThat(way.apply(source).version()).isEqualTo(1);
+      for (String other : List.of(text.replace('é', 'è'), text + "\n", "<r/>", "")) {
+        assertChanged(() -> way.apply(other.getBytes(charset)));
+      }
+    }
+    assertChanged(() -> client.ingest(Upload.of("d", "json", first.source()).withId("key")));
+    Path file = Files.write(dir.resolve("d.xml.gz"), gzip(source));
+    assertThat(rig.shell().output("ingest", "d", file.toString(), "--id", "key"))
+        .startsWith("d version 1:");
+    Files.write(file, gzip(text.replace('é', 'è').getBytes(charset)));
+    assertThat(rig.shell().error(1, "ingest", "d", file.toString(), "--id", "key"))
+        .contains("other bytes");
+    assertThat(rig.shell().withInput("<r/>").error(1, "ingest", "d", "-", "--id", "key"))
+        .contains("other bytes");
+    assertThat(rig.catalog.versions("d")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void anUploadThatARivalCommitsMeanwhileIsRefused(int connections) {
+    byte[] source = ("<r>" + ITEMS + ITEMS + "a</r>").getBytes(UTF_8);
+    AtomicBoolean fired = new AtomicBoolean();
+    LongConsumer rival =
+        position -> {
+          if (position > 7 * MB && !fired.getAndSet(true)) {
+            put(("<r>" + ITEMS + ITEMS + "b</r>").getBytes(UTF_8));
+          }
+        };
+    assertChanged(() -> again(new Counted(source, rival), new Parts(0, 1, connections)));
+  }
+
+  private DocumentVersion again(Source source, Parts parts) {
+    return client.ingest(Upload.of("d", "xml", source).withId("key").withParts(parts));
+  }
+
+  private DocumentVersion put(byte[] body) {
+    Request request = new Request("PUT", "documents", "d").header("Idempotency-Key", "key");
+    return new DocumentVersion(client.call(request.bytes(body)));
+  }
+
+  private static void assertChanged(Supplier<DocumentVersion> upload) {
+    assertThatThrownBy(upload::get)
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            e -> assertThat(e.status() + e.code()).isEqualTo("409SOURCE_CHANGED"));
+  }
+
+  private static byte[] gzip(byte[] bytes) {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return packed.toByteArray();
   }
 
   /** Sends a prefix as a client that then dies would, and returns the upload's ID. */

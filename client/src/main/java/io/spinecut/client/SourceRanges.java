@@ -5,11 +5,21 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
-/** Reads ranges of a source. */
-record SourceRanges(Source source) {
+/** Reads ranges of a source, and keeps a checksum of as much as has been read from its start. */
+final class SourceRanges {
+  private final Source source;
+  private final CRC32C prefix = new CRC32C();
+  private long prefixBytes;
+  private volatile boolean sawEnd;
+
+  SourceRanges(Source source) {
+    this.source = source;
+  }
+
   /** The bytes up to {@code end} or the source's end. {@code position} follows the reading. */
   InputStream open(long start, long end, LongConsumer position) throws IOException {
     return new FilterInputStream(source.open(start)) {
@@ -18,11 +28,47 @@ record SourceRanges(Source source) {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = at == end ? -1 : in.read(buffer, offset, (int) Math.min(length, end - at));
+        if (at < end) {
+          extendPrefix(at, buffer, offset, count);
+        }
         at += Math.max(0, count);
         position.accept(at);
         return count;
       }
     };
+  }
+
+  private synchronized void extendPrefix(long at, byte[] buffer, int offset, int count) {
+    long known = prefixBytes - at;
+    if (known == 0 && count < 0) {
+      sawEnd = true;
+    }
+    if (known >= 0 && known < count) {
+      prefix.update(buffer, offset + (int) known, count - (int) known);
+      prefixBytes = at + count;
+    }
+  }
+
+  private synchronized long prefixBytes() {
+    return prefixBytes;
+  }
+
+  /** Whether all of the source has this length and CRC-32C. It reads only what it hasn't yet. */
+  boolean isWhole(long length, OptionalLong checksum) {
+    if ((!sawEnd && source.size().orElse(length) != length) || prefixBytes() > length) {
+      return false;
+    }
+    // To open an unpacked source at its end would be to unpack it again.
+    try (InputStream in =
+        sawEnd ? InputStream.nullInputStream() : open(prefixBytes(), length + 1, _ -> {})) {
+      byte[] buffer = new byte[1 << 18];
+      while (in.read(buffer, 0, buffer.length) >= 0) {}
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    synchronized (this) {
+      return prefixBytes == length && checksum.orElse(prefix.getValue()) == prefix.getValue();
+    }
   }
 
   boolean hasByteAt(long offset) {

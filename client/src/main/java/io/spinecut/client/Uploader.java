@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +40,9 @@ final class Uploader {
 
   /** If nothing of a longer range is saved, it lies inside one value, and no overrun will help. */
   private static final long LONGEST_SLICE_BYTES = 128 << 20;
+
+  /** Enough to tell a compressed source, and too little to be saved. */
+  private static final long PROBE_BYTES = 32;
 
   private static final long SMALL_GAP_BYTES = 8 << 20;
   private static final Duration POLL = Duration.ofMillis(250);
@@ -79,17 +83,59 @@ final class Uploader {
       checksum.update(upload.dtd());
       begin.parameter("dtdCrc32c", checksum.getValue());
     }
-    SavedRanges saved = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
-    verify(saved);
+    SavedRanges begun = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
+    SavedRanges saved;
     try {
-      saved = advance(saved, HEAD, _ -> {});
+      if (begun.committed() || !begun.json().list("checks").isEmpty()) {
+        requireUncompressed(begun);
+        verify(begun);
+      }
+      saved = advance(begun, HEAD, _ -> {});
     } catch (ApiException e) {
       if (e.code().equals("COMPRESSED_SOURCE") && parts.uploaders() == 1) {
         return sendWhole();
       }
       throw e;
     }
-    return finish(sendPart(saved));
+    saved = sendPart(saved);
+    SavedRanges committed = finish(saved);
+    verifyVersion(committed, !saved.committed());
+    return new DocumentVersion(committed.json().object("version"));
+  }
+
+  /** Checksums are of unpacked bytes, and only the cluster knows what it would unpack. */
+  private void requireUncompressed(SavedRanges saved) {
+    Request probe = new Request("PUT", "uploads", saved.upload()).parameter("stop", PROBE_BYTES);
+    transport.call(probe.stream(() -> source.open(0, PROBE_BYTES, _ -> {})));
+  }
+
+  /**
+   * Refuses a version that was made from other bytes. One connection has the checksum at hand.
+   * Several would have to read the source again, which they spare if nobody else can have sent it.
+   */
+  private void verifyVersion(SavedRanges committed, boolean sentOwnPart) {
+    JsonObject json = committed.json();
+    if (!json.has("sourceBytes")) {
+      return; // A coordinator of the first release says nothing of the source.
+    }
+    long length = json.number("sourceBytes");
+    boolean undisturbed = sentOwnPart && json.number("attempts") <= parts.uploaders();
+    OptionalLong checksum =
+        json.has("sourceCrc32c")
+            ? OptionalLong.of(json.number("sourceCrc32c"))
+            : OptionalLong.empty();
+    boolean same =
+        undisturbed && !parts.equals(Parts.WHOLE)
+            ? parts.uploaders() == 1 || upload.source().size().orElse(length) == length
+            : source.isWhole(length, checksum);
+    if (!same) {
+      long version = json.object("version").number("version");
+      throw sourceChanged("this ID made version " + version + " from other bytes");
+    }
+  }
+
+  private static ApiException sourceChanged(String cause) {
+    return new ApiException(409, "SOURCE_CHANGED", cause + "; use another ID", false, null);
   }
 
   private Request describe(Request request) {
@@ -138,8 +184,7 @@ final class Uploader {
                   && source.hasByteAt(end));
     }
     if (!same) {
-      String message = "the source differs from what was saved under this ID; use another ID";
-      throw new ApiException(0, "SOURCE_CHANGED", message, false, null);
+      throw sourceChanged("the source differs from what was saved under this ID");
     }
   }
 
@@ -228,7 +273,7 @@ final class Uploader {
     return saved;
   }
 
-  private DocumentVersion finish(SavedRanges known) {
+  private SavedRanges finish(SavedRanges known) {
     SavedRanges saved = known;
     Retries retries = new Retries();
     boolean alone = parts.uploaders() == 1;
@@ -237,14 +282,14 @@ final class Uploader {
       if (gaps.isEmpty()) {
         try {
           Request commit = new Request("POST", "uploads", saved.upload(), "commit");
-          return new DocumentVersion(transport.call(commit.bytes(new byte[0]).once()));
+          transport.call(commit.bytes(new byte[0]).once());
         } catch (ApiException e) {
           // Saved slices stop counting when all three of their workers die.
           if (!e.code().equals("UPLOAD_INCOMPLETE")) {
             retries.allow(e, 0);
           }
-          saved = status(saved);
         }
+        saved = status(saved);
       } else if (alone
           || gaps.stream().allMatch(gap -> gap.end() - gap.start() < SMALL_GAP_BYTES)) {
         saved = fill(saved, gaps.subList(0, Math.min(gaps.size(), parts.connections())));
@@ -253,7 +298,7 @@ final class Uploader {
         alone = true;
       }
     }
-    return new DocumentVersion(saved.json().object("version"));
+    return saved;
   }
 
   private SavedRanges fill(SavedRanges saved, List<Range> gaps) {

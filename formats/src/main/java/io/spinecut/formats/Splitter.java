@@ -13,12 +13,15 @@ import io.spinecut.formats.source.SourceSlice.Ending;
 import io.spinecut.formats.source.Transcoder;
 import io.spinecut.formats.xml.Dtd;
 import io.spinecut.formats.xml.XmlHeader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ public final class Splitter {
   private Boundary boundary;
   private long stopOffset = Long.MAX_VALUE;
   private boolean finished;
+  private int transcodedChecksum;
 
   private Splitter(Window window, Prolog prolog, Boundary from, int sliceBytes) {
     if (sliceBytes < 1 || sliceBytes > MAX_SLICE_BYTES) {
@@ -112,6 +116,19 @@ public final class Splitter {
   /** Where the next slice starts. */
   public Boundary boundary() {
     return boundary;
+  }
+
+  /** The CRC-32C of the slice just given out, in the source's own encoding. */
+  public int checksum(SourceSlice last) {
+    return window.original == null
+        ? crc32c(last.bytes(), last.start(), last.end())
+        : transcodedChecksum;
+  }
+
+  private static int crc32c(byte[] bytes, int from, int to) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, from, to - from);
+    return (int) checksum.getValue();
   }
 
   /** The next slice, or null. Its bytes are the splitter's own, and valid until the next call. */
@@ -200,7 +217,22 @@ public final class Splitter {
                 expanded,
                 window.source instanceof Transcoder decoded && decoded.isConfirmedBefore(offset));
     window.start = end;
+    if (window.original != null) {
+      transcodedChecksum = window.original.take(offset - from.offset());
+    }
     return new SourceSlice(bytes, start, end, from, boundary, ending, overdrawnAt);
+  }
+
+  /** A window's bytes as they were before transcoding. */
+  private static final class Original extends ByteArrayOutputStream {
+    /** Drops the first bytes, and returns their checksum. After an error there may be too few. */
+    synchronized int take(long wanted) {
+      int length = (int) Math.min(wanted, count);
+      int checksum = crc32c(buf, 0, length);
+      count -= length;
+      System.arraycopy(buf, length, buf, 0, count);
+      return checksum;
+    }
   }
 
   /** The bytes read and not yet handed out, in UTF-8, followed by zero padding. */
@@ -209,13 +241,16 @@ public final class Splitter {
     private static final int READ_BYTES = 256 << 10;
 
     final InputStream source;
+    final @Nullable Original original;
     byte[] bytes = new byte[Bytes.PADDING];
     int start;
     int limit;
     boolean ended;
 
     Window(InputStream raw, Charset charset, Boundary from) {
-      source = charset.equals(UTF_8) ? raw : new Transcoder(raw, charset, from);
+      original = charset.equals(UTF_8) ? null : new Original();
+      source =
+          original == null ? raw : new Transcoder(new TeeInputStream(raw, original), charset, from);
     }
 
     void fill(int wanted) throws IOException {

@@ -146,7 +146,7 @@ class EncodingTest {
       out.flush();
     }
     byte[] source = packed.toByteArray();
-    source[5] = (byte) (31 - 10 << 3);
+    source[5] = (byte) ((31 - 10) << 3);
     assertThat(Outcome.of(source, XML)).isEqualTo("(a 'long')");
   }
 

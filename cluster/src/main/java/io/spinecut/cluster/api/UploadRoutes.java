@@ -9,6 +9,7 @@ import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.SpinecutException;
@@ -153,7 +154,12 @@ public final class UploadRoutes {
   private static ObjectNode json(UploadStatus status) {
     ObjectNode json = Json.object().put("upload", status.upload());
     if (status.version().isPresent()) {
-      return json.put("state", "committed").set("version", Json.of(status.version().get()));
+      VersionInfo info = VersionInfo.of(status.version().get());
+      json.put("state", "committed")
+          .put("attempts", status.attempts())
+          .put("sourceBytes", info.sourceBytes());
+      info.sourceChecksum().ifPresent(crc -> json.put("sourceCrc32c", Integer.toUnsignedLong(crc)));
+      return json.set("version", Json.of(status.version().get()));
     }
     json.put("state", status.complete() ? "complete" : "open")
         .put("splittable", status.splittable())

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -55,6 +56,7 @@ final class Finisher {
   private final OpenUpload upload;
   private final SliceChain chain;
   private final List<SavedSlice> slices;
+  private final OptionalInt sourceChecksum;
   private final Concurrency concurrency;
   private final AtomicLong heartbeatNanos;
   private final List<Pile> piles = new ArrayList<>();
@@ -66,6 +68,7 @@ final class Finisher {
     this.upload = upload;
     this.chain = work.chain();
     this.slices = work.proven();
+    this.sourceChecksum = work.checksum();
     this.concurrency = services.peers().concurrency();
     this.heartbeatNanos = new AtomicLong(concurrency.nanoTime());
   }
@@ -91,7 +94,7 @@ final class Finisher {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
-    Version version = commit(VersionInfo.of(file, manifest));
+    Version version = commit(VersionInfo.of(file, manifest, sourceChecksum));
     // A rival finisher may have committed first, with slices cut in other places.
     if (VersionInfo.of(version).manifestFile().equals(file)) {
       manifests.remember(version, manifest);

@@ -29,6 +29,12 @@ final class RangeInput extends InputStream {
     return new UploadStatus.Check(start, position, (int) checksum.getValue());
   }
 
+  /** Reads to the end, or until it is past an offset. */
+  void readPast(long offset) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    while (position <= offset && read(buffer, 0, buffer.length) >= 0) {}
+  }
+
   @Override
   public int read() throws IOException {
     byte[] one = new byte[1];

@@ -104,7 +104,8 @@ final class Receiver {
         return;
       }
       offset = splitter.boundary().offset();
-      Pending<SavedSlice> pending = start(slice, prolog, dealer.turn(number));
+      Pending<SavedSlice> pending =
+          start(slice, splitter.checksum(slice), prolog, dealer.turn(number));
       jobs.add(new Job(pending, input.check()));
       inFlight.add(pending);
       collect(MAX_WAITING, checkpointer);
@@ -117,7 +118,7 @@ final class Receiver {
     return inFlight.size() < maxInFlight;
   }
 
-  private Pending<SavedSlice> start(SourceSlice slice, ByteString prolog, int turn) {
+  private Pending<SavedSlice> start(SourceSlice slice, int checksum, ByteString prolog, int turn) {
     List<Long> group = Roster.disks(dealer.group(turn));
     TokenizeRequest request =
         TokenizeRequest.newBuilder()
@@ -129,12 +130,12 @@ final class Receiver {
     Concurrency concurrency = services.peers().concurrency();
     return concurrency.fork(() -> {
       try (var _ = payload.held()) {
-        return save(request, payload, group, turn);
+        return save(request, payload, group, turn).setChecksum(checksum).build();
       }
     });
   }
 
-  private SavedSlice save(
+  private SavedSlice.Builder save(
       TokenizeRequest request, SliceMemory.Payload payload, List<Long> group, int turn) {
     Replicator.Stored draft =
         services
@@ -151,8 +152,7 @@ final class Receiver {
         .setDraft(
             SavedFile.newBuilder().setFile(draft.product().getFile()).addAllDisks(draft.disks()))
         .setReport(draft.product().getReport())
-        .setTurn(turn)
-        .build();
+        .setTurn(turn);
   }
 
   /** Takes the slices that are done, and waits until at most {@code left} remain. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -112,6 +113,20 @@ final class SavedWork {
     return proven;
   }
 
+  /** The CRC-32C of the source as far as the chain goes, if every slice has one. */
+  OptionalInt checksum() {
+    int checksum = 0;
+    for (SavedSlice slice : proven) {
+      if (!slice.hasChecksum()) {
+        return OptionalInt.empty();
+      }
+      SliceReport report = report(slice);
+      long bytes = report.to().offset() - report.from().offset();
+      checksum = Checksums.join(checksum, slice.getChecksum(), bytes);
+    }
+    return OptionalInt.of(checksum);
+  }
+
   Optional<Prolog> prolog() {
     return requests.stream().map(Request::prolog).findFirst();
   }
@@ -164,6 +179,7 @@ final class SavedWork {
             .toList(),
         chain.isComplete(),
         prolog().map(Prolog::allowsGuessing).orElse(true),
-        activity);
+        activity,
+        0);
   }
 }

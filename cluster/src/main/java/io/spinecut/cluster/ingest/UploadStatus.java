@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param complete whether nothing more need be sent before the commit
  * @param splittable false once it is known that a range can't start at an arbitrary byte
  * @param activity changes every few seconds while anybody is sending or committing
+ * @param attempts once it has committed, how often it was begun
  */
 public record UploadStatus(
     String upload,
@@ -22,7 +24,8 @@ public record UploadStatus(
     List<Check> checks,
     boolean complete,
     boolean splittable,
-    int activity) {
+    int activity,
+    int attempts) {
 
   /** Bytes of the source. */
   public record Range(long start, long end, Ending ending) {}
@@ -37,8 +40,15 @@ public record UploadStatus(
   /** The CRC-32C of bytes of the source. */
   public record Check(long start, long end, int checksum) {}
 
-  static UploadStatus committed(Version version) {
+  static UploadStatus committed(Upload record) {
     return new UploadStatus(
-        version.getUploadId(), Optional.of(version), List.of(), List.of(), true, false, 0);
+        record.getId(),
+        Optional.of(record.getVersion()),
+        List.of(),
+        List.of(),
+        true,
+        false,
+        0,
+        record.getAttempt());
   }
 }

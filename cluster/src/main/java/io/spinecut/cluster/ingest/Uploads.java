@@ -9,6 +9,7 @@ import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.Splitter;
@@ -26,7 +27,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +62,7 @@ public final class Uploads {
   private final Checkpoints checkpoints;
   private final Manifests manifests;
   private final RandomGenerator random;
+  private final DecoderMemory decoders = DecoderMemory.forThisProcess();
 
   /** The uploads and exports of this coordinator together hold about {@code memoryBytes}. */
   public Uploads(
@@ -83,15 +84,33 @@ public final class Uploads {
     return new Exports(services, manifests);
   }
 
-  /** Stores a whole source, compressed or not, and returns once it is on three machines. */
+  /**
+   * Stores a whole source, compressed or not, and returns once it is on three machines. If its key
+   * has a version, or gets one from another request meanwhile, this must be that version's source.
+   */
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
     Upload record = open(request, dtd == null ? 0 : Envelope.checksum(dtd));
-    if (record.hasVersion()) {
-      return record.getVersion();
+    try (var share = decoders.share();
+        InputStream unpacked = Compression.unpack(body, share)) {
+      RangeInput input = new RangeInput(unpacked, 0, true);
+      Version version =
+          record.hasVersion() ? record.getVersion() : store(request, record, dtd, input);
+      VersionInfo stored = VersionInfo.of(version);
+      input.readPast(stored.sourceBytes());
+      UploadStatus.Check sent = input.check();
+      if (sent.end() != stored.sourceBytes()
+          || sent.checksum() != stored.sourceChecksum().orElse(sent.checksum())) {
+        throw sourceChanged("this ID made version " + version.getNumber() + " from other bytes");
+      }
+      return version;
     }
+  }
+
+  private Version store(Request request, Upload record, byte @Nullable [] dtd, RangeInput input)
+      throws IOException {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      return finish(upload, receiveWhole(upload, record.getAttempt(), dtd, body));
+      return finish(upload, receiveWhole(upload, record.getAttempt(), dtd, input));
     } catch (IOException | RuntimeException e) {
       if (request.key().isEmpty()) {
         upload.abort();
@@ -115,11 +134,9 @@ public final class Uploads {
    * This body may differ from an earlier one with the same key, so it starts a series of its own.
    */
   private SavedWork receiveWhole(
-      OpenUpload upload, int series, byte @Nullable [] dtd, InputStream body) throws IOException {
+      OpenUpload upload, int series, byte @Nullable [] dtd, RangeInput input) throws IOException {
     Receiver receiver = new Receiver(services, upload);
-    try (var _ = admit(receiver);
-        InputStream unpacked = Compression.unpack(body)) {
-      RangeInput input = new RangeInput(unpacked, 0, true);
+    try (var _ = admit(receiver)) {
       Splitter splitter = Splitter.open(input, upload.format(), dtd, receiver.sizes().most());
       Checkpointer checkpointer = checkpointer(upload, series, splitter).startingSeries();
       try {
@@ -156,17 +173,18 @@ public final class Uploads {
             request.ifMatch(),
             ByteString.copyFrom(Envelope.wrap(source.build())),
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
+    OpenUpload first = new OpenUpload(catalog, record);
+    if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum) {
+      throw sourceChanged("this ID was begun with another format or DTD");
+    }
     if (!record.hasVersion()) {
-      OpenUpload first = new OpenUpload(catalog, record);
-      if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum) {
-        throw new SpinecutException(
-            Kind.CONFLICT,
-            "SOURCE_CHANGED",
-            "this ID was begun with another format or DTD; use another ID");
-      }
       services.peers().view().refresh();
     }
     return record;
+  }
+
+  private static SpinecutException sourceChanged(String cause) {
+    return new SpinecutException(Kind.CONFLICT, "SOURCE_CHANGED", cause + "; use another ID");
   }
 
   public UploadStatus status(String user, String id) {
@@ -174,7 +192,15 @@ public final class Uploads {
   }
 
   private UploadStatus status(Upload record) {
-    return unlessCommitted(record, upload -> load(upload).status());
+    if (record.hasVersion()) {
+      return UploadStatus.committed(record);
+    }
+    OpenUpload upload = new OpenUpload(catalog, record);
+    try {
+      return load(upload).status();
+    } catch (SpinecutException e) {
+      return UploadStatus.committed(settle(upload, e));
+    }
   }
 
   /** Closing an upload drops its progress, so finding none may only mean that it has closed. */
@@ -207,6 +233,10 @@ public final class Uploads {
       throws IOException {
     Upload record = find(user, id);
     if (record.hasVersion()) {
+      if (offset == 0) {
+        // The sender would compare packed bytes with the checksum of unpacked ones.
+        var _ = uncompressed(body);
+      }
       return status(record);
     }
     OpenUpload upload = new OpenUpload(catalog, record);
@@ -283,10 +313,16 @@ public final class Uploads {
 
   /** Makes the version, once the status is complete. Repeating it returns the same version. */
   public Version commit(String user, String id) {
-    return unlessCommitted(
-            find(user, id), upload -> UploadStatus.committed(finish(upload, load(upload))))
-        .version()
-        .orElseThrow();
+    Upload record = find(user, id);
+    if (record.hasVersion()) {
+      return record.getVersion();
+    }
+    OpenUpload upload = new OpenUpload(catalog, record);
+    try {
+      return finish(upload, load(upload));
+    } catch (SpinecutException e) {
+      return settle(upload, e).getVersion();
+    }
   }
 
   /** Gives up an open upload and frees its drafts. Its key can then start afresh. */
@@ -313,24 +349,12 @@ public final class Uploads {
     return new Finisher(services, manifests, upload, work).finish();
   }
 
-  private UploadStatus unlessCommitted(Upload record, Function<OpenUpload, UploadStatus> work) {
-    if (record.hasVersion()) {
-      return UploadStatus.committed(record.getVersion());
-    }
-    OpenUpload upload = new OpenUpload(catalog, record);
-    try {
-      return work.apply(upload);
-    } catch (SpinecutException e) {
-      return UploadStatus.committed(settle(upload, e));
-    }
-  }
-
   /**
-   * After a failure of an upload in ranges: returns the version if another request has made it
+   * After a failure of an upload in ranges: returns its record if another request has committed it
    * meanwhile, which also takes away the drafts that this one was using, and otherwise throws. If
    * the catalog can't say which, that is the error to give, since it is retryable.
    */
-  private Version settle(OpenUpload upload, SpinecutException failure) {
+  private Upload settle(OpenUpload upload, SpinecutException failure) {
     if (isFinal(failure)) {
       upload.refuse(failure);
     }
@@ -338,7 +362,7 @@ public final class Uploads {
     if (!record.hasVersion()) {
       throw OpenUpload.refusal(record).orElse(failure);
     }
-    return record.getVersion();
+    return record;
   }
 
   /** Whether the failure shows that the upload can never commit. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.proto.VersionSummary;
 import io.spinecut.tree.Manifest;
+import java.util.OptionalInt;
 
 /** What the catalog knows of a version, without its manifest. */
 public record VersionInfo(
@@ -13,9 +14,15 @@ public record VersionInfo(
     long depth,
     int chunks,
     long sourceBytes,
-    long storedBytes) {
+    long storedBytes,
+    OptionalInt sourceChecksum) {
 
   public static VersionInfo of(FileName manifestFile, Manifest manifest) {
+    return of(manifestFile, manifest, OptionalInt.empty());
+  }
+
+  public static VersionInfo of(
+      FileName manifestFile, Manifest manifest, OptionalInt sourceChecksum) {
     return new VersionInfo(
         manifestFile,
         manifest.format(),
@@ -23,7 +30,8 @@ public record VersionInfo(
         manifest.depth(),
         manifest.chunkCount(),
         manifest.sourceBytes(),
-        manifest.storedBytes());
+        manifest.storedBytes(),
+        sourceChecksum);
   }
 
   public static VersionInfo of(Version version) {
@@ -36,21 +44,24 @@ public record VersionInfo(
         summary.getDepth(),
         summary.getChunks(),
         summary.getSourceBytes(),
-        summary.getStoredBytes());
+        summary.getStoredBytes(),
+        summary.hasSourceChecksum()
+            ? OptionalInt.of(summary.getSourceChecksum())
+            : OptionalInt.empty());
   }
 
   /** What {@code Catalog.commit} takes. */
   public ByteString toBytes() {
-    return ByteString.copyFrom(
-        Envelope.wrap(
-            VersionSummary.newBuilder()
-                .setManifestFile(manifestFile.toString())
-                .setFormat(format)
-                .setNodes(nodes)
-                .setDepth(depth)
-                .setChunks(chunks)
-                .setSourceBytes(sourceBytes)
-                .setStoredBytes(storedBytes)
-                .build()));
+    VersionSummary.Builder summary =
+        VersionSummary.newBuilder()
+            .setManifestFile(manifestFile.toString())
+            .setFormat(format)
+            .setNodes(nodes)
+            .setDepth(depth)
+            .setChunks(chunks)
+            .setSourceBytes(sourceBytes)
+            .setStoredBytes(storedBytes);
+    sourceChecksum.ifPresent(summary::setSourceChecksum);
+    return ByteString.copyFrom(Envelope.wrap(summary.build()));
   }
 }

@@ -48,19 +48,17 @@ public final class Compression {
   }
 
   /**
-   * The source's bytes, unpacked if need be, through all concatenated members. Damaged data gives a
-   * {@link SpinecutException}; a failure of the given stream stays an {@link IOException}.
+   * The source's bytes, unpacked if need be, through all concatenated members. Nothing is read
+   * before the first call. Damaged data gives a {@link SpinecutException}; a failure of the given
+   * stream stays an {@link IOException}.
    */
-  public static InputStream unpack(InputStream source) throws IOException {
+  public static InputStream unpack(InputStream source) {
     return unpack(source, null);
   }
 
   /** The same. Under a budget, only a zstd source's first frame can ask for an unusual window. */
-  public static InputStream unpack(InputStream source, @Nullable Budget budget) throws IOException {
-    var peeked = new PushbackInputStream(source, ZSTD_HEADER_BYTES);
-    byte[] head = peeked.readNBytes(ZSTD_HEADER_BYTES);
-    peeked.unread(head);
-    return isCompressed(head) ? new Unpacked(peeked, head, budget) : peeked;
+  public static InputStream unpack(InputStream source, @Nullable Budget budget) {
+    return new Unpacked(source, budget);
   }
 
   private static InputStream decoder(
@@ -111,7 +109,7 @@ public final class Compression {
     int log =
         singleSegment
             ? Long.SIZE - Long.numberOfLeadingZeros(Zstd.getFrameContentSize(head))
-            : 10 + ((head[5] & 0xff) + 7 >> 3);
+            : 10 + Math.ceilDiv(head[5] & 0xff, 8);
     return Math.clamp(log, ZSTD_USUAL_WINDOW_LOG, ZSTD_LARGEST_WINDOW_LOG);
   }
 
@@ -139,36 +137,28 @@ public final class Compression {
 
   /** Tells the decoder's complaints from failures of the stream beneath it. */
   private static final class Unpacked extends BulkInputStream {
-    private final InputStream decoder;
+    private final PushbackInputStream source;
+    private final @Nullable Budget budget;
+    private @Nullable InputStream decoder;
     private boolean sourceFailed;
     private long unpacked;
 
-    Unpacked(InputStream packed, byte[] head, @Nullable Budget budget) throws IOException {
-      InputStream watched =
-          new BulkInputStream() {
-            @Override
-            public int read(byte[] into, int at, int length) throws IOException {
-              sourceFailed = true;
-              int count = packed.read(into, at, length);
-              sourceFailed = false;
-              return count;
-            }
-
-            @Override
-            public void close() throws IOException {
-              packed.close();
-            }
-          };
-      try {
-        decoder = decoder(new BufferedInputStream(watched, 1 << 16), head, budget);
-      } catch (IOException e) {
-        throw blame(e);
-      }
+    Unpacked(InputStream source, @Nullable Budget budget) {
+      this.source = new PushbackInputStream(new Watched(source), ZSTD_HEADER_BYTES);
+      this.budget = budget;
     }
 
     @Override
     public int read(byte[] into, int at, int length) throws IOException {
       try {
+        if (decoder == null) {
+          byte[] head = source.readNBytes(ZSTD_HEADER_BYTES);
+          source.unread(head);
+          decoder =
+              isCompressed(head)
+                  ? decoder(new BufferedInputStream(source, 1 << 16), head, budget)
+                  : source;
+        }
         int count = decoder.read(into, at, length);
         unpacked += Math.max(0, count);
         return count;
@@ -179,7 +169,28 @@ public final class Compression {
 
     @Override
     public void close() throws IOException {
-      decoder.close();
+      (decoder == null ? source : decoder).close();
+    }
+
+    private final class Watched extends BulkInputStream {
+      private final InputStream packed;
+
+      Watched(InputStream packed) {
+        this.packed = packed;
+      }
+
+      @Override
+      public int read(byte[] into, int at, int length) throws IOException {
+        sourceFailed = true;
+        int count = packed.read(into, at, length);
+        sourceFailed = false;
+        return count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        packed.close();
+      }
     }
 
     private SpinecutException blame(IOException e) throws IOException {

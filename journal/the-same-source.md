@@ -1,0 +1,40 @@
+# Knowing a source again after its commit
+
+An upload's ID makes at most one version. The first release took that too far: once the ID had a version, any body got 201 and
+that version's number, and was never read. A nightly job that reused its ID stored nothing, and exited 0.
+
+To refuse other bytes, the version must keep something that any client can compute from its source alone. But no process sees
+a whole source: ranges arrive at several coordinators, overlap, and are sent again after a wrong guess.
+
+## Options
+
+None was measured; the choice went by what each can and can't tell.
+
+| Keep | Against it |
+|---|---|
+| SHA-256 of the source | sequential, so parallel ranges can't make it |
+| a hash for each fixed block | a block that straddles two ranges belongs to neither |
+| each request's own CRC, which resuming already uses | the ranges overlap and differ from run to run. A pipe that learns of a rival's commit midway can't go back to check them |
+| the chunks' checksums | they depend on the cuts, and so on the cluster's size |
+| **one CRC-32C of the source, joined from its slices'** | 32 bits: other bytes of the same length pass once in 4 billion. It stops accidents, not a writer who deceives himself on purpose |
+
+I began with the third, since it needed no new checksum, and dropped it over the pipe. CRCs can be joined: the first is
+multiplied by x^(8n) and added to the second. Proven slices tile the source exactly, so each carries the CRC of its own bytes and
+the commit joins them. A slice is in UTF-8 by then, so for other encodings the splitter keeps the original bytes until the cut is known.
+
+The checksum is of unpacked bytes, so the same document packed again is the same source.
+
+## Who compares
+
+- A whole `PUT`: the coordinator. It does so after its own commit too, because the catalog may hand back a rival's version.
+- Ranges: the client, which keeps a running CRC of what it has read from the start. For one connection that costs no reading.
+- Several connections have no such prefix, and reading a large file again on each of 128 uploaders would undo the point of having
+  them. They skip it if the upload was begun no more often than there are uploaders and their own part was saved before the commit.
+  So a rerun, a resume or a rival all lead to a full comparison.
+
+## What is left
+
+- Uploaders of one `--part` run that hold different files of one length make a spliced version, and aren't told. Running any of them again tells.
+- Two clients that send different ranges under one ID at the same time may be spliced too. Both are then refused, but the version stays.
+- The first release kept only the length, format and DTD. To compare more, a coordinator would have to tokenize the body and walk the
+  stored version beside it. Refusing all such IDs would break the retry of an upload that committed just before an upgrade.
