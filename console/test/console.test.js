@@ -182,6 +182,109 @@ describe("the console, on a real cluster", () => {
     assert.equal(new Set(sent).size, 1);
   });
 
+  test("a retry is announced", async () => {
+    await tab.page.route("**/v1/queries/*", (route) => route.abort());
+    await tab.run("chain", "count(//v)");
+    await tab.page.getByText(/Trying again.*out of reach/).waitFor();
+    await tab.page.unrouteAll();
+    assert.equal(await tab.scalar(), "1000");
+    assert.equal(await tab.page.getByText("Trying again").count(), 0);
+  });
+
+  test("an answer never stands under another text, after an edit, a reload or Back", async () => {
+    await tab.run("chain", "count(//v)");
+    assert.equal(await tab.scalar(), "1000");
+    await tab.go("Cluster");
+    await tab.card("Nodes").waitFor();
+    await tab.go("Query");
+    await tab.run("forum", "count(//post)");
+    assert.equal(await tab.scalar(), String(POSTS));
+    await tab.editor.fill("count(//draft)");
+    await tab.page.getByText("Shown below, from forum:count(//post)").waitFor();
+    await tab.page.reload();
+    await tab.card("History").getByText("count(//post)").waitFor();
+    assert.equal(await tab.editor.inputValue(), "count(//draft)");
+    assert.equal(await tab.card("Result").count(), 0);
+    await tab.page.goBack();
+    await tab.page.goBack();
+    assert.equal(await tab.scalar(), "1000");
+    assert.equal(await tab.editor.inputValue(), "count(//v)");
+    assert.equal(await tab.document.inputValue(), "chain");
+    await tab.page.getByText("Not run yet:count(//draft)").waitFor();
+  });
+
+  test("a reload keeps the chosen version, before and after a run", async () => {
+    await tab.document.selectOption("chain");
+    await tab.editor.fill("count(//v)");
+    await tab.page.getByLabel("Version").fill("1");
+    await tab.page.reload();
+    await tab.press("Run");
+    assert.equal(await tab.scalar(), "1");
+    await tab.page.reload();
+    assert.equal(await tab.scalar(), "1");
+    assert.equal(await tab.page.getByLabel("Version").inputValue(), "1");
+  });
+
+  test("a deleted document stays chosen, and is marked", async () => {
+    await cluster.call("PUT", "documents/passing", "<v/>");
+    await tab.page.reload();
+    await tab.document.selectOption("passing");
+    await tab.editor.fill("count(//v)");
+    await cluster.call("DELETE", "documents/passing");
+    await tab.page.reload();
+    await tab.page.getByText("There is no document named passing").waitFor();
+    await tab.press("Run");
+    await tab.page.getByText("NO_SUCH_DOCUMENT").waitFor();
+  });
+
+  test("choosing from the history keeps a draft that wasn't run", async () => {
+    await tab.run("chain", "count(//v)");
+    assert.equal(await tab.scalar(), "1000");
+    await tab.document.selectOption("forum");
+    await tab.editor.fill("count(//draft)");
+    await tab.card("History").getByText("count(//v)").click();
+    assert.equal(await tab.scalar(), "1000");
+    await tab.editor.fill("count(//v[v])");
+    await tab.press("Restore");
+    assert.equal(await tab.editor.inputValue(), "count(//draft)");
+    assert.equal(await tab.document.inputValue(), "forum");
+    await tab.page.getByText("Not run yet:count(//v[v])").waitFor();
+    await tab.photograph("drafts");
+  });
+
+  test("the history marks a query that failed", async () => {
+    await tab.run("chain", "count(//v)");
+    assert.equal(await tab.scalar(), "1000");
+    await tab.run("forum", "sum(//post)");
+    const failed = tab.card("History").getByRole("button", { name: "failed" });
+    assert.match((await failed.textContent()) ?? "", /^sum\(\/\/post\)/);
+  });
+
+  test("a download goes on through another query and another page", async () => {
+    await tab.run("forum", "//post/string(@n)");
+    const held = new Promise((resolve) => tab.page.route(/offset=/, resolve, { times: 1 }));
+    const saved = tab.download("CSV");
+    const request = /** @type {import("playwright-core").Route} */ (await held);
+    await tab.run("chain", "count(//v)");
+    assert.equal(await tab.scalar(), "1000");
+    await tab.go("Cluster");
+    await tab.card("Nodes").waitFor();
+    await tab.page.getByText("Downloading forum-v1.csv: 100 of 10,250 rows").waitFor();
+    await tab.photograph("download");
+    await request.continue();
+    assert.equal((await saved).trim().split("\n").length, 1 + POSTS);
+  });
+
+  test("the cluster page doesn't stay green while its coordinator hangs", async () => {
+    await tab.go("Cluster");
+    await tab.page.getByText("no data is at risk").waitFor();
+    const held = new Promise((resolve) => tab.page.route("**/v1/status", resolve, { times: 1 }));
+    await tab.page.getByText("the cluster's state is unknown").waitFor();
+    assert.equal(await tab.page.locator(".verdict.good").count(), 0);
+    await /** @type {import("playwright-core").Route} */ (await held).continue();
+    await tab.page.getByText("no data is at risk").waitFor();
+  });
+
   test("a running query shows a live timeline, and can be cancelled", async () => {
     await frozen(cluster.workers, async () => {
       await tab.run("forum", "count(//post[@n > 5])");

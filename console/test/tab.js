@@ -62,6 +62,10 @@ export class Tab {
     return this.page.getByRole("region", { name, exact: true });
   }
 
+  get document() {
+    return this.page.getByLabel("Document", { exact: true });
+  }
+
   get editor() {
     return this.page.getByLabel("Query text");
   }
@@ -71,7 +75,7 @@ export class Tab {
    * @param {string} query
    */
   async run(document, query) {
-    await this.page.getByLabel("Document", { exact: true }).selectOption(document);
+    await this.document.selectOption(document);
     await this.editor.fill(query);
     await this.editor.press("Control+Enter");
   }

@@ -5,6 +5,7 @@ import { clusterPage } from "./cluster/page.js";
 import { documentsPage } from "./documents/page.js";
 import { element, show } from "./dom.js";
 import { currentLink, link } from "./links.js";
+import { Downloads } from "./query/download.js";
 import { queryPage } from "./query/page.js";
 import { brand, signInForm } from "./sign-in.js";
 import { button, note, placeholder, problem } from "./widgets.js";
@@ -16,6 +17,7 @@ const PAGES = /** @type {const} */ ([
   { name: "cluster", title: "Cluster", build: clusterPage },
 ]);
 
+let session = new AbortController();
 let visit = new AbortController();
 
 /** @param {string} token */
@@ -24,8 +26,10 @@ async function signIn(token) {
   try {
     const caller = await api.call("GET", "whoami");
     sessionStorage.setItem(TOKEN, token);
-    window.onhashchange = () => showPage(api, caller);
-    await showPage(api, caller);
+    session = new AbortController();
+    const downloads = new Downloads(api, session.signal);
+    window.onhashchange = () => showPage(api, caller, downloads);
+    await showPage(api, caller, downloads);
   } catch (error) {
     if (error instanceof ApiError && error.retryable) signOut(error);
   }
@@ -33,6 +37,7 @@ async function signIn(token) {
 
 /** @param {Error} [reason] */
 function signOut(reason) {
+  session.abort();
   visit.abort();
   window.onhashchange = null;
   sessionStorage.clear();
@@ -44,8 +49,9 @@ function signOut(reason) {
 /**
  * @param {Api} api
  * @param {import("./types.js").Caller} caller
+ * @param {Downloads} downloads
  */
-async function showPage(api, caller) {
+async function showPage(api, caller, downloads) {
   visit.abort();
   visit = new AbortController();
   const { signal } = visit;
@@ -64,9 +70,9 @@ async function showPage(api, caller) {
   );
   const main = element("main", {}, placeholder("Loading…"));
   document.title = `${page.title} · Spinecut`;
-  show(document.body, bar, main);
+  show(document.body, bar, downloads.element, main);
   try {
-    show(main, await page.build({ api, parameters, signal }));
+    show(main, await page.build({ api, parameters, downloads, signal }));
     main.querySelector("textarea")?.focus();
   } catch (error) {
     if (!signal.aborted) show(main, problem(error));

@@ -21,13 +21,13 @@
  *   summaryBytes: number, millis: number, queuedMillis: number, timeline: Superstep[]}} Stats
  *
  * @typedef {{position: number, depth: number, kind: string, name: string,
- *   attributes: Record<string, string>, text: string}} NodeCell
+ *   attributes: Record<string, string>, text: string, cut?: boolean}} NodeCell
  * @typedef {string | NodeCell | null} Cell
  * @typedef {{columns: string[], types: string[], cellTypes?: string[][], rows: Cell[][],
  *   offset: number, total: number}} Table
  *
  * @typedef {{id: string, document: string, version: number, query: string}} Heading
- * @typedef {Heading & {state: string, submitted: string}} PastQuery
+ * @typedef {Heading & {state: string, submitted: string, error?: string}} PastQuery
  * @typedef {Heading & {state: "running", progress: Progress}} Running
  * @typedef {Heading & {state: "done", answer: string | Table, type: string, hints: string[],
  *   stats: Stats}} Done
@@ -44,7 +44,7 @@
  * What a page is given. The signal fires when the user leaves it.
  *
  * @typedef {{api: import("./api.js").Api, parameters: URLSearchParams,
- *   signal: AbortSignal}} PageContext
+ *   downloads: import("./query/download.js").Downloads, signal: AbortSignal}} PageContext
  */
 
 export {};

@@ -76,6 +76,16 @@ export function legend(labels) {
   return element("div", { class: "legend" }, ...keys);
 }
 
+/** @param {Child[]} children */
+export function notice(...children) {
+  return element("div", { class: "notice", role: "status" }, ...children);
+}
+
+/** @param {Error} cause of a request that is being sent again */
+export function retrying(cause) {
+  return notice(`Trying again for up to 30 seconds, because ${cause.message}`);
+}
+
 /** @param {unknown} error */
 export function problem(error) {
   return element(

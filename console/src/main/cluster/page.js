@@ -1,12 +1,13 @@
 import { pause } from "../api.js";
 import { element, show } from "../dom.js";
 import { bytes, count } from "../format.js";
-import { badge, card, figures, note, problem, table } from "../widgets.js";
+import { badge, card, figures, note, placeholder, problem, table } from "../widgets.js";
 import { RepairProgress } from "./repair.js";
 
 /** @import { Member, PageContext, Status } from "../types.js" */
 
 const REFRESH_MILLIS = 2000;
+const SILENCE_MILLIS = 3000;
 
 /**
  * The cluster's health, refreshed for as long as the page is open.
@@ -14,9 +15,10 @@ const REFRESH_MILLIS = 2000;
  * @param {PageContext} context
  */
 export async function clusterPage({ api, signal }) {
-  const page = element("div", { class: "stack" });
+  const page = element("div", { class: "stack" }, placeholder("Loading…"));
   const repair = new RepairProgress();
   const refresh = async () => {
+    const silence = setTimeout(() => show(page, unknownState()), SILENCE_MILLIS);
     try {
       /** @type {Status} */
       const status = await api.call("GET", "status", signal);
@@ -25,6 +27,7 @@ export async function clusterPage({ api, signal }) {
       // An old "no data is at risk" must not stay on the screen.
       show(page, problem(error));
     }
+    clearTimeout(silence);
   };
   const keepRefreshing = async () => {
     for (;;) {
@@ -32,9 +35,15 @@ export async function clusterPage({ api, signal }) {
       if (!document.hidden) await refresh();
     }
   };
-  await refresh();
-  keepRefreshing().catch(() => {});
+  refresh()
+    .then(keepRefreshing)
+    .catch(() => {});
   return page;
+}
+
+function unknownState() {
+  const text = "This coordinator isn't answering, so the cluster's state is unknown.";
+  return element("p", { class: "verdict bad", role: "status" }, text);
 }
 
 /** @param {Status} status */

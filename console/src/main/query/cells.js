@@ -3,7 +3,7 @@ import { nodeTest } from "../format.js";
 /** @import { Cell, Table } from "../types.js" */
 
 /**
- * A cell as text. A node is written as its start tag, followed by the start of its text.
+ * A cell as text. A node is written as its start tag, followed by its text.
  *
  * @param {Cell} cell
  */

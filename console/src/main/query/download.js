@@ -1,8 +1,8 @@
 // Saves every row of a table. The file is put together in the browser, a page at a time.
 
-import { element } from "../dom.js";
+import { element, show } from "../dom.js";
 import { bytes, count } from "../format.js";
-import { button, note } from "../widgets.js";
+import { button, notice, problem, retrying } from "../widgets.js";
 import { cellText, cellType } from "./cells.js";
 import { pageOf } from "./requests.js";
 
@@ -17,51 +17,89 @@ const FORMATS = [
   { label: "JSON Lines", extension: "jsonl", write: jsonLines },
 ];
 
-/**
- * @param {Api} api
- * @param {Done} done
- * @param {AbortSignal} signal
- * @param {(error: unknown) => void} onError
- */
-export function downloadButtons(api, done, signal, onError) {
-  const progress = note("");
-  const buttons = FORMATS.map(({ label, extension, write }) =>
-    button(`Download ${label}`, async () => {
-      for (const each of buttons) each.disabled = true;
-      try {
-        const parts = [];
-        let size = 0;
-        for await (const page of pages(api, done, signal)) {
-          const part = new Blob([write(page)]);
-          size += part.size;
-          if (size > MOST_BYTES) throw tooLarge(bytes(MOST_BYTES));
-          parts.push(part);
-          progress.textContent = `${count(page.offset + page.rows.length)} rows…`;
-        }
-        save(new Blob(parts), `${done.document}-v${done.version}.${extension}`);
-      } catch (error) {
-        onError(error);
+/** The downloads of one session, which go on whatever page or query is shown. */
+export class Downloads {
+  #api;
+  #signal;
+  element = element("aside", { class: "stack downloads", "aria-label": "Downloads" });
+
+  /**
+   * @param {Api} api
+   * @param {AbortSignal} signal fires when the user signs out
+   */
+  constructor(api, signal) {
+    this.#api = api;
+    this.#signal = signal;
+  }
+
+  /** @param {Done} done */
+  buttons(done) {
+    return FORMATS.map((format) => {
+      const start = button(`Download ${format.label}`, async () => {
+        start.disabled = true;
+        await this.#download(done, format);
+        start.disabled = false;
+      });
+      return start;
+    });
+  }
+
+  /**
+   * @param {Done} done
+   * @param {(typeof FORMATS)[number]} format
+   */
+  async #download(done, { extension, write }) {
+    const name = `${done.document}-v${done.version}.${extension}`;
+    const stopped = new AbortController();
+    const signal = AbortSignal.any([this.#signal, stopped.signal]);
+    const progress = element("span", {}, `Downloading ${name}…`);
+    const trouble = element("div");
+    const stop = button("Stop", () => {
+      stopped.abort();
+      entry.remove();
+    });
+    const entry = this.element.appendChild(notice(progress, stop, trouble));
+    try {
+      const parts = [];
+      let size = 0;
+      for await (const page of pages(this.#api, done, signal, (cause) =>
+        show(trouble, retrying(cause)),
+      )) {
+        const part = new Blob([write(page)]);
+        size += part.size;
+        if (size > MOST_BYTES) throw tooLarge(bytes(MOST_BYTES));
+        parts.push(part);
+        const rows = count(page.offset + page.rows.length);
+        show(progress, `Downloading ${name}: ${rows} of ${count(page.total)} rows…`);
+        show(trouble);
       }
-      progress.textContent = "";
-      for (const each of buttons) each.disabled = false;
-    }),
-  );
-  return element("div", { class: "row" }, progress, ...buttons);
+      save(new Blob(parts), name);
+      entry.remove();
+    } catch (error) {
+      show(progress, `${name} was not saved.`);
+      show(stop, "Dismiss");
+      show(trouble, problem(error));
+    }
+  }
 }
 
 /**
  * @param {Api} api
  * @param {Done} done
  * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} onRetry
  */
-async function* pages(api, done, signal) {
-  let page = /** @type {Table} */ (done.answer);
-  if (page.total > MOST_ROWS) throw tooLarge(`${count(MOST_ROWS)} rows`);
-  for (;;) {
-    if (page.rows.length > 0) yield page;
-    const end = page.offset + page.rows.length;
-    if (end >= page.total) return;
-    page = await pageOf(api, done.id, end, ROWS_PER_REQUEST, signal);
+async function* pages(api, done, signal, onRetry) {
+  const first = /** @type {Table} */ (done.answer);
+  if (first.total > MOST_ROWS) throw tooLarge(`${count(MOST_ROWS)} rows`);
+  const isCut = first.rows.flat().some((cell) => typeof cell === "object" && cell?.cut);
+  let offset = isCut ? 0 : first.rows.length;
+  if (offset > 0) yield first;
+  while (offset < first.total) {
+    const rows = { offset, limit: ROWS_PER_REQUEST, whole: true };
+    const page = await pageOf(api, done.id, rows, signal, onRetry);
+    yield page;
+    offset += page.rows.length;
   }
 }
 

@@ -25,17 +25,24 @@ export class QueryHistory {
     this.#open = open;
   }
 
-  /** @param {string} currentId */
+  /**
+   * Returns the current query's entry, if it is among them.
+   *
+   * @param {string} currentId
+   */
   async refresh(currentId) {
     const refresh = ++this.#refreshes;
     try {
       /** @type {{queries: PastQuery[]}} */
       const { queries } = await this.#api.call("GET", "queries", this.#signal);
-      if (refresh !== this.#refreshes) return;
-      const entries = queries.map((past) => this.#entry(past, past.id === currentId));
+      const current = queries.find((past) => past.id === currentId);
+      if (refresh !== this.#refreshes) return current;
+      const entries = queries.map((past) => this.#entry(past, past === current));
       show(this.#list, ...entries, entries.length === 0 && placeholder("No queries yet."));
+      return current;
     } catch (error) {
       show(this.#list, problem(error));
+      return undefined;
     }
   }
 
@@ -49,7 +56,7 @@ export class QueryHistory {
       { type: "button", click: () => this.#open(past), "aria-current": current && "true" },
       element("code", {}, past.query),
       note(`${past.document} v${past.version} · ${moment(past.submitted)}`),
-      past.state !== "done" && badge(past.state),
+      past.error ? badge("failed") : past.state !== "done" && badge(past.state),
     );
   }
 }

@@ -1,7 +1,9 @@
 import { noDocuments } from "../documents/page.js";
 import { element, show } from "../dom.js";
 import { link } from "../links.js";
-import { button, card, note, problem } from "../widgets.js";
+import { button, card, note, notice, problem, retrying } from "../widgets.js";
+import { DocumentChoice } from "./document-choice.js";
+import { Drafts } from "./drafts.js";
 import { Editor } from "./editor.js";
 import { QueryHistory } from "./history.js";
 import { answerOf, newQueryId } from "./requests.js";
@@ -9,34 +11,49 @@ import { resultCard } from "./result.js";
 import { finishedTimeline, liveTimeline } from "./timeline.js";
 
 /** @import { Heading, PageContext, Running, Version } from "../types.js" */
+/** @import { Form } from "./drafts.js" */
 
-const DRAFT = "spinecut.draft";
-const DOCUMENT = "spinecut.document";
 const CHECK_AFTER_MILLIS = 800;
 
 /** @param {PageContext} context */
 export async function queryPage(context) {
-  /** @type {{documents: Version[]}} */
-  const { documents } = await context.api.call("GET", "documents", context.signal);
+  const documents = await documentsOf(context);
   return documents.length === 0 ? noDocuments() : new QueryPage(context, documents).element;
 }
 
-/** Ties the editor, the history and the query being watched together. */
+/**
+ * @param {PageContext} context
+ * @returns {Promise<Version[]>}
+ */
+async function documentsOf({ api, signal }) {
+  return (await api.call("GET", "documents", signal)).documents;
+}
+
+/**
+ * Ties the editor, the history and the query being watched together. The address names a query only
+ * while the form holds it, and an answer to anything else than the form says whose it is.
+ */
 class QueryPage {
   #api;
   #signal;
+  #downloads;
   #history;
+  #document;
+  #drafts = new Drafts((form) => this.#restore(form));
   #editor = new Editor({ onEdit: () => this.#edited(), onRun: () => this.#run() });
-  #document = element("select", { "aria-label": "Document", change: () => this.#switched() });
   #version = element("input", {
     type: "number",
     min: 1,
     placeholder: "latest",
     "aria-label": "Version",
+    input: () => this.#edited(),
   });
   #runButton = button("Run", () => this.#run(), { class: "primary", title: "Ctrl+Enter" });
   #cancelButton = button("Cancel", () => this.#cancel(), { hidden: true });
   #plan = element("div", { class: "stack" });
+  #caption = element("div", { class: "stack" });
+  /** @type {Form | null} the query that the output belongs to, once that is known */
+  #shown = null;
   #output = element("div", { class: "stack" });
   #watch = new AbortController();
   #id = "";
@@ -46,32 +63,74 @@ class QueryPage {
    * @param {PageContext} context
    * @param {Version[]} documents
    */
-  constructor({ api, parameters, signal }, documents) {
+  constructor(context, documents) {
+    const { api, parameters, downloads, signal } = context;
     this.#api = api;
     this.#signal = signal;
+    this.#downloads = downloads;
     this.#history = new QueryHistory(api, signal, (past) => this.#reopen(past));
-    const chosen = parameters.get("document") ?? sessionStorage.getItem(DOCUMENT);
-    const options = documents.map(({ document }) =>
-      element("option", { selected: document === chosen }, document),
+    this.#document = new DocumentChoice(
+      documents,
+      () => documentsOf(context),
+      () => this.#switched(),
     );
-    show(this.#document, ...options);
-    this.#version.value = parameters.get("version") ?? "";
-    this.#editor.text = sessionStorage.getItem(DRAFT) ?? "";
+    const kept = this.#drafts.current;
+    const named = parameters.has("document") || parameters.has("id");
+    this.#fill({
+      document: parameters.get("document") ?? kept?.document ?? this.#document.name,
+      version: (named ? parameters.get("version") : kept?.version) ?? "",
+      query: kept?.query ?? "",
+    });
     const controls = element(
       "div",
       { class: "row" },
-      this.#document,
+      this.#document.element,
       element("label", { class: "row" }, note("version"), this.#version),
       button("Explain", () => this.#explain()),
       this.#cancelButton,
       this.#runButton,
     );
     const editing = card("Query", controls, this.#editor.element);
-    const work = element("div", { class: "stack" }, editing, this.#plan, this.#output);
+    const work = element(
+      "div",
+      { class: "stack" },
+      this.#document.warning,
+      editing,
+      this.#drafts.element,
+      this.#plan,
+      this.#caption,
+      this.#output,
+    );
     this.element = element("div", { class: "columns" }, work, this.#history.element);
     const id = parameters.get("id");
     if (id) this.#follow(id, null);
     else this.#history.refresh("");
+  }
+
+  /** @returns {Form} */
+  get #form() {
+    return {
+      document: this.#document.name,
+      version: this.#version.value,
+      query: this.#editor.text,
+    };
+  }
+
+  /** @param {Form} form */
+  #fill({ document, version, query }) {
+    this.#document.name = document;
+    this.#version.value = version;
+    this.#editor.text = query;
+  }
+
+  /** @param {Record<string, string>} parameters */
+  #setAddress(parameters) {
+    const { version } = this.#form;
+    history.replaceState(
+      null,
+      "",
+      link("query", version ? { ...parameters, version } : parameters),
+    );
   }
 
   #switched() {
@@ -80,7 +139,8 @@ class QueryPage {
   }
 
   #edited() {
-    this.#keepDraft();
+    this.#keep(true);
+    this.#setAddress({ document: this.#document.name });
     show(this.#plan);
     const query = this.#editor.text;
     if (query.trim() === "") return;
@@ -89,15 +149,22 @@ class QueryPage {
     }, CHECK_AFTER_MILLIS);
   }
 
-  #keepDraft() {
+  /** @param {boolean} unrun */
+  #keep(unrun) {
     clearTimeout(this.#checkTimer);
-    sessionStorage.setItem(DRAFT, this.#editor.text);
-    sessionStorage.setItem(DOCUMENT, this.#document.value);
+    this.#drafts.keep(this.#form, unrun);
+    const shown = this.#shown;
+    const differs = shown && JSON.stringify(shown) !== JSON.stringify(this.#form);
+    const source = shown?.version ? `${shown.document} v${shown.version}` : shown?.document;
+    show(
+      this.#caption,
+      differs && notice(`Shown below, from ${source}:`, element("code", {}, shown.query)),
+    );
   }
 
   /** @param {string} query */
   async #planOf(query) {
-    const request = { query, document: this.#document.value };
+    const request = { query, document: this.#document.name };
     return (await this.#api.call("POST", "explain", this.#signal, request)).plan;
   }
 
@@ -114,14 +181,11 @@ class QueryPage {
 
   #run() {
     if (this.#runButton.disabled || !this.#version.reportValidity()) return;
-    this.#keepDraft();
+    const { document, version, query } = this.#form;
+    this.#shown = this.#form;
+    this.#keep(false);
     this.#editor.clearError();
-    const version = this.#version.value ? Number(this.#version.value) : undefined;
-    this.#follow(newQueryId(), {
-      document: this.#document.value,
-      query: this.#editor.text,
-      version,
-    });
+    this.#follow(newQueryId(), { document, query, version: version ? Number(version) : undefined });
   }
 
   async #cancel() {
@@ -134,16 +198,26 @@ class QueryPage {
 
   /** @param {Heading} past */
   #reopen(past) {
-    this.#load(past);
+    this.#load(past, "");
     this.#follow(past.id, null);
   }
 
-  /** @param {Heading} query */
-  #load({ document, query }) {
-    this.#document.value = document;
-    this.#version.value = "";
-    this.#editor.text = query;
-    this.#keepDraft();
+  /** @param {Form} form */
+  #restore(form) {
+    this.#drafts.makeWayFor(form);
+    this.#fill(form);
+    this.#edited();
+  }
+
+  /**
+   * @param {Heading} heading
+   * @param {string} version as the user chose it, which may be none
+   */
+  #load({ document, query }, version) {
+    this.#shown = { document, version, query };
+    this.#drafts.makeWayFor(this.#shown);
+    this.#fill(this.#shown);
+    this.#keep(false);
     show(this.#plan);
   }
 
@@ -158,7 +232,10 @@ class QueryPage {
     this.#watch = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#watch.signal]);
     this.#id = id;
-    history.replaceState(null, "", link("query", { id }));
+    this.#setAddress({ id });
+    const { version } = this.#form;
+    /** @param {Heading} heading */
+    const introduce = (heading) => this.#shown ?? this.#load(heading, version);
     this.#runButton.disabled = true;
     this.#cancelButton.hidden = true;
     show(this.#output);
@@ -166,18 +243,28 @@ class QueryPage {
     const onProgress = (running) => {
       if (this.#cancelButton.hidden) {
         this.#cancelButton.hidden = false;
-        if (this.#editor.text === "") this.#load(running);
+        introduce(running);
         this.#history.refresh(id);
       }
       show(this.#output, liveTimeline(running.progress));
     };
+    /** @param {Error} cause */
+    const onRetry = (cause) => show(this.#output, retrying(cause));
     try {
-      const done = await answerOf(this.#api, id, request, onProgress, signal);
-      if (this.#editor.text === "") this.#load(done);
-      show(this.#output, resultCard(this.#api, done, signal), finishedTimeline(done.stats));
+      const done = await answerOf(this.#api, id, request, onProgress, signal, onRetry);
+      introduce(done);
+      show(
+        this.#output,
+        resultCard(this.#api, done, this.#downloads, signal),
+        finishedTimeline(done.stats),
+      );
     } catch (error) {
+      // An error doesn't say which text it belongs to.
+      const past = this.#shown ? undefined : await this.#history.refresh(id);
       if (signal.aborted) return;
-      history.replaceState(null, "", link("query"));
+      if (past) introduce(past);
+      if (!this.#shown) show(this.#caption, notice(`Query ${id} can't be shown:`));
+      this.#setAddress({ document: this.#document.name });
       const inPlace = this.#editor.showError(error, request?.query ?? "");
       show(this.#output, !inPlace && problem(error));
     }

@@ -29,18 +29,19 @@ export function newQueryId() {
  *   that was submitted earlier
  * @param {(running: Running) => void} onProgress
  * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} [onRetry]
  * @returns {Promise<Done>}
  */
-export async function answerOf(api, id, request, onProgress, signal) {
+export async function answerOf(api, id, request, onProgress, signal, onRetry) {
   const path = `queries/${encodeURIComponent(id)}?wait=${POLL_MILLIS}`;
   const submit = () => api.call("PUT", path, signal, { ...request, limit: PAGE_ROWS });
   // Polling with GET keeps the audit log to a line at each end of the query.
   const poll = () => api.call("GET", path, signal);
   const deadlines = new Map();
-  let reply = await patiently(request ? submit : poll, deadlines, signal);
+  let reply = await patiently(request ? submit : poll, deadlines, signal, onRetry);
   while (reply.state === "running") {
     onProgress(reply);
-    reply = await patiently(poll, deadlines, signal);
+    reply = await patiently(poll, deadlines, signal, onRetry);
   }
   return reply;
 }
@@ -50,16 +51,16 @@ export async function answerOf(api, id, request, onProgress, signal) {
  *
  * @param {Api} api
  * @param {string} id
- * @param {number} offset
- * @param {number} limit
+ * @param {{offset: number, limit: number, whole?: boolean}} rows `whole` asks for uncut values
  * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} onRetry
  * @returns {Promise<Table>}
  */
-export async function pageOf(api, id, offset, limit, signal) {
-  const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}`;
+export async function pageOf(api, id, { offset, limit, whole = false }, signal, onRetry) {
+  const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}&whole=${whole}`;
   const deadlines = new Map();
   for (;;) {
-    const reply = await patiently(() => api.call("GET", path, signal), deadlines, signal);
+    const reply = await patiently(() => api.call("GET", path, signal), deadlines, signal, onRetry);
     if (reply.state === "done") return reply.answer;
   }
 }
@@ -71,8 +72,9 @@ export async function pageOf(api, id, offset, limit, signal) {
  * @param {() => Promise<Reply>} attempt
  * @param {Map<string, number>} deadlines by the code of each error so far
  * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} [onRetry]
  */
-async function patiently(attempt, deadlines, signal) {
+async function patiently(attempt, deadlines, signal, onRetry) {
   deadlines.delete("UNREACHABLE");
   for (let delay = 100; ; delay = Math.min(2 * delay, 2000)) {
     try {
@@ -83,6 +85,7 @@ async function patiently(attempt, deadlines, signal) {
       const deadline = deadlines.get(error.code) ?? performance.now() + PATIENCE_MILLIS;
       if (performance.now() > deadline) throw error;
       deadlines.set(error.code, deadline);
+      onRetry?.(error);
       await pause(delay, signal);
     }
   }

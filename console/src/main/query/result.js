@@ -1,8 +1,7 @@
 import { element, show } from "../dom.js";
 import { count } from "../format.js";
-import { button, card, note, placeholder, problem, table } from "../widgets.js";
+import { button, card, note, placeholder, problem, retrying, table } from "../widgets.js";
 import { startTag } from "./cells.js";
-import { downloadButtons } from "./download.js";
 import { PAGE_ROWS, pageOf } from "./requests.js";
 
 /** @import { Api } from "../api.js" */
@@ -13,9 +12,10 @@ import { PAGE_ROWS, pageOf } from "./requests.js";
  *
  * @param {Api} api
  * @param {Done} done
+ * @param {import("./download.js").Downloads} downloads
  * @param {AbortSignal} signal
  */
-export function resultCard(api, done, signal) {
+export function resultCard(api, done, downloads, signal) {
   const { answer } = done;
   const source = note(`${done.document} v${done.version}`);
   const hints = done.hints.map((hint) => element("p", { class: "hint" }, hint));
@@ -30,10 +30,8 @@ export function resultCard(api, done, signal) {
       ...hints,
     );
   }
-  const trouble = element("div");
-  const downloads = downloadButtons(api, done, signal, (error) => show(trouble, problem(error)));
-  const actions = element("div", { class: "row" }, source, downloads);
-  return card("Result", actions, trouble, pager(api, done.id, answer, signal), ...hints);
+  const actions = element("div", { class: "row" }, source, ...downloads.buttons(done));
+  return card("Result", actions, pager(api, done.id, answer, signal), ...hints);
 }
 
 /**
@@ -56,8 +54,13 @@ function pager(api, id, first, signal) {
     const goBack = () => previous && draw(previous, earlier.slice(0, -1));
     const goOn = async () => {
       back.disabled = next.disabled = true;
+      const trouble = view.appendChild(element("div"));
       try {
-        draw(await pageOf(api, id, end, PAGE_ROWS, signal), [...earlier, page]);
+        const rows = { offset: end, limit: PAGE_ROWS };
+        draw(await pageOf(api, id, rows, signal, (cause) => show(trouble, retrying(cause))), [
+          ...earlier,
+          page,
+        ]);
       } catch (error) {
         draw(page, earlier);
         view.append(problem(error));

@@ -10,6 +10,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.security.Caller;
@@ -32,11 +33,13 @@ public final class QueryRoutes {
   private final QueryService queries;
   private final Catalog catalog;
   private final Manifests manifests;
+  private final PastErrors pastErrors;
 
   public QueryRoutes(QueryService queries, Catalog catalog, Manifests manifests) {
     this.manifests = manifests;
     this.queries = queries;
     this.catalog = catalog;
+    this.pastErrors = new PastErrors(catalog);
   }
 
   public void addTo(Routes routes) {
@@ -85,7 +88,9 @@ public final class QueryRoutes {
     ArrayNode list = body.putArray("queries");
     for (QueryEntry entry : catalog.recentQueries(caller.user()).stream().limit(limit).toList()) {
       String submitted = Instant.ofEpochMilli(entry.getPinnedAt()).toString();
-      list.add(QueryJson.heading(entry).put("submitted", submitted));
+      ObjectNode item = QueryJson.heading(entry).put("submitted", submitted);
+      pastErrors.codeOf(entry).ifPresent(code -> item.put("error", code));
+      list.add(item);
     }
     Json.reply(context, 200, body);
   }
