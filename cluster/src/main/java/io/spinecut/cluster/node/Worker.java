@@ -15,6 +15,7 @@ import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -58,8 +59,9 @@ final class Worker {
     services.add(
         parts.add(
             new TaskService(
-                faults.apply(engine(store, runner)),
+                faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
                 runner::merge,
+                runner::forget,
                 config.workerThreads(),
                 rightOfWay)));
     RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
@@ -67,11 +69,16 @@ final class Worker {
     return runner;
   }
 
-  private static TaskService.Engine engine(WorkerStore store, TaskRunner runner) {
+  private static TaskService.Engine engine(
+      WorkerStore store, TaskRunner runner, TaskProcess apart) {
     return (upload, task, shared, cancelled) -> {
       try (OpenChunk copy = open(store, upload, task)) {
-        return WorkerStore.readMapping(
-            () -> runner.run(shared, copy.chunk(), task.getInput().toByteArray(), cancelled));
+        Heap.expect(task.getInput().size());
+        byte[] input = task.getInput().toByteArray();
+        return WorkerStore.readMapping(() ->
+            task.getSuspect()
+                ? apart.run(shared, copy.bytes(), input)
+                : runner.run(shared, copy.chunk(), input, cancelled));
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {
           // The check reads the whole file, and the task must not wait for it.

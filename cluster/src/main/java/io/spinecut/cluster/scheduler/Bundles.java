@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.tree.memory.Heap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -124,12 +125,13 @@ final class Bundles {
   }
 
   /** Adds the bundle's tasks, each named by its place. */
-  void addTo(TaskRequest.Builder request, int bundle) {
+  void addTo(TaskRequest.Builder request, int bundle, boolean suspect) {
     for (int place = firstPlaces[bundle]; place < firstPlaces[bundle + 1]; place++) {
       request.addTasks(
           TaskRequest.Task.newBuilder()
               .setSlot(place)
               .setChunk(chunks[place])
+              .setSuspect(suspect)
               .setChecksum(checksums[place])
               .setInput(UnsafeByteOperations.unsafeWrap(inputs[place])));
     }
@@ -138,13 +140,14 @@ final class Bundles {
   /** A bundle's output from its tasks'. If there are several, each follows its length. */
   static byte[] join(ByteString[] outputs) {
     if (outputs.length == 1) {
+      Heap.expect(outputs[0].size());
       return outputs[0].toByteArray();
     }
     int bytes = 0;
     for (ByteString output : outputs) {
       bytes += Integer.BYTES + output.size();
     }
-    ByteBuffer joined = ByteBuffer.allocate(bytes);
+    ByteBuffer joined = ByteBuffer.wrap(Heap.bytes(bytes));
     for (ByteString output : outputs) {
       output.copyTo(joined.putInt(output.size()));
     }
@@ -160,7 +163,7 @@ final class Bundles {
     }
     ByteBuffer joined = ByteBuffer.wrap(output.bytes());
     for (int place = firstPlaces[bundle]; place < firstPlaces[bundle + 1]; place++) {
-      byte[] part = new byte[joined.getInt()];
+      byte[] part = Heap.bytes(joined.getInt());
       joined.get(part);
       receiver.accept(tasks[place], part);
     }

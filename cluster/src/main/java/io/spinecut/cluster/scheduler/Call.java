@@ -21,6 +21,11 @@ public final class Call {
   final boolean first;
   final List<Slot> slots = new ArrayList<>();
 
+  /** Whether it has a task that was lost with another worker. */
+  boolean followsALoss;
+
+  boolean everHeard;
+
   long sentNanos;
   long heardNanos;
 
@@ -51,6 +56,7 @@ public final class Call {
   /** Makes this call the attempt at the task on that copy. */
   void add(Slot slot, int copy) {
     slots.add(slot);
+    followsALoss |= slot.losses > 0;
     awaited++;
     awaitedCost += slot.cost;
     share.load = slot.finishOn(share);

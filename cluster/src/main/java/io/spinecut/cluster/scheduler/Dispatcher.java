@@ -1,16 +1,9 @@
 package io.spinecut.cluster.scheduler;
 
-import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.ClientCall;
 import io.grpc.Context;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.proto.CallName;
 import io.spinecut.cluster.scheduler.proto.Deferral;
-import io.spinecut.cluster.scheduler.proto.TaskRequest;
-import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
@@ -24,7 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
   private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(1);
+
+  final Parcels parcels = new Parcels();
 
   private final long sender = new SecureRandom().nextLong();
   private final Function<String, Channel> channels;
@@ -47,6 +40,7 @@ public final class Dispatcher implements AutoCloseable {
   private final Thread ticker;
   private volatile boolean closed;
   private boolean tickerIdle;
+  private long calls;
 
   /** {@code channels} gives the channel to a worker by its ID, or throws. */
   public Dispatcher(Function<String, Channel> channels, HedgePolicy policy) {
@@ -74,6 +68,17 @@ public final class Dispatcher implements AutoCloseable {
   /** Takes no lock: see {@link Scheduler#assign}. */
   SuperstepRun assign(Job job, Superstep superstep) {
     return scheduler.assign(job, superstep);
+  }
+
+  Channel channel(Call call) {
+    return channels.apply(call.worker());
+  }
+
+  void ended(Call call, SpinecutException cause) {
+    run(scheduler -> {
+      streams.remove(call);
+      scheduler.ended(call, cause);
+    });
   }
 
   void run(Consumer<Scheduler> event) {
@@ -139,7 +144,7 @@ public final class Dispatcher implements AutoCloseable {
     try {
       Context.ROOT.run(() -> {
         var _ =
-            TasksGrpc.newFutureStub(channels.apply(call.worker()))
+            TasksGrpc.newFutureStub(channel(call))
                 .withDeadlineAfter(DEFERRAL_TIMEOUT)
                 .defer(deferral);
       });
@@ -151,7 +156,11 @@ public final class Dispatcher implements AutoCloseable {
   private final class Outbox implements Network {
     @Override
     public void send(Call call) {
-      Stream stream = new Stream(call);
+      Stream stream =
+          new Stream(
+              Dispatcher.this,
+              call,
+              CallName.newBuilder().setSender(sender).setNumber(++calls).build());
       streams.put(call, stream);
       outbox.add(stream::start);
     }
@@ -167,94 +176,6 @@ public final class Dispatcher implements AutoCloseable {
       if (stream != null) {
         outbox.add(stream::cancel);
       }
-    }
-  }
-
-  private final class Stream extends ClientCall.Listener<TaskResults> {
-    private final Call call;
-    private final Replies replies;
-    private @Nullable ClientCall<TaskRequest, TaskResults> started;
-    private boolean cancelled;
-
-    Stream(Call call) {
-      this.call = call;
-      this.replies = new Replies(call.run);
-    }
-
-    void start() {
-      ClientCall<TaskRequest, TaskResults> grpc;
-      // A retry starts on the thread that ended another call, and must not share that call's fate.
-      Context previous = Context.ROOT.attach();
-      try {
-        grpc = channels.apply(call.worker()).newCall(TasksGrpc.getRunMethod(), ON_EVENT_LOOP);
-        grpc.start(this, new Metadata());
-        grpc.request(Integer.MAX_VALUE);
-        grpc.sendMessage(request());
-        grpc.halfClose();
-      } catch (RuntimeException e) {
-        end(RpcErrors.fromStatus(e));
-        return;
-      } finally {
-        Context.ROOT.detach(previous);
-      }
-      synchronized (this) {
-        if (!cancelled) {
-          started = grpc;
-          return;
-        }
-      }
-      grpc.cancel("not needed", null);
-    }
-
-    void cancel() {
-      ClientCall<TaskRequest, TaskResults> grpc;
-      synchronized (this) {
-        cancelled = true;
-        grpc = started;
-      }
-      if (grpc != null) {
-        grpc.cancel("not needed", null);
-      }
-    }
-
-    private TaskRequest request() {
-      Job job = call.job();
-      TaskRequest.Builder request =
-          TaskRequest.newBuilder()
-              .setQueryId(job.queryId())
-              .setUpload(job.locations().upload())
-              .setShared(UnsafeByteOperations.unsafeWrap(call.superstep().shared()))
-              .setSender(sender)
-              // A later call shares its tasks with another, and one that lost would spoil its
-              // batch.
-              .setMergeable(call.first && call.superstep().mergeable())
-              .setBatchNanos(call.batchNanos())
-              .setAgeNanos(System.nanoTime() - job.startNanos() - job.setbackNanos);
-      for (Slot slot : call.slots) {
-        call.run.bundles.addTo(request, slot.index);
-      }
-      return request.build();
-    }
-
-    @Override
-    public void onMessage(TaskResults batch) {
-      Batch decoded = new Batch(replies.add(batch), batch.getBusy(), batch.getStalledNanos());
-      run(scheduler -> scheduler.received(call, decoded));
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      end(
-          status.isOk() || status.getCode() == Status.Code.CANCELLED
-              ? SpinecutException.unavailable("NODE_UNREACHABLE", "the call ended early")
-              : RpcErrors.fromStatus(status.asRuntimeException(trailers)));
-    }
-
-    private void end(SpinecutException cause) {
-      run(scheduler -> {
-        streams.remove(call);
-        scheduler.ended(call, cause);
-      });
     }
   }
 }

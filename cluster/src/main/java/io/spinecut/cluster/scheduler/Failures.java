@@ -5,6 +5,9 @@ import io.spinecut.tree.SpinecutException;
 
 /** A {@link SpinecutException} as part of a message. */
 public final class Failures {
+  /** The code for a suspect task that has ended its own process too. */
+  public static final String ENDS_ITS_PROCESS = "TASK_ENDS_ITS_PROCESS";
+
   private Failures() {}
 
   public static Failure encode(SpinecutException error) {

@@ -29,6 +29,7 @@ final class Hedging {
     usualGapNanos += (gap - usualGapNanos) / 64;
     call.share.worker.heard(gap, now);
     call.heardNanos = now;
+    call.everHeard = true;
   }
 
   Lateness judge(Call call, long now) {

@@ -1,9 +1,8 @@
 package io.spinecut.cluster.scheduler;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.TaskResults.Result;
 import io.spinecut.query.Superstep;
-import io.spinecut.tree.SpinecutException;
 import java.util.List;
 
 /**
@@ -21,26 +20,32 @@ public interface Merger {
   byte[] merge(byte[] shared, List<byte[]> outputs);
 
   /** Moves the batch's outputs into its first, which is the least likely to be another's too. */
-  default void mergeBatch(byte[] shared, TaskResults.Builder batch) {
-    List<TaskResults.Result.Builder> results =
-        batch.getResultsBuilderList().stream()
-            .filter(each -> each.getOutput().size() >= SMALLEST_OUTPUT_BYTES)
-            .filter(each -> each.getOutput().size() <= LARGEST_OUTPUT_BYTES)
-            .toList();
-    if (results.size() < 2) {
-      return;
+  default List<Result> mergeBatch(byte[] shared, List<Result> batch) {
+    List<Result> mergeable = batch.stream().filter(Merger::isWorthMerging).toList();
+    if (mergeable.size() < 2) {
+      return batch;
     }
     byte[] merged;
     try {
-      merged = merge(shared, results.stream().map(each -> each.getOutput().toByteArray()).toList());
-    } catch (SpinecutException | OutOfMemoryError overSomeLimit) {
+      merged =
+          merge(shared, mergeable.stream().map(each -> each.getOutput().toByteArray()).toList());
+    } catch (RuntimeException | OutOfMemoryError overSomeLimit) {
       // The outputs go as they are, and the coordinator is the judge of its own limits.
-      return;
+      return batch;
     }
-    TaskResults.Result.Builder first = results.getFirst();
+    Result.Builder first = mergeable.getFirst().toBuilder();
     first.setOutput(UnsafeByteOperations.unsafeWrap(merged));
-    for (TaskResults.Result.Builder other : results.subList(1, results.size())) {
-      first.addMergedSlots(other.clearOutput().getSlot());
-    }
+    mergeable.stream().skip(1).forEach(other -> first.addMergedSlots(other.getSlot()));
+    return batch.stream()
+        .map(each ->
+            each.getSlot() == first.getSlot()
+                ? first.build()
+                : isWorthMerging(each) ? each.toBuilder().clearOutput().build() : each)
+        .toList();
+  }
+
+  private static boolean isWorthMerging(Result result) {
+    int bytes = result.getOutput().size();
+    return bytes >= SMALLEST_OUTPUT_BYTES && bytes <= LARGEST_OUTPUT_BYTES;
   }
 }

@@ -21,10 +21,13 @@ final class Replies {
     this.labelled = run.superstep.mergeable();
   }
 
-  /** The outcomes of the bundles that this batch completes. */
-  List<Outcome> add(TaskResults batch) {
+  /** The outcomes of the bundles that this batch completes. A parcel counts once it is here. */
+  synchronized List<Outcome> add(TaskResults batch) {
     List<Outcome> outcomes = new ArrayList<>();
     for (TaskResults.Result result : batch.getResultsList()) {
+      if (result.getParcelBytes() > result.getOutput().size()) {
+        continue;
+      }
       int bundle = bundles.bundleAt(result.getSlot());
       TaskResults.Result[] results =
           unfinished.computeIfAbsent(bundle, key -> new TaskResults.Result[bundles.size(key)]);

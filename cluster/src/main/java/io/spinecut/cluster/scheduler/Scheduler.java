@@ -5,6 +5,7 @@ import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Superstep;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -125,11 +126,19 @@ public final class Scheduler {
       return;
     }
     long now = clock.getAsLong();
-    call.share.worker.suspect = true;
     call.reported = call.slots.size();
+    if (Heap.isTooLarge(cause)) {
+      abandon(call.run, cause);
+      return;
+    }
+    boolean lost = cause.code().equals("NODE_UNREACHABLE");
+    call.share.worker.suspect = true;
     for (Slot slot : call.slots) {
       int copy = slot.awaitedCopy(call);
       if (copy >= 0 && !call.run.result().isDone()) {
+        if (lost) {
+          slot.lostWith(call);
+        }
         broke(call, slot, copy, cause, now);
       }
     }
@@ -323,7 +332,8 @@ public final class Scheduler {
 
   /** Gives workers that are done the last tasks of those that are still at it. */
   private void relieve(SuperstepRun run, long now) {
-    if (policy.reliefBudget() == 0 || run.result().isDone()) {
+    boolean costlyToSend = run.superstep.shared().length > Parcels.INLINE_BYTES;
+    if (policy.reliefBudget() == 0 || costlyToSend || run.result().isDone()) {
       return;
     }
     for (Call call : relief.lateCalls(run, running.size() == 1, now)) {

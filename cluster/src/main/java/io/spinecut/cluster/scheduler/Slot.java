@@ -25,6 +25,9 @@ final class Slot {
   /** The copy for the first attempt. */
   int chosen;
 
+  /** How many workers died with it, one after another. */
+  volatile int losses;
+
   @Nullable Outcome outcome;
 
   Slot(int index, Bundles bundles, Share[] copies) {
@@ -35,6 +38,16 @@ final class Slot {
     this.cost = bundles.cost(index);
     this.copies = copies;
     this.attempts = new Call[copies.length];
+  }
+
+  /** Whether it may be what ended them. Workers die for other reasons too, but seldom twice so. */
+  boolean isSuspect() {
+    return losses > 1;
+  }
+
+  /** Its worker is gone. One that never took up a retry died with the first, and not after it. */
+  void lostWith(Call call) {
+    losses = Math.max(1, losses + (call.everHeard && call.followsALoss ? 1 : 0));
   }
 
   /** Chooses this worker's copy, if it has one. */
@@ -113,6 +126,9 @@ final class Slot {
     boolean allFull = allBugs;
     for (int copy = 0; copy < copies.length; copy++) {
       SpinecutException failure = failure(copy);
+      if (failure != null && failure.code().equals(Failures.ENDS_ITS_PROCESS)) {
+        return failure;
+      }
       allBugs &= failure != null && failure.kind() == Kind.INTERNAL;
       allFull &= failure != null && failure.kind() == Kind.OVERLOADED;
       causes.add(

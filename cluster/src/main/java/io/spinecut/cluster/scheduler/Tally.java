@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.query.SuperstepExecutor.Receiver;
+import io.spinecut.tree.memory.Heap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,6 +57,7 @@ final class Tally implements Receiver {
     int[] others = new int[in.getInt()];
     Arrays.setAll(others, _ -> taskAtPlace.applyAsInt(in.getInt()));
     if (in.hasRemaining() && !counted.get(task) && Arrays.stream(others).noneMatch(counted::get)) {
+      Heap.expect(in.remaining());
       accept(task, Arrays.copyOfRange(labelled, in.position(), labelled.length));
       for (int other : others) {
         accept(other, EMPTY);

@@ -107,10 +107,10 @@ final class TaskQueue<C> {
 
   /** The task to start now, if any may. */
   @Nullable Turn<C> next(long now) {
-    boolean onlyShort = running.size() >= threads;
-    if (onlyShort && (running.size() > threads || !isHeldByLongTasks(now))) {
+    if (!hasThread(now)) {
       return null;
     }
+    boolean onlyShort = isFull();
     Entry<C> best = null;
     double bestRank = Double.POSITIVE_INFINITY;
     for (Entry<C> entry : waiting) {
@@ -150,8 +150,13 @@ final class TaskQueue<C> {
     return running.size() >= threads;
   }
 
-  boolean hasWaiting() {
-    return !waiting.isEmpty();
+  /** Whether {@link #next} is worth asking. */
+  boolean mayStartAnother(long now) {
+    return !waiting.isEmpty() && hasThread(now);
+  }
+
+  private boolean hasThread(long now) {
+    return running.size() < threads || (running.size() == threads && isHeldByLongTasks(now));
   }
 
   /** See {@link Batch}. */

@@ -4,6 +4,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.ChunkFile;
 import io.spinecut.tree.SpinecutException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +36,11 @@ final class MappedChunks {
 
   private record Mapped(Location location, Disk.Mapping mapping, Chunk chunk, AtomicInteger users)
       implements OpenChunk {
+    @Override
+    public MemorySegment bytes() {
+      return mapping.bytes();
+    }
+
     @Override
     public void close() {
       if (users.decrementAndGet() == 0) {

@@ -4,6 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
@@ -14,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +107,44 @@ class ClusterExecutorTest {
       assertThat(results).containsOnly(1);
       assertThat(filled(executor)).isLessThan(chunks / 5);
       assertThat(executor.timeline().getFirst().getRetriedTasks()).isPositive();
+    }
+  }
+
+  @Test
+  void largeRequestsAndOutputsArriveWholeThoughNoMessageIsLarge() {
+    Random random = new Random(1);
+    byte[] shared = new byte[3 * Parcels.PART_BYTES + 1];
+    random.nextBytes(shared);
+    List<Superstep.Task> tasks = new ArrayList<>();
+    for (int size : List.of(0, 10, Parcels.INLINE_BYTES + 1, 2 * Parcels.PART_BYTES, 5 << 20, 7)) {
+      tasks.add(new Superstep.Task(tasks.size(), new byte[size]));
+      random.nextBytes(tasks.getLast().input());
+    }
+    TaskService.Engine echo =
+        (_, task, received, _) ->
+            Arrays.equals(received, shared) ? task.getInput().toByteArray() : new byte[1];
+    ClientInterceptor smallMessages =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            int most = Parcels.PART_BYTES + 100;
+            return next.newCall(
+                method, options.withMaxInboundMessageSize(most).withMaxOutboundMessageSize(most));
+          }
+        };
+    try (TaskService worker = new TaskService(echo, 2);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(worker));
+        Channels channels = new Channels(TestIdentity.NODE);
+        Dispatcher dispatcher =
+            new Dispatcher(
+                _ -> ClientInterceptors.intercept(channels.get(server.address()), smallMessages),
+                HedgePolicy.DEFAULT)) {
+      List<byte[]> outputs =
+          dispatcher.executor("q", new OnOneWorker("upload")).run(new Superstep(1, shared, tasks));
+      for (Superstep.Task task : tasks) {
+        assertThat(Arrays.equals(outputs.get(task.chunk()), task.input())).isTrue();
+      }
     }
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
-import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.TaskResults.Result;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.Superstep;
 import io.spinecut.query.SuperstepExecutor.Receiver;
@@ -48,9 +48,8 @@ class MergerTest {
   void aMergedOutputIsDroppedWholeIfOneOfItsTasksHasCounted() {
     Counts counts = new Counts(5);
     Tally tally = new Tally(5, counts);
-    for (TaskResults.Builder batch : List.of(batch(2), batch(0, 1, 2), batch(3, 4), batch(4))) {
-      JOIN.mergeBatch(new byte[0], batch);
-      for (TaskResults.Result result : batch.getResultsList()) {
+    for (List<Result> batch : List.of(batch(2), batch(0, 1, 2), batch(3, 4), batch(4))) {
+      for (Result result : JOIN.mergeBatch(new byte[0], batch)) {
         tally.acceptLabelled(result.getSlot(), Tally.label(result).toByteArray(), place -> place);
       }
     }
@@ -65,9 +64,7 @@ class MergerTest {
         (_, _) -> {
           throw SpinecutException.invalid("TOO_MANY_GROUPS", "too many");
         };
-    TaskResults.Builder batch = batch(0, 1);
-    refusing.mergeBatch(new byte[0], batch);
-    assertThat(batch.build()).isEqualTo(batch(0, 1).build());
+    assertThat(refusing.mergeBatch(new byte[0], batch(0, 1))).isEqualTo(batch(0, 1));
   }
 
   /** In bundles, a bad copy's neighbours are merged on one worker and run again on the other. */
@@ -85,8 +82,8 @@ class MergerTest {
           }
           return output(task.getChunk());
         };
-    try (TaskService first = new TaskService(damaged, JOIN, 2, new RightOfWay());
-        TaskService second = new TaskService(sound, JOIN, 2, new RightOfWay());
+    try (TaskService first = new TaskService(damaged, JOIN, () -> {}, 2, new RightOfWay());
+        TaskService second = new TaskService(sound, JOIN, () -> {}, 2, new RightOfWay());
         RpcServer bad = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(first));
         RpcServer good = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(second));
         Channels channels = new Channels(TestIdentity.NODE);
@@ -101,12 +98,11 @@ class MergerTest {
     }
   }
 
-  private static TaskResults.Builder batch(int... tasks) {
-    TaskResults.Builder batch = TaskResults.newBuilder();
-    for (int task : tasks) {
-      batch.addResultsBuilder().setSlot(task).setOutput(ByteString.copyFrom(output(task)));
-    }
-    return batch;
+  private static List<Result> batch(int... tasks) {
+    return IntStream.of(tasks)
+        .mapToObj(task ->
+            Result.newBuilder().setSlot(task).setOutput(ByteString.copyFrom(output(task))).build())
+        .toList();
   }
 
   private static byte[] output(int chunk) {

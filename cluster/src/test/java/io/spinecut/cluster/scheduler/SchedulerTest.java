@@ -251,6 +251,27 @@ class SchedulerTest {
             error -> assertThat(error.code()).isEqualTo("WORKER_OUT_OF_MEMORY"));
   }
 
+  @Test
+  void aTaskIsSuspectOnlyIfTwoWorkersDiedWithItInTurn() {
+    for (boolean inTurn : List.of(true, false)) {
+      List<Call> calls = new ArrayList<>();
+      Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
+      var task = List.of(new Superstep.Task(0, new byte[0]));
+      SuperstepRun run =
+          scheduler.start(
+              scheduler.assign(new Job("q", document, 0), new Superstep(1, new byte[0], task)));
+      var reset = SpinecutException.unavailable("NODE_UNREACHABLE", "reset");
+      scheduler.ended(calls.get(0), reset);
+      assertThat(calls.get(1).followsALoss).isTrue();
+      if (inTurn) {
+        scheduler.received(calls.get(1), new Batch(List.of(), false, 0));
+      }
+      scheduler.ended(calls.get(1), reset);
+      assertThat(calls).hasSize(3);
+      assertThat(run.slots[0].isSuspect()).isEqualTo(inTurn);
+    }
+  }
+
   private static Network recordingTo(List<Call> calls) {
     return new Network() {
       @Override

@@ -68,7 +68,7 @@ class TaskServiceTest {
     TaskService.Engine engine =
         (upload, _, _, _) -> {
           unreadTasks.addAndGet(upload.equals("unread") ? 1 : 0);
-          return new byte[1 << 20];
+          return new byte[Parcels.INLINE_BYTES];
         };
     try (TaskService service = new TaskService(engine, 1);
         RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));

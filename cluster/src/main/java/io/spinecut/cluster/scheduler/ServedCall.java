@@ -1,0 +1,293 @@
+package io.spinecut.cluster.scheduler;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.proto.Part;
+import io.spinecut.cluster.scheduler.proto.TaskRequest;
+import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.TaskResults.Result;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.memory.Heap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One call on a worker: its tasks, and their results on the way back. Only the pool's threads merge
+ * results, and they hold no lock meanwhile.
+ */
+final class ServedCall {
+  /** Results wait for more to merge with until they come to this. */
+  private static final int MERGED_BYTES = 1 << 20;
+
+  /** The call starts no more tasks while its parcels come to this. */
+  private static final int UNFETCHED_BYTES = 2 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
+
+  final TaskRequest request;
+
+  /** Completes when nothing more will be sent. */
+  final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
+  volatile @Nullable LargeRequest arriving;
+
+  private final ServerCallStreamObserver<TaskResults> observer;
+  private final TaskService.Engine engine;
+  private final Merger merger;
+  private final TaskPool pool;
+  private final AtomicInteger runningTasks = new AtomicInteger();
+
+  // Written and read under the pool's lock, or by the threads that it has given a task.
+  private byte[] shared = {};
+  private List<TaskRequest.Task> tasks = List.of();
+  private TaskQueue.@Nullable Entry<ServedCall> entry;
+
+  private final Map<Integer, ByteString> parcels = new HashMap<>();
+  private List<Result> ended = new ArrayList<>();
+  private long endedBytes;
+  private long parcelBytes;
+  private boolean mergeIsDue;
+  private int unended = -1;
+  private int unsent = -1;
+  private boolean held;
+  private long sentNanos = System.nanoTime();
+
+  ServedCall(
+      TaskRequest request,
+      ServerCallStreamObserver<TaskResults> observer,
+      TaskService.Engine engine,
+      Merger merger,
+      TaskPool pool) {
+    this.request = request;
+    this.observer = observer;
+    this.engine = engine;
+    this.merger = merger;
+    this.pool = pool;
+    observer.setOnCancelHandler(this::end);
+    observer.setOnReadyThreshold(Parcels.INLINE_BYTES);
+    observer.setOnReadyHandler(this::followFlowControl);
+  }
+
+  /** Puts the tasks in line. {@code sinceNanos} is when their query began. */
+  synchronized void enqueue(byte[] sharedBytes, List<TaskRequest.Task> all, long sinceNanos) {
+    unended = all.size();
+    unsent = all.size();
+    pool.with(queue -> {
+      if (!over.isDone()) {
+        shared = sharedBytes;
+        tasks = all;
+        entry = queue.add(this, all.size(), sinceNanos);
+        entry.held = held;
+      }
+    });
+  }
+
+  void end() {
+    if (over.complete(true)) {
+      pool.with(queue -> {
+        if (entry != null) {
+          queue.remove(entry);
+        }
+      });
+    }
+  }
+
+  synchronized void refuse(SpinecutException error) {
+    if (!over.isDone()) {
+      end();
+      observer.onError(RpcErrors.toStatus(error));
+    }
+  }
+
+  void defer(Set<Integer> slots) {
+    pool.with(_ -> {
+      for (int task = 0; entry != null && task < tasks.size(); task++) {
+        if (slots.contains(tasks.get(task).getSlot())) {
+          entry.defer(task);
+        }
+      }
+    });
+    synchronized (this) {
+      if (!ended.isEmpty()) {
+        send(takeEnded());
+      }
+    }
+  }
+
+  /** Runs one task, on a thread of the pool. */
+  void run(TaskQueue.Turn<ServedCall> turn) {
+    runningTasks.incrementAndGet();
+    Result result = execute(tasks.get(turn.task()));
+    List<Result> due = add(result, turn.entry().isUrgent());
+    if (!due.isEmpty()) {
+      send(request.getMergeable() && !over.isDone() ? merger.mergeBatch(shared, due) : due);
+    }
+    runningTasks.decrementAndGet();
+  }
+
+  private Result execute(TaskRequest.Task task) {
+    Result.Builder result = Result.newBuilder().setSlot(task.getSlot());
+    long start = System.nanoTime();
+    try {
+      byte[] output = engine.run(request.getUpload(), task, shared, over::isDone);
+      result.setOutput(UnsafeByteOperations.unsafeWrap(output));
+    } catch (OutOfMemoryError e) {
+      result.setFailure(Failures.encode(Heap.full()));
+    } catch (RuntimeException | Error e) {
+      SpinecutException error = RpcErrors.fromStatus(e);
+      if (error.kind() == Kind.INTERNAL || error.kind() == Kind.CORRUPT) {
+        LOG.atWarn()
+            .addKeyValue("query", request.getQueryId())
+            .addKeyValue("upload", request.getUpload())
+            .addKeyValue("chunk", task.getChunk())
+            .setCause(e)
+            .log("a task failed");
+      }
+      result.setFailure(Failures.encode(error));
+    }
+    return result.setNanos(System.nanoTime() - start).build();
+  }
+
+  /** Returns the results to send now, if any. */
+  private synchronized List<Result> add(Result result, boolean urgent) {
+    ended.add(result);
+    endedBytes += result.getOutput().size();
+    boolean enough = endedBytes >= (request.getMergeable() ? MERGED_BYTES : Parcels.INLINE_BYTES);
+    return --unended == 0 || urgent || enough || mergeIsDue || result.hasFailure()
+        ? takeEnded()
+        : List.of();
+  }
+
+  private List<Result> takeEnded() {
+    List<Result> taken = ended;
+    ended = new ArrayList<>();
+    endedBytes = 0;
+    mergeIsDue = false;
+    return taken;
+  }
+
+  /**
+   * Returns the time until the next batch is due.
+   *
+   * @param paceBySender how often each coordinator hears from the calls before this one
+   */
+  synchronized long sendIfDue(Map<Long, Long> paceBySender) {
+    if (over.isDone() || !observer.isReady()) {
+      return TaskService.BATCH_NANOS;
+    }
+    long interval = Math.max(TaskService.BATCH_NANOS, request.getBatchNanos());
+    long sender = request.getSender();
+    boolean running = runningTasks.get() > 0;
+    boolean inLine = ended.isEmpty() && !running;
+    if (sender == 0 || paceBySender.getOrDefault(sender, Long.MAX_VALUE) > interval) {
+      paceBySender.put(sender, interval);
+      interval = inLine ? Math.max(interval, TaskService.VOUCHING_BATCH_NANOS) : interval;
+    } else if (inLine) {
+      // They all fall due at the same moment, and so share a write.
+      long waiting = TaskService.WAITING_BATCH_NANOS;
+      interval = waiting - Math.floorMod(sentNanos, waiting);
+    }
+    if (System.nanoTime() - sentNanos >= interval) {
+      // The next task to end takes these along. If none does in time, they go as they are.
+      mergeIsDue = request.getMergeable() && ended.size() > 1 && !mergeIsDue;
+      send(mergeIsDue ? List.of() : takeEnded());
+    }
+    return sentNanos + interval - System.nanoTime();
+  }
+
+  /** Sends at least one batch. */
+  synchronized void send(List<Result> results) {
+    TaskResults.Builder batch = TaskResults.newBuilder();
+    int bytes = 0;
+    for (Result result : results) {
+      int size = result.getOutput().size();
+      if (size > Parcels.INLINE_BYTES) {
+        parcels.put(result.getSlot(), result.getOutput());
+        parcelBytes += size;
+        batch.addResults(result.toBuilder().clearOutput().setParcelBytes(size));
+        continue;
+      }
+      if (bytes + size > Parcels.INLINE_BYTES) {
+        write(batch);
+        batch = TaskResults.newBuilder();
+        bytes = 0;
+      }
+      batch.addResults(result);
+      bytes += size;
+    }
+    unsent -= results.size();
+    write(batch);
+    endIfAllIsSent();
+  }
+
+  /** Tells the coordinator that there is room for the rest of the request. */
+  synchronized void askForRest() {
+    write(TaskResults.newBuilder().setWantsRest(true));
+  }
+
+  /** A part of a parcel, which is forgotten with its last. */
+  synchronized Part fetch(int slot, int from) {
+    ByteString parcel = parcels.get(slot);
+    if (parcel == null) {
+      throw TaskService.unknownCall();
+    }
+    int to = (int) Math.min(parcel.size(), (long) from + Parcels.PART_BYTES);
+    if (to == parcel.size()) {
+      parcels.remove(slot);
+      parcelBytes -= to;
+      endIfAllIsSent();
+    }
+    return Part.newBuilder().setBytes(parcel.substring(from, to)).build();
+  }
+
+  private void endIfAllIsSent() {
+    if (unsent != 0 || !parcels.isEmpty()) {
+      followFlowControl();
+    } else if (!over.isDone()) {
+      end();
+      observer.onCompleted();
+    }
+  }
+
+  private synchronized void followFlowControl() {
+    if (held != (!observer.isReady() || parcelBytes >= UNFETCHED_BYTES)) {
+      held = !held;
+      pool.with(_ -> {
+        if (entry != null) {
+          entry.held = held;
+        }
+      });
+    }
+  }
+
+  private void write(TaskResults.Builder batch) {
+    if (over.isDone()) {
+      return;
+    }
+    pool.with(queue -> {
+      if (entry != null) {
+        batch.setBusy(queue.isBusyBeside(entry));
+        batch.setStalledNanos(queue.stalledNanos(entry, System.nanoTime()));
+      }
+    });
+    try {
+      observer.onNext(batch.build());
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The call falls silent, and the coordinator turns to other copies.
+      end();
+      LOG.atWarn().addKeyValue("query", request.getQueryId()).setCause(e).log("a reply failed");
+    }
+    sentNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,80 @@
+package io.spinecut.cluster.scheduler;
+
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's threads, which run the tasks of a {@link TaskQueue}. */
+final class TaskPool implements AutoCloseable {
+  private final RightOfWay rightOfWay;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition hasWork = lock.newCondition();
+  private final TaskQueue<ServedCall> queue;
+  private boolean closed;
+
+  TaskPool(int threads, RightOfWay rightOfWay) {
+    this.rightOfWay = rightOfWay;
+    this.queue = new TaskQueue<>(threads);
+    for (int i = 0; i <= threads; i++) {
+      Thread.ofPlatform().daemon().name("task-" + i).start(this::work);
+    }
+  }
+
+  /** Reads or changes the queue, and wakes a thread if a task may then start. */
+  void with(Consumer<TaskQueue<ServedCall>> use) {
+    lock.lock();
+    try {
+      use.accept(queue);
+      wakeIfWanted();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void wakeIfWanted() {
+    if (queue.mayStartAnother(System.nanoTime())) {
+      hasWork.signal();
+    }
+  }
+
+  private void work() {
+    for (var turn = take(null); turn != null; turn = take(turn)) {
+      turn.entry().call.run(turn);
+    }
+  }
+
+  /** Ends the previous turn and waits for the next; null once the pool is closed. */
+  private TaskQueue.@Nullable Turn<ServedCall> take(TaskQueue.@Nullable Turn<ServedCall> previous) {
+    lock.lock();
+    try {
+      if (previous != null) {
+        queue.ended(previous, System.nanoTime());
+      }
+      while (!closed) {
+        TaskQueue.Turn<ServedCall> turn = queue.next(System.nanoTime());
+        rightOfWay.setBusy(queue.isFull());
+        if (turn != null) {
+          wakeIfWanted();
+          return turn;
+        }
+        hasWork.awaitUninterruptibly();
+      }
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      rightOfWay.setBusy(false);
+      hasWork.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}
