@@ -49,3 +49,45 @@ Hundreds of workers can still outrun one merging thread. Three ways to hold them
 `QUERY_OUT_OF_MEMORY` depends on the heap's size, unlike every other error of a query. It depends on the cut only through one
 task's needs and the pieces' summaries. The ledger still gives an ID one outcome. A million groups with two totals, sorted,
 were refused by a coordinator of 256 MB, and answered by `eval` in 384 MB.
+
+## Two queries that still ended workers
+
+Both were within every limit. With four workers of 256 MB:
+
+| Query | Before | Cause |
+|---|---|---|
+| `count(//@a/tokenize(., " "))` on one attribute of 16 MB | three workers ended, as the task went from copy to copy | the list of words was announced only once it was whole |
+| `count(/json/_[ref = /json/_[v >= 1]/id])` on 800,000 UUIDs | one query ended all four, and four at once ended three | the 30 MB set was in the network's buffers, the parser's, the message and a copy of that, none of them announced |
+
+At 900,000 the set was over the largest message, and the query failed as if every copy were out of reach.
+
+Announcing those two would have left the kind. What changed:
+
+- **Choke points.** Every Java string made of data, every message buffer and every array of the tile readers now announces
+  itself, so `Heap` moved down to the `tree` module.
+- **A look is not a reservation.** Threads could each see room for one large array. A large announcement is now held until
+  its thread has allocated that much, by the JVM's own count, so still nothing has to be given back. It also counts the young
+  generation, where the other threads' new arrays are.
+- **Parcels.** Anything over 256 KB is announced in a call, and moves in parts once its receiver has made the array.
+- **Workers and coordinators survive an `OutOfMemoryError` in a query's work.** We had rejected that as the only defence, and still do.
+  As a second one it turns a forgotten announcement into a refused query. A large array fails in the thread that asked for it; if any other
+  thread is ended, so is the process. Voters still exit at once. A class whose initializer is struck stays broken until a restart, and its tasks go to other copies.
+
+| How to move a large message | Verdict |
+|---|---|
+| Raise the largest message | the copies stay, and four calls multiply them |
+| Parts on a two-way stream, held back by flow control | each held stream still has its window in direct memory, and an ordinary call could no longer close its side at once |
+| **A call for each part** | chosen: ordinary calls are unchanged, and a transfer has one part in flight. It costs a round trip for each 512 KB |
+
+## A task that kills its worker some other way
+
+A coordinator can't tell that from `kill -9`, and the task of a killed worker must be running again within milliseconds.
+
+| Option | Verdict |
+|---|---|
+| Run every retry in a process of its own | a JVM's start and cold kernels on each ordinary failure, against a budget of 500 ms |
+| Never try the last copy | the client retries, through another coordinator, and that one tries it |
+| **A process of its own after two deaths in turn** | chosen. The second worker sends a batch before it starts, so two machines lost at once don't count |
+
+So a crash of the JVM itself can cost two workers, and not the last copy. It isn't guarded if every chunk has the fault, since
+all workers then get it first-hand, nor if the task was hedged to all copies before the first died.

@@ -150,8 +150,7 @@ class SmallHeapClusterTest {
       case 3 -> new Trial("sets", "count(" + groups + ", $r := $n/ref return $k)", count);
       case 4 -> new Trial("sets", groups + " order by sum($n/v) return [$k, max($n/v)]", null);
       case 5 -> new Trial("sets", groups + " return [$k, string-join($n/ref, ' ')]", null);
-      default ->
-          new Trial("sets", "count(distinct-values(" + some + "/tokenize(id, '-')))", null);
+      default -> new Trial("sets", "count(distinct-values(" + some + "/tokenize(id, '-')))", null);
     };
   }
 
@@ -187,7 +186,8 @@ class SmallHeapClusterTest {
     Path file = dir.resolve("sets.jsonl");
     try (Writer out = Files.newBufferedWriter(file)) {
       for (int at = 0; at < IDS; at++) {
-        out.write("{\"id\":\"" + ids.get(at) + "\",\"ref\":\"" + refs.get(at) + "\",\"v\":" + at + "}\n");
+        out.write(
+            "{\"id\":\"" + ids.get(at) + "\",\"ref\":\"" + refs.get(at) + "\",\"v\":" + at + "}\n");
       }
     }
     return file;

@@ -12,7 +12,11 @@ import java.util.List;
 public final class ChunkFile implements Chunk {
   private final List<Piece> pieces = new ArrayList<>();
 
-  private ChunkFile(BlobFile file) {
+  private final MemorySegment bytes;
+
+  private ChunkFile(MemorySegment bytes) {
+    this.bytes = bytes;
+    BlobFile file = new BlobFile(bytes, StoredFormat.CHUNK);
     ByteReader index = file.index();
     for (int left = index.readCount(); left > 0; left--) {
       pieces.add(new StoredPiece(file, index));
@@ -21,12 +25,17 @@ public final class ChunkFile implements Chunk {
 
   /** Reads only the index. The bytes must stay mapped while the chunk is in use. */
   public static ChunkFile open(MemorySegment bytes) {
-    return new ChunkFile(new BlobFile(bytes, StoredFormat.CHUNK));
+    return new ChunkFile(bytes);
   }
 
   /** Checks every byte, and returns the CRC32C of the whole file. */
   public static int verify(MemorySegment bytes) {
     return new BlobFile(bytes, StoredFormat.CHUNK).verify();
+  }
+
+  /** The whole file. */
+  public MemorySegment bytes() {
+    return bytes;
   }
 
   @Override

@@ -65,7 +65,7 @@ final class ClassArchive {
 
   private static void java(Path log, String... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(NodeProcess.java()));
-    command.addAll(JvmSizing.COMMON);
+    command.addAll(NodeFlags.COMMON);
     command.addAll(List.of("-Xmx1g", "-XX:TieredStopAtLevel=1", "-cp", NodeProcess.classPath()));
     command.addAll(List.of(arguments));
     Process process =

@@ -20,27 +20,6 @@ public record JvmSizing(
   private static final long LEAST_HEAP_MEGABYTES = 256;
   private static final long HEAP_MEGABYTES_PER_THREAD = 512;
 
-  static final List<String> COMMON =
-      List.of(
-          "--add-modules=jdk.incubator.vector",
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          // A vector that crosses a call is allocated, and the JIT won't always inline by itself.
-          "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=inline,*Vectors::*",
-          "-XX:+UseSerialGC",
-          // A heap that grows only as far as it must has a full collection each second of an
-          // ingest.
-          "-XX:MinHeapFreeRatio=75",
-          "-XX:MaxHeapFreeRatio=90",
-          // By default the compiler inlines each kernel into many callers, for no gain in speed.
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=800",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:MetaspaceSize=256m",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:-UsePerfData");
-
   public static JvmSizing forThisHost() {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -65,17 +44,15 @@ public record JvmSizing(
 
   /** The flags for one node, on a host with this many workers. */
   List<String> flags(Role role, int workers) {
-    List<String> flags = new ArrayList<>(COMMON);
+    List<String> flags = new ArrayList<>(NodeFlags.of(role));
     if (role == Role.WORKER) {
       long heap = workerHeapMegabytes(workers);
-      // An idle worker shrinks to this.
-      flags.addAll(workers > 100 ? List.of("-Xms8m") : List.of("-Xms24m", "-XX:NewSize=16m"));
+      if (workers > 100) {
+        flags.addAll(List.of("-Xms8m", "-XX:NewSize=2m"));
+      }
       flags.add("-Xmx" + heap + "m");
       flags.add("-XX:ActiveProcessorCount=" + threadsPerWorker(workers));
     } else {
-      flags.add("-Xms64m");
-      // One of each kind, so that the node can lower the priority of all that optimize.
-      flags.add("-XX:CICompilerCount=2");
       flags.add("-Xmx" + Math.clamp(memoryBytes / 16 >> 20, 512, 2048) + "m");
       flags.add("-XX:ActiveProcessorCount=" + Math.min(cores, 8));
     }

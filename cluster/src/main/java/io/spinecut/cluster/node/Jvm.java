@@ -24,6 +24,9 @@ final class Jvm {
   private static final Logger LOG = LoggerFactory.getLogger(Jvm.class);
   private static final int NICENESS = 10;
 
+  /** As with {@code ExitOnOutOfMemoryError}. */
+  private static final int OUT_OF_HEAP_STATUS = 3;
+
   private Jvm() {}
 
   /**
@@ -68,6 +71,22 @@ final class Jvm {
     } catch (Throwable e) {
       LOG.warn("the compiler keeps its priority: {}", e.toString());
     }
+  }
+
+  /**
+   * A query's work is failed where it runs out of heap. Any other thread that this ends would leave
+   * the node half alive.
+   */
+  static void endIfAThreadRunsOutOfHeap() {
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+      try {
+        LOG.error("thread {} ended", thread.getName(), error);
+      } finally {
+        if (error instanceof OutOfMemoryError) {
+          Runtime.getRuntime().halt(OUT_OF_HEAP_STATUS);
+        }
+      }
+    });
   }
 
   /** Has the C library return what the compiler and the network have freed. */

@@ -85,6 +85,7 @@ public final class Node implements AutoCloseable {
 
   /** Runs a node until the process is told to stop. It throws if the node can't go on. */
   public static void run(NodeConfig config) {
+    Jvm.endIfAThreadRunsOutOfHeap();
     Jvm.spareCompiler();
     if (config.role() != NodeConfig.Role.WORKER) {
       Jvm.lowerOptimizerPriority();

@@ -42,10 +42,16 @@ public final class ResultGuard implements ClientInterceptor {
     try {
       return query.get();
     } catch (SpinecutException e) {
-      throw Heap.isFull(e) && received(executor) > BLAMELESS_BYTES ? Heap.blame() : e;
+      throw Heap.isFull(e) && isOnlyLargeOne(executor) ? Heap.blame() : e;
     } finally {
       running.remove(executor);
     }
+  }
+
+  /** Beside another large query it may well fit, if it is tried again. */
+  private boolean isOnlyLargeOne(ClusterExecutor executor) {
+    return running.stream()
+        .allMatch(each -> each.equals(executor) == received(each) > BLAMELESS_BYTES);
   }
 
   @Override

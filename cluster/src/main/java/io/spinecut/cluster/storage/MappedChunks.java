@@ -1,10 +1,8 @@
 package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.storage.proto.Holding;
-import io.spinecut.tree.Chunk;
 import io.spinecut.tree.ChunkFile;
 import io.spinecut.tree.SpinecutException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,13 +32,9 @@ final class MappedChunks {
 
   private record Location(Holding holding, FileName file) {}
 
-  private record Mapped(Location location, Disk.Mapping mapping, Chunk chunk, AtomicInteger users)
+  private record Mapped(
+      Location location, Disk.Mapping mapping, ChunkFile chunk, AtomicInteger users)
       implements OpenChunk {
-    @Override
-    public MemorySegment bytes() {
-      return mapping.bytes();
-    }
-
     @Override
     public void close() {
       if (users.decrementAndGet() == 0) {
@@ -91,7 +85,7 @@ final class MappedChunks {
       if (mapping.bytes().byteSize() != location.file.length()) {
         throw WorkerStore.corrupt(location.file);
       }
-      Chunk chunk = WorkerStore.readMapping(() -> ChunkFile.open(mapping.bytes()));
+      ChunkFile chunk = WorkerStore.readMapping(() -> ChunkFile.open(mapping.bytes()));
       return new Mapped(location, mapping, chunk, new AtomicInteger(1));
     } catch (RuntimeException e) {
       mapping.close();

@@ -1,14 +1,10 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.tree.Chunk;
-import java.lang.foreign.MemorySegment;
+import io.spinecut.tree.ChunkFile;
 
 /** A chunk that stays mapped until this is closed. Close it once. */
 public interface OpenChunk extends AutoCloseable {
-  Chunk chunk();
-
-  /** Its file. */
-  MemorySegment bytes();
+  ChunkFile chunk();
 
   @Override
   void close();

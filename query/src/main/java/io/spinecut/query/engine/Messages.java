@@ -64,7 +64,7 @@ public final class Messages {
   }
 
   /** Messages are read a byte at a time, and the parent's lock costs more than the byte. */
-  @SuppressWarnings({"UnsynchronizedOverridesSynchronized", "InputStreamSlowMultibyteRead"})
+  @SuppressWarnings("UnsynchronizedOverridesSynchronized")
   private static final class UnlockedInput extends ByteArrayInputStream {
     UnlockedInput(byte[] bytes, int offset, int length) {
       super(bytes, offset, length);
@@ -73,6 +73,14 @@ public final class Messages {
     @Override
     public int read() {
       return pos < count ? buf[pos++] & 0xff : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int wanted) {
+      int length = Math.min(wanted, count - pos);
+      System.arraycopy(buf, pos, into, offset, length);
+      pos += length;
+      return length == 0 && wanted > 0 ? -1 : length;
     }
   }
 

@@ -282,10 +282,10 @@ public final class KeyValues {
 
   void write(DataOutput out) throws IOException {
     Wire.writeLong(out, size());
-    Wire.writeBytes(out, table.bytes(), table.totalBytes());
     for (int id = 0; id < size(); id++) {
       Wire.writeLong(
           out, (long) (table.end(id) - table.start(id)) * Form.ALL.length + table.tag(id));
+      out.write(table.bytes(), table.start(id), length(id));
     }
   }
 
@@ -294,12 +294,15 @@ public final class KeyValues {
     int count = Wire.readInt(in);
     Heap.expect((long) Integer.BYTES * count);
     int[] ids = new int[count];
-    byte[] bytes = Wire.readBytes(in);
-    for (int id = 0, start = 0; id < ids.length; id++) {
+    byte[] bytes = {};
+    for (int id = 0; id < ids.length; id++) {
       int header = Wire.readInt(in);
-      int end = start + header / Form.ALL.length;
-      ids[id] = add(Form.ALL[header % Form.ALL.length], bytes, start, end);
-      start = end;
+      int length = header / Form.ALL.length;
+      if (length + Long.BYTES > bytes.length) {
+        bytes = Heap.bytes(length + 64);
+      }
+      in.readFully(bytes, 0, length);
+      ids[id] = add(Form.ALL[header % Form.ALL.length], bytes, 0, length);
     }
     return ids;
   }

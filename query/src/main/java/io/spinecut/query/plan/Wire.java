@@ -43,13 +43,8 @@ public final class Wire {
   }
 
   public static void writeBytes(DataOutput out, byte[] bytes) throws IOException {
-    writeBytes(out, bytes, bytes.length);
-  }
-
-  /** Writes only the first bytes of the array. */
-  public static void writeBytes(DataOutput out, byte[] bytes, int length) throws IOException {
-    writeLong(out, length);
-    out.write(bytes, 0, length);
+    writeLong(out, bytes.length);
+    out.write(bytes);
   }
 
   public static byte[] readBytes(DataInput in) throws IOException {

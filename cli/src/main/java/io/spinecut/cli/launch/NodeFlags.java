@@ -1,0 +1,65 @@
+package io.spinecut.cli.launch;
+
+import io.spinecut.cluster.node.NodeConfig;
+import io.spinecut.cluster.node.NodeConfig.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The JVM flags of every node, however it is started. {@link JvmSizing} adds sizes where nodes
+ * share a host.
+ */
+public final class NodeFlags {
+  static final List<String> COMMON =
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          // A vector that crosses a call is allocated, and the JIT won't always inline by itself.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=inline,*Vectors::*",
+          "-XX:+UseSerialGC",
+          // A heap that grows only as far as it must has a full collection each second of an
+          // ingest.
+          "-XX:MinHeapFreeRatio=75",
+          "-XX:MaxHeapFreeRatio=90",
+          // By default the compiler inlines each kernel into many callers, for no gain in speed.
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=800",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:MetaspaceSize=256m",
+          "-XX:-UsePerfData");
+
+  private NodeFlags() {}
+
+  static List<String> of(Role role) {
+    List<String> flags = new ArrayList<>(COMMON);
+    if (role == Role.WORKER) {
+      // An idle worker shrinks to this.
+      flags.addAll(List.of("-Xms24m", "-XX:NewSize=16m"));
+    } else {
+      flags.add("-Xms64m");
+      // One of each kind, so that the node can lower the priority of all that optimize.
+      flags.add("-XX:CICompilerCount=2");
+    }
+    if (role == Role.CATALOG) {
+      // Other nodes fail only the work that ran out. A voter must not go on from half a step.
+      flags.add("-XX:+ExitOnOutOfMemoryError");
+    }
+    return flags;
+  }
+
+  /** For the launch script: prints a flag a line, given the arguments of {@code spinecut node}. */
+  public static void main(String[] arguments) {
+    String line = String.join("\n", arguments).replace("--config=", "--config\n");
+    List<String> words = line.lines().dropWhile(word -> !word.equals("--config")).toList();
+    Role role;
+    try {
+      role = NodeConfig.load(Path.of(words.get(1))).role();
+    } catch (RuntimeException forTheNodeToReport) {
+      role = Role.CATALOG;
+    }
+    of(role).forEach(System.out::println);
+  }
+}
