@@ -2,6 +2,8 @@ package io.spinecut.tree;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,16 @@ final class ExpandedTile implements Tile {
   public List<Label> labels(int[] into) {
     System.arraycopy(codes, 0, into, 0, rows);
     return labels;
+  }
+
+  @Override
+  public void forEachLabel(LabelTest test, Consumer<Label> visitor) {
+    stored.forEachLabel(test, visitor);
+  }
+
+  @Override
+  public void forEachNamespace(BiConsumer<String, String> visitor) {
+    stored.forEachNamespace(visitor);
   }
 
   @Override

@@ -1,10 +1,11 @@
 package io.spinecut.tree;
 
+import java.util.function.BiConsumer;
+
 /**
  * A tile's namespace declarations, read in order. They travel as cells until the tile is encoded,
- * and then go to a section of their own, which no query reads. Packed, it holds for each
- * declaration how many elements lie between its own and the last one's, plus one, then its name and
- * its value. A 0 ends it.
+ * and then go to a section of their own. Packed, it holds for each declaration how many elements
+ * lie between its own and the last one's, plus one, then its name and its value. A 0 ends it.
  */
 final class Namespaces {
   private final ByteReader in;
@@ -38,6 +39,13 @@ final class Namespaces {
     int step = in.readCount();
     owner = step == 0 ? -1 : owner + step - 1;
     return true;
+  }
+
+  /** Visits the names and values of all the declarations that are left. */
+  void forEach(BiConsumer<String, String> visitor) {
+    while (owner >= 0 && nextOf(owner)) {
+      visitor.accept(name, value.toString());
+    }
   }
 
   String name() {

@@ -4,6 +4,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,24 @@ final class StoredTile implements Tile {
       into[hole()] = labelList().holeCode();
     }
     return labelList();
+  }
+
+  @Override
+  public void forEachLabel(LabelTest test, Consumer<Label> visitor) {
+    int mark = temporary.mark();
+    int[] passing = temporary.ints(labelList().size() + 64);
+    int count = Bits.list(labelList().passing(test, temporary), labelList().size(), passing);
+    for (int i = 0; i < count; i++) {
+      visitor.accept(labelList().get(passing[i]));
+    }
+    temporary.release(mark);
+  }
+
+  @Override
+  public void forEachNamespace(BiConsumer<String, String> visitor) {
+    if (header.hasNamespaces()) {
+      namespaces().forEach(visitor);
+    }
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.spinecut.tree;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,12 @@ public interface Tile {
 
   /** Writes each row's index into the returned list. */
   List<Label> labels(int[] into);
+
+  /** Visits the labels here that pass, attributes' too, without reading a row. */
+  void forEachLabel(LabelTest test, Consumer<Label> visitor);
+
+  /** Visits each namespace declaration: its name, such as {@code xmlns:p}, and its value. */
+  void forEachNamespace(BiConsumer<String, String> visitor);
 
   /** The values of one attribute, on the rows of its elements, or null if no row here has it. */
   @Nullable ValueColumn attribute(String name);

@@ -8,6 +8,7 @@ import io.spinecut.tree.Bits;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class NumberMath {
   /** The most digits that a product may have. */
   public static final int MAX_DIGITS = 10_000;
+
+  /** A quotient has this many places, or more if it would have too few significant digits. */
+  private static final int PLACES = 18;
+
+  private static final MathContext SIGNIFICANT = new MathContext(15, RoundingMode.HALF_EVEN);
 
   private NumberMath() {}
 
@@ -86,13 +92,24 @@ public final class NumberMath {
                 : left.get(row).remainder(right.get(row)));
   }
 
-  /** The quotient rounded half-even to 18 places. It isn't valid where the divisor is 0. */
+  /** The rounded quotient. It isn't valid where the divisor is 0. */
   public static Numbers divide(Numbers left, Numbers right) {
     return Wide.of(
-        left,
-        right,
-        left.scratch.and(left.valid, nonZero(right)),
-        (a, b) -> limited(a.divide(b, 18, RoundingMode.HALF_EVEN)));
+        left, right, left.scratch.and(left.valid, nonZero(right)), (a, b) -> limited(divide(a, b)));
+  }
+
+  private static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+    BigDecimal quotient = dividend.divide(divisor, PLACES, RoundingMode.HALF_EVEN);
+    return quotient.precision() > SIGNIFICANT.getPrecision()
+        ? quotient
+        : dividend.divide(divisor, SIGNIFICANT);
+  }
+
+  /** The square root of a number that isn't negative, cut off where a quotient is rounded. */
+  public static BigDecimal root(BigDecimal number) {
+    int wholeDigits = Math.ceilDiv(number.precision() - number.scale(), 2);
+    int places = Math.max(PLACES, SIGNIFICANT.getPrecision() - wholeDigits);
+    return new BigDecimal(number.movePointRight(2 * places).toBigInteger().sqrt(), places);
   }
 
   private static long[] nonZero(Numbers numbers) {

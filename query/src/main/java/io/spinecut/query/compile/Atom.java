@@ -80,7 +80,7 @@ sealed interface Atom extends Value {
     }
   }
 
-  /** What a number stands for. Dates are seconds since 1970 began in UTC. */
+  /** What a number stands for. {@link Dates} says how it holds a date. */
   enum Unit {
     NUMBER,
     DATE,

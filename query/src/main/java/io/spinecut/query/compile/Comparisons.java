@@ -26,8 +26,8 @@ final class Comparisons {
 
   /** A value comparison, which is empty if a side is. */
   static Atom value(Context context, Relation relation, Value left, Value right) {
-    Value first = Sequences.atomize(context, left);
-    Value second = Sequences.atomize(context, right);
+    Value first = Dates.comparable(context, Sequences.atomize(context, left));
+    Value second = Dates.comparable(context, Sequences.atomize(context, right));
     Singles.requireOperands(context, first, second);
     Mask holds =
         ValueComparison.of(
@@ -62,8 +62,8 @@ final class Comparisons {
     return ValueComparison.of(
         context,
         relation,
-        pool(Sequences.atomize(context, left)),
-        pool(Sequences.atomize(context, right)),
+        Dates.comparable(context, pool(Sequences.atomize(context, left))),
+        Dates.comparable(context, pool(Sequences.atomize(context, right))),
         (first, second) -> sequences(context, relation, first, second));
   }
 
@@ -213,7 +213,7 @@ final class Comparisons {
             ? number.amounts()
             : Atoms.number(context, second).amounts();
     return relation == Relation.NOT_EQUAL
-        ? present.and(a.equalTo(b).not())
+        ? first.present().and(second.present()).and(a.equalTo(b).not())
         : a.compare(relation, b);
   }
 
@@ -224,13 +224,14 @@ final class Comparisons {
     }
     return switch (other) {
       case Numeric number when Atoms.isNumber(number) -> Atoms.number(context, text);
-      case Numeric date -> Dates.cast(context, text, date.unit());
+      case Numeric date -> Dates.beside(context, text, date.unit());
       case Truth _ -> Atoms.castToTruth(context, text);
       default -> atom;
     };
   }
 
   static void requireSameType(Atom left, Atom right) {
+    Dates.requireSameUnit(left, right);
     if (left.getClass() != right.getClass() || Atoms.isNumber(left) != Atoms.isNumber(right)) {
       throw Refusal.type(
           "can't compare "

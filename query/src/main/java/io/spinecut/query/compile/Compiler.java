@@ -11,6 +11,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An accepted query, which can be translated into operators for any document. Whether a query is
@@ -98,13 +99,21 @@ public final class Compiler {
     return DeepStack.run(
         program,
         () -> {
-          try {
-            return translate(program, profile, scalar ? Results.Form.SCALAR : Results.Form.TABLE);
-          } catch (SpinecutException _) {
-            // A simplification can hide from a later rule the form that it accepts.
-            return general(program);
-          }
+          Output output = simplest(program, scalar, profile);
+          List<Output.Check> checks =
+              Stream.concat(Misreading.check(program, profile).stream(), output.checks().stream())
+                  .toList();
+          return new Output(output.result(), checks, output.expanded(), output.hints());
         });
+  }
+
+  private static Output simplest(Program program, boolean scalar, Profile profile) {
+    try {
+      return translate(program, profile, scalar ? Results.Form.SCALAR : Results.Form.TABLE);
+    } catch (SpinecutException _) {
+      // A simplification can hide from a later rule the form that it accepts.
+      return general(program);
+    }
   }
 
   private static Output translate(Program program, Profile profile, Results.Form form) {

@@ -135,7 +135,10 @@ record Context(
   Value variable(String name) {
     Binding binding = variables.get(name);
     if (binding == null) {
-      throw new Refusal("UNKNOWN_VARIABLE", "no variable $" + name + " is bound here");
+      throw new Refusal(
+          "UNKNOWN_VARIABLE",
+          "no variable $%1$s is bound here; for a JSON key, write *[name() = '$%1$s']"
+              .formatted(name));
     }
     return adopt(binding.value(), binding.focus());
   }

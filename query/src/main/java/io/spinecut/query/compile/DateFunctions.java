@@ -3,16 +3,16 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Unit;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.ZonedDate;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
-/** Makes dates, and takes them apart as they print: in UTC. */
+/** Makes dates, and takes them apart in the zone that they were written in. */
 final class DateFunctions {
   private static final Amounts FIRST = seconds("0000-01-01T00:00:00Z");
   private static final Amounts AFTER_LAST = seconds("+10000-01-01T00:00:00Z");
@@ -36,7 +36,10 @@ final class DateFunctions {
         Unit.DATE_TIME,
         seconds ->
             seconds.subtract(seconds.divide(MINUTE, 0, RoundingMode.FLOOR).multiply(MINUTE)));
-    add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.seconds(context, atom)));
+    add(
+        library,
+        "to-unix-time",
+        (context, atom) -> Numeric.of(Dates.map(context, atom, "instant", ZonedDate::instant)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
   }
 
@@ -49,15 +52,12 @@ final class DateFunctions {
     add(
         library,
         part + (unit == Unit.DATE ? "-from-date" : "-from-dateTime"),
-        (context, atom) -> Numeric.of(Dates.seconds(context, atom).map(context, part, ofSeconds)));
+        (context, atom) ->
+            Numeric.of(Dates.map(context, atom, part, date -> ofSeconds.apply(date.local()))));
   }
 
   private static UnaryOperator<BigDecimal> field(ToIntFunction<LocalDateTime> field) {
-    return seconds -> {
-      long whole = seconds.setScale(0, RoundingMode.FLOOR).longValue();
-      return BigDecimal.valueOf(
-          field.applyAsInt(LocalDateTime.ofEpochSecond(whole, 0, ZoneOffset.UTC)));
-    };
+    return seconds -> BigDecimal.valueOf(field.applyAsInt(ZonedDate.clock(seconds)));
   }
 
   private static Atom fromUnixTime(Context context, Atom atom) {
@@ -71,7 +71,9 @@ final class DateFunctions {
         number.present().and(inRange.not()),
         "NOT_A_DATE",
         "expected seconds since 1970, within the years 0 to 9999: divide milliseconds by 1000");
-    return new Numeric(seconds.where(inRange), Mask.NONE, Unit.DATE_TIME);
+    // Further decimals would be taken for a zone.
+    return (Numeric)
+        Dates.comparable(new Numeric(seconds.where(inRange), Mask.NONE, Unit.DATE_TIME));
   }
 
   private static Amounts seconds(String instant) {

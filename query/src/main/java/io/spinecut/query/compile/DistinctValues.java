@@ -57,6 +57,7 @@ final class DistinctValues {
           "the distinct values of a group, or of a path that several nodes share, can be counted,"
               + " compared and joined. To go through them, add them to the keys of a 'group by'");
     }
+    Dates.requireOneZoneEach(context, atoms);
     PartRows rows =
         ItemSets.of(context, ItemSets.DISTINCT, atoms)
             .checked(context, "distinct-values", ADVICE)
@@ -71,6 +72,8 @@ final class DistinctValues {
         atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
     return ofGroups != null
         ? ofGroups
-        : ValueSets.of(context, atoms).checked(context, "distinct-values", ADVICE).size();
+        : ValueSets.of(context, Dates.comparable(context, atoms))
+            .checked(context, "distinct-values", ADVICE)
+            .size();
   }
 }

@@ -36,7 +36,9 @@ final class GroupMembers {
 
   /** The keys were checked when the groups were made. */
   private static List<Field> fields(Context context, List<Atom> keys) {
-    return keys.stream().map(key -> Fields.key(context.where(Mask.NONE), key)).toList();
+    return keys.stream()
+        .map(key -> Fields.key(context.where(Mask.NONE), Dates.comparable(key)))
+        .toList();
   }
 
   /** A value of each group, on the rows of its members. */

@@ -30,7 +30,8 @@ final class Groups {
   Groups(Context members, List<Atom> keys) {
     this.members = members;
     this.keys = keys.stream().map(Atom::here).toList();
-    this.fields = this.keys.stream().map(key -> Fields.key(members, key)).toList();
+    this.fields =
+        this.keys.stream().map(key -> Fields.key(members, Dates.comparable(key))).toList();
     List<Grouping.Aggregate> totals = members.compilation().startGrouping(requested);
     this.foreseen = totals.size();
     this.sink = new Grouping(members.wanted().operator(), fields, totals);
@@ -56,6 +57,8 @@ final class Groups {
 
   Atom key(int index) {
     return switch (keys.get(index)) {
+      case Numeric date when Dates.isDate(date) ->
+          new Numeric(total(NumberCombiner.MIN, date.amounts()), Mask.NONE, date.unit());
       case Numeric number -> {
         Amounts amounts = Amounts.of(sink.keyNumber(index));
         Mask nan = has(index, Answer.Type.NUMBER).and(amounts.valid().not());
@@ -98,7 +101,9 @@ final class Groups {
       return Mask.ALL;
     }
     List<Field> liveKeys =
-        IntStream.range(0, keys.size()).mapToObj(index -> Fields.key(groups, key(index))).toList();
+        IntStream.range(0, keys.size())
+            .mapToObj(index -> Fields.key(groups, Dates.comparable(key(index))))
+            .toList();
     return Mask.of(new Grouping(groups.wanted().operator(), liveKeys, List.of()).contains(fields));
   }
 

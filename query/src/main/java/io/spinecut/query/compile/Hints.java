@@ -1,7 +1,6 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.syntax.Expr;
-import io.spinecut.query.syntax.Exprs;
 import io.spinecut.query.syntax.NodeTest;
 import io.spinecut.query.syntax.Program;
 import io.spinecut.tree.Label;
@@ -9,7 +8,6 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -24,24 +22,14 @@ final class Hints {
   private Hints() {}
 
   static List<String> of(Program program, Profile profile) {
-    Set<NodeTest> tests = new LinkedHashSet<>();
-    program.functions().forEach(function -> collect(function.body(), tests));
-    collect(program.body(), tests);
     Stream<String> missing =
-        tests.stream()
+        program.namedSteps().stream()
+            .map(Expr.Step::test)
+            .distinct()
             .filter(test -> !profile.mayOccur(Labels.of(test).toTest()))
             .limit(MAX_HINTS)
             .map(test -> hint(test, profile));
     return Stream.concat(missing, Pitfalls.of(program, profile).stream()).limit(MAX_HINTS).toList();
-  }
-
-  private static void collect(Expr expr, Set<NodeTest> tests) {
-    if (expr instanceof Expr.Step(_, _, NodeTest test, _)
-        && test.name() != null
-        && (test.kind() == NodeKind.ELEMENT || test.kind() == NodeKind.ATTRIBUTE)) {
-      tests.add(test);
-    }
-    Exprs.operands(expr).forEach(operand -> collect(operand, tests));
   }
 
   private static String hint(NodeTest test, Profile profile) {

@@ -137,6 +137,7 @@ final class Joins {
 
   private ItemSets distinct(Context context, Value atoms, boolean backward) {
     var _ = ItemTypes.oneType(context, atoms);
+    Dates.requireOneZoneEach(context, atoms);
     ItemSet.Union union = union(List.of(SortKey.DOCUMENT_ORDER), backward);
     return new ItemSets(
         union,

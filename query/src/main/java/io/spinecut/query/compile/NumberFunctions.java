@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
@@ -17,7 +18,6 @@ final class NumberFunctions {
   /** The most items in {@code a to b}. */
   static final int MAX_RANGE = 200;
 
-  private static final int ROOT_PLACES = 18;
   private static final BigDecimal LARGEST_WHOLE_LITERAL = BigDecimal.valueOf(1_000_000_000);
 
   private NumberFunctions() {}
@@ -46,12 +46,7 @@ final class NumberFunctions {
       library.addOfAtoms(type, 1, 1, (context, atoms) -> cast(context, atoms.getFirst()));
     }
     for (String type : List.of("xs:integer", "xs:long", "xs:int")) {
-      library.addOfAtoms(
-          type,
-          1,
-          1,
-          (context, atoms) ->
-              round(context, List.of(cast(context, atoms.getFirst())), RoundingMode.DOWN));
+      library.addOfAtoms(type, 1, 1, (context, atoms) -> integer(context, atoms.getFirst()));
     }
     library.addOfAtoms(
         "xs:boolean", 1, 1, (context, atoms) -> Atoms.castToTruth(context, atoms.getFirst()));
@@ -122,6 +117,21 @@ final class NumberFunctions {
     return Numeric.of(number.amounts());
   }
 
+  /** A number loses its fraction, but a text may not have one. */
+  private static Numeric integer(Context context, Atom atom) {
+    Numeric number = cast(context, atom);
+    Numeric whole = round(context, List.of(number), RoundingMode.DOWN);
+    if (atom instanceof Textual text) {
+      Atoms.refuseValue(
+          context,
+          text.text(),
+          whole.amounts().compare(Relation.NOT_EQUAL, number.amounts()),
+          "NOT_A_NUMBER",
+          "a value has to be a whole number here: use floor(), round() or xs:decimal()");
+    }
+    return whole;
+  }
+
   private static Numeric absolute(Numeric number) {
     Amounts amounts = number.amounts();
     return new Numeric(
@@ -152,15 +162,7 @@ final class NumberFunctions {
   private static Numeric root(Context context, Numeric number) {
     Mask negative = number.amounts().compare(Relation.LESS, Amounts.ZERO);
     Amounts root =
-        number
-            .amounts()
-            .where(negative.not())
-            .map(
-                context,
-                "square root",
-                it ->
-                    new BigDecimal(
-                        it.movePointRight(2 * ROOT_PLACES).toBigInteger().sqrt(), ROOT_PLACES));
+        number.amounts().where(negative.not()).map(context, "square root", NumberMath::root);
     return new Numeric(root, number.nan().or(negative), Unit.NUMBER);
   }
 

@@ -1,14 +1,11 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.syntax.Axis;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Expr.Relation;
 import io.spinecut.query.syntax.Exprs;
 import io.spinecut.query.syntax.Program;
-import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
-import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -17,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
-/** Finds what is valid in a query, but on this document hardly what its writer meant. */
+/**
+ * Finds what on XML has the standard's answer, but may surprise. On JSON the same is either read as
+ * meant, or one of the {@link JsonSlips}.
+ */
 final class Pitfalls {
   private final Profile profile;
   private final Set<String> found = new LinkedHashSet<>();
@@ -32,6 +31,9 @@ final class Pitfalls {
   }
 
   static List<String> of(Program program, Profile profile) {
+    if (Misreading.isJson(profile)) {
+      return List.of();
+    }
     Pitfalls pitfalls = new Pitfalls(profile);
     program.functions().forEach(function -> pitfalls.visit(function.body()));
     pitfalls.visit(program.body());
@@ -44,18 +46,7 @@ final class Pitfalls {
       case Expr.Comparison(_, Relation relation, _, Expr left, Expr right)
           when relation != Relation.EQUAL && relation != Relation.NOT_EQUAL ->
           numeric(right).flatMap(_ -> numeric(left)).ifPresent(step -> asStrings(step, "compare"));
-      case Expr.Path(_, Expr.Root _, Expr.Step step) -> checkRoot(step);
-      case Expr.Path(_, Expr left, Expr.Step step) ->
-          lastStep(left).ifPresent(parent -> checkMember(parent, step));
-      case Expr.Step step -> {
-        for (Expr predicate : step.predicates()) {
-          checkPosition(predicate);
-          Expr tested = predicate instanceof Expr.Comparison both ? both.left() : predicate;
-          if (tested instanceof Expr.Step child) {
-            checkMember(step, child);
-          }
-        }
-      }
+      case Expr.Step step -> step.predicates().forEach(this::checkPosition);
       case Expr.Filter filter -> checkPosition(filter.predicate());
       default -> {}
     }
@@ -103,34 +94,5 @@ final class Pitfalls {
     if (predicate instanceof Expr.NumberLiteral(_, BigDecimal value) && value.signum() == 0) {
       found.add("[0] finds nothing: positions start at 1");
     }
-  }
-
-  private void checkRoot(Expr.Step step) {
-    childName(step)
-        .filter(name -> !name.equals("json") && isOnly("json", type -> type != JsonType.NONE))
-        .ifPresent(name -> found.add("the root of a JSON document is json: try /json/" + name));
-  }
-
-  private void checkMember(Expr.Step parent, Expr.Step child) {
-    String array = String.valueOf(parent.test().name());
-    childName(child)
-        .filter(name -> !name.equals("_") && parent.test().kind() == NodeKind.ELEMENT)
-        .filter(_ -> isOnly(array, type -> type == JsonType.ARRAY))
-        .ifPresent(name ->
-            found.add(
-                "%s is an array, whose items are named _: try %s/_/%s"
-                    .formatted(array, array, name)));
-  }
-
-  private static Optional<String> childName(Expr.Step step) {
-    return Optional.ofNullable(step.test().name())
-        .filter(name -> step.axis() == Axis.CHILD && !name.contains("*"));
-  }
-
-  /** Whether there are elements of this name, and all have such a type. */
-  private boolean isOnly(String name, Predicate<JsonType> types) {
-    return profile.mayOccur(LabelTest.named(NodeKind.ELEMENT, name))
-        && !profile.mayOccur(
-            new LabelTest(Set.of(NodeKind.ELEMENT), name, label -> !types.test(label.type())));
   }
 }

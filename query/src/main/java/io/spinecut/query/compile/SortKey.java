@@ -9,6 +9,10 @@ import java.util.stream.Stream;
 record SortKey(Atom value, boolean descending, boolean emptyGreatest) {
   static final SortKey DOCUMENT_ORDER = ascending(Numeric.of(Amounts.RANK));
 
+  SortKey {
+    value = Dates.comparable(value);
+  }
+
   static SortKey ascending(Atom value) {
     return new SortKey(value, false, false);
   }

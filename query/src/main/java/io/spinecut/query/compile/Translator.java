@@ -153,6 +153,8 @@ final class Translator {
     Relation relation = relation(comparison.relation());
     Value left = translate(context, comparison.left());
     Value right = translate(context, comparison.right());
+    Dates.refuseUnquoted(context, comparison.left(), right);
+    Dates.refuseUnquoted(context, comparison.right(), left);
     return comparison.general()
         ? Truth.of(Comparisons.general(context, relation, left, right))
         : Comparisons.value(context, relation, left, right);
@@ -198,7 +200,7 @@ final class Translator {
             default -> translateAll(context, call.arguments());
           });
     }
-    List<Value> arguments = translateAll(context, call.arguments());
+    List<Value> arguments = translateAll(context, function.converted(call.arguments()));
     if (calls.isRecursive(function)) {
       return Folds.call(this, context, calls.cycleOf(function), function, arguments);
     }
@@ -206,6 +208,6 @@ final class Translator {
     for (int i = 0; i < arguments.size(); i++) {
       inner = inner.with(function.parameters().get(i), arguments.get(i));
     }
-    return translate(inner, function.body());
+    return translate(inner, function.resultType().convert(function.body()));
   }
 }

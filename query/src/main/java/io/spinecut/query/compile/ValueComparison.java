@@ -84,7 +84,7 @@ final class ValueComparison {
                       any.get(),
                       nodes,
                       (there, value) ->
-                          Dates.cast(there, Coercions.withoutContainers(value), date.unit())),
+                          Dates.beside(there, Coercions.withoutContainers(value), date.unit())),
                   others);
           case Truth _ -> withTruths(nodes, others, any);
           default -> {

@@ -8,11 +8,12 @@ import java.time.Year;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads {@code 2015-01-31}, then perhaps {@code T18:30:00} with up to nine decimals, then perhaps
- * {@code Z} or {@code +01:00}. The JDK's formatters take ten times as long.
+ * Reads {@code 2015-01-31}; then perhaps {@code T} or a space and {@code 18:30}, with seconds and
+ * up to nine decimals or without; then perhaps {@code Z} or {@code +01:00}. After a time, the zone
+ * may also be {@code +0100}, {@code +01} or {@code UTC}, and may follow a space. The JDK's
+ * formatters take ten times as long.
  */
 public final class IsoDates {
-  private static final int MAX_DECIMALS = 9;
   private static final int MAX_OFFSET_MINUTES = 18 * 60;
 
   private final byte[] bytes;
@@ -26,12 +27,12 @@ public final class IsoDates {
     end = text.end();
   }
 
-  /** The seconds since 1970, or null unless the text is a date in a form that is allowed. */
-  public static @Nullable BigDecimal seconds(Slice text, boolean withoutTime, boolean withTime) {
+  /** Null unless the text is a date in a form that is allowed. */
+  public static @Nullable ZonedDate read(Slice text, boolean withoutTime, boolean withTime) {
     return new IsoDates(Utf8.trim(text, new Slice())).read(withoutTime, withTime);
   }
 
-  private @Nullable BigDecimal read(boolean withoutTime, boolean withTime) {
+  private @Nullable ZonedDate read(boolean withoutTime, boolean withTime) {
     int year = 100 * twoDigits(99) + twoDigits(99);
     int month = twoDigitsAfter('-', 12);
     int day = twoDigitsAfter('-', 31);
@@ -40,33 +41,50 @@ public final class IsoDates {
     }
     long seconds = LocalDate.of(year, month, day).toEpochDay() * 86_400;
     BigDecimal fraction = BigDecimal.ZERO;
-    boolean hasTime = skip('T');
+    boolean hasTime = skip('T') || skip(' ');
     if (hasTime) {
-      seconds += 3600L * twoDigits(23) + 60L * twoDigitsAfter(':', 59) + twoDigitsAfter(':', 59);
-      fraction = skip('.') ? fraction() : fraction;
+      seconds += 3600L * twoDigits(23) + 60L * twoDigitsAfter(':', 59);
+      if (skip(':')) {
+        seconds += twoDigits(59);
+        fraction = skip('.') ? fraction() : fraction;
+      }
     }
-    seconds -= skip('Z') ? 0 : 60L * offsetMinutes();
+    boolean hasZone = at < end;
+    int offset = hasZone ? offsetMinutes(hasTime) : 0;
     if (malformed || at < end || !(hasTime ? withTime : withoutTime)) {
       return null;
     }
-    BigDecimal whole = BigDecimal.valueOf(seconds);
-    return fraction.signum() == 0 ? whole : whole.add(fraction.stripTrailingZeros());
+    BigDecimal whole = BigDecimal.valueOf(seconds - 60L * offset);
+    return new ZonedDate(
+        fraction.signum() == 0 ? whole : whole.add(fraction.stripTrailingZeros()), offset, hasZone);
   }
 
   private BigDecimal fraction() {
     long digits = 0;
     int decimals = 0;
-    for (; decimals < MAX_DECIMALS && isDigit(at); decimals++) {
+    for (; decimals < ZonedDate.TIME_PLACES && isDigit(at); decimals++) {
       digits = 10 * digits + (bytes[at++] - '0');
     }
     malformed |= decimals == 0;
     return BigDecimal.valueOf(digits, decimals);
   }
 
-  private int offsetMinutes() {
+  private int offsetMinutes(boolean afterTime) {
+    at += afterTime && bytes[at] == ' ' ? 1 : 0;
+    if (skip('Z')) {
+      return 0;
+    }
+    if (afterTime && skip('U')) {
+      malformed |= !(skip('T') && skip('C'));
+      return 0;
+    }
     int sign = skip('+') ? 1 : skip('-') ? -1 : 0;
-    int minutes = sign == 0 ? 0 : 60 * twoDigits(18) + twoDigitsAfter(':', 59);
-    malformed |= minutes > MAX_OFFSET_MINUTES;
+    int minutes = 60 * twoDigits(18);
+    if (!afterTime || at < end) {
+      malformed |= !(skip(':') || afterTime);
+      minutes += twoDigits(59);
+    }
+    malformed |= sign == 0 || minutes > MAX_OFFSET_MINUTES;
     return sign * minutes;
   }
 

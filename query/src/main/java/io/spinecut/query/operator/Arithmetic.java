@@ -134,7 +134,7 @@ public final class Arithmetic {
     return binary("*", left, right, NumberMath::multiply);
   }
 
-  /** Rounds half-even to 18 places. Like the next two, it isn't valid where the divisor is 0. */
+  /** The rounded quotient. Like the next two, it isn't valid where the divisor is 0. */
   public static Operator<Numbers> divide(Operator<Numbers> left, Operator<Numbers> right) {
     return binary("div", left, right, NumberMath::divide);
   }

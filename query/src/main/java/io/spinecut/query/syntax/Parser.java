@@ -119,37 +119,38 @@ public final class Parser {
           position, "QUERY_SYNTAX", "a function of your own needs a prefix, as in local:name");
     }
     tokens.expect("(");
-    List<String> parameters = listUntil(")", this::typedVariable);
+    List<Typed> typed = listUntil(")", this::typedVariable);
+    List<String> parameters = typed.stream().map(Typed::variable).toList();
     if (Set.copyOf(parameters).size() < parameters.size()) {
       throw source.error(position, "QUERY_SYNTAX", name + " has two parameters of one name");
     }
-    skipType();
+    DeclaredType result = type();
     tokens.expect("{");
     Expr body = tokens.at("}") ? new Expr.Sequence(position, List.of()) : expression();
     tokens.expect("}");
     tokens.expect(";");
-    return new FunctionDeclaration(position, name, parameters, body);
+    return new FunctionDeclaration(
+        position, name, parameters, typed.stream().map(Typed::type).toList(), result, body);
   }
 
-  private String typedVariable() {
-    String name = tokens.variable();
-    skipType();
-    return name;
+  private record Typed(String variable, DeclaredType type) {}
+
+  private Typed typedVariable() {
+    return new Typed(tokens.variable(), type());
   }
 
-  private void skipType() {
+  private DeclaredType type() {
     if (!tokens.accept("as")) {
-      return;
+      return DeclaredType.ANY;
     }
+    String name = "";
     if (NodeTests.atKindTest(tokens)) {
       NodeTests.parse(tokens, Axis.CHILD);
     } else {
-      tokens.name("a type");
+      name = tokens.name("a type");
       tokens.accept("(", ")");
     }
-    if (tokens.at("?") || tokens.at("*") || tokens.at("+")) {
-      tokens.take();
-    }
+    return DeclaredType.of(name, !tokens.accept("?") && (tokens.accept("*") || tokens.accept("+")));
   }
 
   private <T> List<T> commaSeparated(Supplier<T> item) {
@@ -215,24 +216,24 @@ public final class Parser {
 
   private Clause.For forBinding(boolean counts) {
     int position = tokens.position();
-    String variable = typedVariable();
+    Typed typed = typedVariable();
     String counter = counts && tokens.accept("at") ? tokens.variable() : null;
     tokens.expect("in");
-    return new Clause.For(position, variable, counter, single());
+    return new Clause.For(position, typed.variable, counter, typed.type.ofEach().convert(single()));
   }
 
-  private Clause.Let letBinding(int position, String variable) {
+  private Clause.Let letBinding(int position, Typed typed) {
     tokens.expect(":=");
-    return new Clause.Let(position, variable, single());
+    return new Clause.Let(position, typed.variable, typed.type.convert(single()));
   }
 
   private String groupKey(List<Clause> clauses) {
     int position = tokens.position();
-    String variable = typedVariable();
+    Typed typed = typedVariable();
     if (tokens.at(":=")) {
-      clauses.add(letBinding(position, variable));
+      clauses.add(letBinding(position, typed));
     }
-    return variable;
+    return typed.variable;
   }
 
   private Clause.OrderKey orderKey() {

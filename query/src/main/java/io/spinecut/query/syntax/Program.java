@@ -1,5 +1,7 @@
 package io.spinecut.query.syntax;
 
+import io.spinecut.tree.NodeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,5 +11,22 @@ public record Program(Source source, List<FunctionDeclaration> functions, Expr b
     return functions.stream()
         .filter(function -> function.name().equals(name) && function.parameters().size() == arity)
         .findFirst();
+  }
+
+  /** The steps that test the name of an element or an attribute, in the order written. */
+  public List<Expr.Step> namedSteps() {
+    List<Expr.Step> steps = new ArrayList<>();
+    functions.forEach(function -> addNamedSteps(function.body(), steps));
+    addNamedSteps(body, steps);
+    return steps;
+  }
+
+  private static void addNamedSteps(Expr expr, List<Expr.Step> steps) {
+    if (expr instanceof Expr.Step step
+        && step.test().name() != null
+        && (step.test().kind() == NodeKind.ELEMENT || step.test().kind() == NodeKind.ATTRIBUTE)) {
+      steps.add(step);
+    }
+    Exprs.operands(expr).forEach(operand -> addNamedSteps(operand, steps));
   }
 }

@@ -123,16 +123,13 @@ class PlansTest {
       quoteCharacter = '`',
       textBlock =
           """
-          for $p in //_ order by $p/score descending return $p ~ number(score)
-          for $p in //_ let $s := $p/score[1] order by $s return $p ~ number(score)
-          //_[score > views] ~ number(score)
-          //posts/_[0] ~ positions start at 1
-          /json/posts/score ~ posts/_/score
-          //posts[score = 9] ~ posts/_/score
-          /posts/_ ~ /json/posts
+          for $p in //* order by $p/@w descending return $p ~ number(@w)
+          for $p in //* let $s := $p/score[1] order by $s return $p ~ number(score)
+          //a[score > @w] ~ number(score)
+          //a/b[0] ~ positions start at 1
           """)
   void hintsAtAQueryThatIsValidButHardlyMeant(String query, String hint) {
-    assertThat(Answers.run(query, POSTS).hints()).singleElement().asString().contains(hint);
+    assertThat(Answers.run(query, DOCUMENT).hints()).singleElement().asString().contains(hint);
   }
 
   @ParameterizedTest
@@ -141,6 +138,7 @@ class PlansTest {
       quoteCharacter = '`',
       textBlock =
           """
+          for $p in //_ order by $p/score descending return $p ~ 2
           for $p in //_ order by number($p/score), $p/by return $p ~ 2
           /json/posts[_]/_[score > 5][score = views or by < by] ~ 1
           """)

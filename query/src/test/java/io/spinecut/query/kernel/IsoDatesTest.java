@@ -18,14 +18,18 @@ import org.junit.jupiter.api.Test;
 class IsoDatesTest {
   private static final Pattern FORM =
       Pattern.compile(
-          " *(\\d{4}-\\d\\d-\\d\\d)(T\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?)?(Z|[+-]\\d\\d:\\d\\d)? *");
+          " *(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)"
+              + "(?: ?(Z|UTC|[+-]\\d\\d(?::?\\d\\d)?))?|(Z|[+-]\\d\\d:\\d\\d))? *");
   private static final List<String> SEEDS =
       List.of(
           "2000-02-29",
           " 1900-02-28Z ",
           "0001-12-31-18:00",
           "1969-10-30T23:59:59.123456780+05:30",
-          "9999-01-01T20:00:00.0");
+          "9999-01-01T20:00:00.0",
+          "2024-01-31 21:00:00 -0500",
+          "2024-05-19T08:00+01",
+          "2024-05-19 08:00 UTC");
 
   @Test
   void agreesWithTheJdkOnDamagedDates() {
@@ -43,10 +47,15 @@ class IsoDatesTest {
       }
       BigDecimal expected = expected(text.toString());
       Slice slice = Slice.of(text.toString());
-      boolean hasTime = text.indexOf("T") >= 0;
-      assertThat(IsoDates.seconds(slice, hasTime, !hasTime)).isNull();
-      BigDecimal actual = IsoDates.seconds(slice, !hasTime, hasTime);
-      assertThat(actual == null ? null : actual.stripTrailingZeros())
+      boolean hasTime = text.toString().strip().matches(".{10}[T ].*");
+      assertThat(IsoDates.read(slice, hasTime, !hasTime)).isNull();
+      ZonedDate actual = IsoDates.read(slice, !hasTime, hasTime);
+      if (actual != null) {
+        int places = hasTime ? ZonedDate.TIME_PLACES : 0;
+        assertThat(ZonedDate.ofStamp(actual.stamp(places), places).print(hasTime))
+            .isEqualTo(actual.print(hasTime));
+      }
+      assertThat(actual == null ? null : actual.instant().stripTrailingZeros())
           .as("%s", text)
           .isEqualTo(expected);
       valid += expected == null ? 0 : 1;
@@ -60,9 +69,11 @@ class IsoDatesTest {
       if (!match.matches()) {
         return null;
       }
+      String zone = match.group(match.group(2) == null ? 4 : 3);
       Instant instant =
-          LocalDateTime.parse(match.group(1) + (match.group(2) == null ? "T00:00" : match.group(2)))
-              .toInstant(ZoneOffset.of(match.group(3) == null ? "Z" : match.group(3)));
+          LocalDateTime.parse(
+                  match.group(1) + "T" + (match.group(2) == null ? "00:00" : match.group(2)))
+              .toInstant(ZoneOffset.of(zone == null ? "Z" : zone.replace("UTC", "Z")));
       return BigDecimal.valueOf(instant.getEpochSecond())
           .add(BigDecimal.valueOf(instant.getNano(), 9))
           .stripTrailingZeros();

@@ -8,6 +8,8 @@ import io.spinecut.tree.ValueColumn;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A forest that has only structure, and knows by brute force which rows see which. */
@@ -57,6 +59,16 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
     Scratch scratch = new Scratch();
     scratch.reset(rows());
     return new Shape(this, scratch);
+  }
+
+  @Override
+  public void forEachLabel(LabelTest test, Consumer<Label> visitor) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void forEachNamespace(BiConsumer<String, String> visitor) {
+    throw new UnsupportedOperationException();
   }
 
   @Override
