@@ -26,7 +26,13 @@ final class BlockStream extends InputStream {
   /** Where reading goes on, from the start of {@link #current}. It may lie in a later block. */
   private long position;
 
-  BlockStream(long blocks, ObjLongConsumer<TextBuffer> writer, long offset, int threads) {
+  /** Starts {@code offset} bytes after the start of block {@code first}. */
+  BlockStream(
+      long blocks, ObjLongConsumer<TextBuffer> writer, long first, long offset, int threads) {
+    if (offset < 0 || threads < 1) {
+      throw new IllegalArgumentException("an offset is 0 or more, and threads are 1 or more");
+    }
+    this.nextBlock = first;
     this.blocks = blocks;
     this.writer = writer;
     this.position = offset;

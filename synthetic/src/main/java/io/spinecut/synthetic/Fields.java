@@ -33,7 +33,6 @@ public final class Fields {
   private static final int[] NAME_PERCENTS = {30, 25, 15, 10, 8, 6, 4, 2};
   private static final byte[] NAME_BY_PERCENTILE = nameTable();
   private static final short[] ZIPF = zipfTable();
-  private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
 
   // Each field hashes the id with a stream number of its own.
   private static final int LABEL = 0;
@@ -46,7 +45,7 @@ public final class Fields {
   private final long key;
 
   Fields(long seed) {
-    this.key = mix(seed + GOLDEN_GAMMA);
+    this.key = SplitMix.at(seed, 1);
   }
 
   /** An index into {@link #NAMES} and {@link #STATUSES}. */
@@ -99,14 +98,7 @@ public final class Fields {
   }
 
   private long hash(long id, int stream) {
-    return mix(key + (id * STREAMS + stream) * GOLDEN_GAMMA);
-  }
-
-  /** The finalizer of SplitMix64. */
-  private static long mix(long value) {
-    long first = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
-    long second = (first ^ first >>> 27) * 0x94d049bb133111ebL;
-    return second ^ second >>> 31;
+    return SplitMix.at(key, id * STREAMS + stream);
   }
 
   /** Scales the low 32 bits to the bound. */

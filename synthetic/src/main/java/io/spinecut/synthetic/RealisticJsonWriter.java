@@ -67,7 +67,7 @@ final class RealisticJsonWriter extends ItemWriter {
     if (!leaf) {
       out.character(']');
     }
-    out.ascii(",\"score\":").packed(weight(id)).ascii(",\"amount\":").hundredths(fields.cents(id));
+    out.ascii(",\"score\":").packed(weight(id)).ascii(",\"amount\":").fixed(fields.cents(id), 2);
     out.character('}');
     if (depth == 1 && shape == Shape.THREADS) {
       out.ascii("]}");

@@ -56,7 +56,7 @@ final class RealisticXmlWriter extends ItemWriter {
       out.ascii("</").ascii(schema.list()).character('>');
       return;
     }
-    out.ascii("<score>").packed(weight(id)).ascii("</score><amount>").hundredths(fields.cents(id));
+    out.ascii("<score>").packed(weight(id)).ascii("</score><amount>").fixed(fields.cents(id), 2);
     out.ascii("</amount></").ascii(schema.item()).character('>');
     if (depth == 1 && shape == Shape.THREADS) {
       out.ascii("</thread>");

@@ -1,6 +1,7 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,10 +25,10 @@ record Constants(String parent, String child, long threshold) {
     if (children.find()) {
       return new Constants(children.group(1), children.group(2), Long.parseLong(children.group(3)));
     }
-    return switch (query.queryClass()) {
-      case Q3 ->
+    return switch (query.form()) {
+      case QueryClass.Q3 ->
           new Constants("", "", heavy.find() ? Long.parseLong(heavy.group(1)) : Short.MAX_VALUE);
-      case Q5 ->
+      case QueryClass.Q5 ->
           new Constants(
               "", "", margin.find() ? Long.parseLong(margin.group(1) + margin.group(2)) : 0);
       default -> throw new IllegalArgumentException("no rival design runs " + query.text());

@@ -1,6 +1,7 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.synthetic.Fields;
 import java.util.Arrays;
 
@@ -14,13 +15,13 @@ sealed interface RunQuery {
 
   static RunQuery of(CheckedQuery query) {
     Constants constants = Constants.of(query);
-    return switch (query.queryClass()) {
-      case Q1 ->
+    return switch (query.form()) {
+      case QueryClass.Q1 ->
           new Children(
               Fields.NAMES.indexOf(constants.parent()),
               Fields.NAMES.indexOf(constants.child()),
               (int) constants.threshold());
-      case Q3 -> new HeaviestPath((int) constants.threshold());
+      case QueryClass.Q3 -> new HeaviestPath((int) constants.threshold());
       default -> throw new IllegalArgumentException("runs are exchanged for Q1 and Q3 only");
     };
   }

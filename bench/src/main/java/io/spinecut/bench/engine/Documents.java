@@ -4,6 +4,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.synthetic.GeneratedDocument;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +13,7 @@ import java.io.InputStream;
 public final class Documents {
   private Documents() {}
 
-  public static Format format(SyntheticDocument source) {
+  public static Format format(GeneratedDocument source) {
     return Format.parse(source.notation().toString());
   }
 

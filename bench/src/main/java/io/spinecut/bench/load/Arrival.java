@@ -24,6 +24,6 @@ public record Arrival(double time, Specimen specimen, CheckedQuery query) {
 
   /** Whether the two should take about as long. */
   boolean isLike(Arrival other) {
-    return specimen.equals(other.specimen) && query.queryClass() == other.query.queryClass();
+    return specimen.equals(other.specimen) && query.form().equals(other.query.form());
   }
 }

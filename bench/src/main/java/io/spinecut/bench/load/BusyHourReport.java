@@ -3,7 +3,6 @@ package io.spinecut.bench.load;
 import io.spinecut.bench.load.Arrival.Outcome;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.output.TextTable;
-import io.spinecut.reference.workload.QueryClass;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +28,7 @@ record BusyHourReport(
     List<Outcome> headline = select(peak, o -> !isTextSearch(o));
     var table = new TextTable("", "queries", "refused", "p50 ms", "p90 ms", "p99 ms", "worst ms");
     addGroups(table, headline, o -> Testbed.label(o.arrival().specimen()));
-    addGroups(table, headline, o -> o.arrival().query().queryClass().toString());
+    addGroups(table, headline, o -> o.arrival().query().form().toString());
     addRow(table, "text searches (apart)", select(peak, BusyHourReport::isTextSearch));
     addRow(table, "all but text searches", headline);
     terminal.println("");
@@ -115,7 +114,7 @@ record BusyHourReport(
   }
 
   private static boolean isTextSearch(Outcome outcome) {
-    return outcome.arrival().query().queryClass() == QueryClass.CONTAINS;
+    return outcome.arrival().query().form().searchesText();
   }
 
   private static List<Outcome> select(List<Outcome> outcomes, Predicate<Outcome> test) {

@@ -29,7 +29,7 @@ final class Trace {
             "query",
             query.text(),
             "class",
-            query.queryClass().toString(),
+            query.form().toString(),
             "waitMillis",
             wait,
             "stats",

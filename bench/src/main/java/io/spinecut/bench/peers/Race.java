@@ -56,8 +56,8 @@ record Race(Workload workload, int runs, int limitSeconds) {
     long start = System.nanoTime();
     Optional<String> answer = peer.run(text, limitSeconds);
     double millis = (System.nanoTime() - start) / 1e6;
-    answer.ifPresent(value ->
-        Answers.check(new CheckedQuery(query.queryClass(), text, query.expected()), value));
+    answer.ifPresent(
+        value -> Answers.check(new CheckedQuery(query.form(), text, query.expected()), value));
     return answer.isPresent() ? millis : Double.POSITIVE_INFINITY;
   }
 }

@@ -132,7 +132,7 @@ public final class FullSizeCommand extends BaseCommand {
               .limit(9)
               .toList();
       table.row(
-          query.queryClass(),
+          query.form(),
           Waits.format(waits(timings).median()),
           Waits.format(new Waits(timings.stream().mapToDouble(Timing::driverMillis)).median()));
     }

@@ -3,11 +3,15 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.UsageException;
+import io.spinecut.synthetic.GeneratedDocument;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
+import io.spinecut.synthetic.dump.Dump;
+import io.spinecut.synthetic.dump.DumpSchema;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -19,19 +23,29 @@ import picocli.CommandLine.TypeConversionException;
     description = "Write a synthetic document to standard output.",
     footer = {
       "  spinecut generate --shape caterpillar --size 1GB > deep.xml",
-      "  spinecut generate --shape threads --size 100MB --format jsonl --seed 7"
+      "  spinecut generate --schema wiki --size 100MB --seed 7 > wiki.xml"
     })
 final class GenerateCommand extends BaseCommand {
-  @Option(
-      names = "--shape",
-      required = true,
-      paramLabel = "SHAPE",
-      converter = ShapeName.class,
-      description = "One of ${COMPLETION-CANDIDATES}.")
-  Shape shape;
+  @ArgGroup(multiplicity = "1")
+  Kind kind;
 
   @ArgGroup(multiplicity = "1")
   Extent extent;
+
+  static final class Kind {
+    @Option(
+        names = "--shape",
+        paramLabel = "SHAPE",
+        converter = ShapeName.class,
+        description = "One of ${COMPLETION-CANDIDATES}.")
+    Shape shape;
+
+    @Option(
+        names = "--schema",
+        paramLabel = "SCHEMA",
+        description = "That of a real dump, in its own format: ${COMPLETION-CANDIDATES}.")
+    @Nullable DumpSchema schema;
+  }
 
   static final class ShapeName implements ITypeConverter<Shape> {
     @Override
@@ -62,8 +76,11 @@ final class GenerateCommand extends BaseCommand {
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   long seed = 1;
 
-  @Option(names = "--format", paramLabel = "xml|json|jsonl", description = "Default: xml.")
-  Notation notation = Notation.XML;
+  @Option(
+      names = "--format",
+      paramLabel = "xml|json|jsonl",
+      description = "Default for a shape: xml.")
+  @Nullable Notation notation;
 
   @Option(
       names = "--offset",
@@ -84,13 +101,30 @@ final class GenerateCommand extends BaseCommand {
     }
   }
 
-  private SyntheticDocument document() {
+  private GeneratedDocument document() {
     try {
-      return extent.items != null
-          ? new SyntheticDocument(shape, notation, extent.items, depth, seed)
-          : SyntheticDocument.ofSize(shape, notation, extent.bytes, depth, seed);
+      return kind.schema != null
+          ? dump(kind.schema)
+          : shape(Objects.requireNonNullElse(notation, Notation.XML));
     } catch (IllegalArgumentException e) {
       throw new UsageException(String.valueOf(e.getMessage()));
     }
+  }
+
+  private SyntheticDocument shape(Notation format) {
+    return extent.items != null
+        ? new SyntheticDocument(kind.shape, format, extent.items, depth, seed)
+        : SyntheticDocument.ofSize(kind.shape, format, extent.bytes, depth, seed);
+  }
+
+  private Dump dump(DumpSchema schema) {
+    if (depth != SyntheticDocument.NATURAL_DEPTH
+        || (notation != null && notation != schema.notation())) {
+      throw new UsageException(
+          schema + " comes only as " + schema.notation() + ", and takes no --depth");
+    }
+    return extent.items != null
+        ? new Dump(schema, extent.items, seed)
+        : Dump.ofSize(schema, extent.bytes, seed);
   }
 }

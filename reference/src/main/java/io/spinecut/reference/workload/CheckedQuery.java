@@ -6,7 +6,7 @@ package io.spinecut.reference.workload;
  * @param expected a scalar as it prints, or the first {@link #ROWS} rows of a table, with a tab
  *     between cells and a newline between rows. A node is "#", and is known by the cells beside it
  */
-public record CheckedQuery(QueryClass queryClass, String text, String expected) {
+public record CheckedQuery(Form form, String text, String expected) {
   /** The limit to ask for. */
   public static final int ROWS = 10;
 

@@ -4,7 +4,7 @@ import java.util.EnumSet;
 import java.util.List;
 
 /** A family of queries that differ only in names and thresholds. */
-public enum QueryClass {
+public enum QueryClass implements Form {
   /** A path filter: {@code count(//a/b[@w > 500])}. */
   Q1,
   /** A count under matching ancestors: {@code count(//a[@w > 900]//b)}. */
@@ -67,8 +67,13 @@ public enum QueryClass {
   MIXED_REGEX,
   MIXED_LOWER_CASE;
 
-  /** The busy hour's mix, and what a benchmark runs unless it is told otherwise. */
+  /** The plain mix, and what a benchmark of shapes runs unless it is told otherwise. */
   public static final List<QueryClass> STANDARD = List.copyOf(EnumSet.range(Q1, GROUP));
+
+  @Override
+  public boolean searchesText() {
+    return this == CONTAINS || compareTo(REGEX) >= 0;
+  }
 
   /** Whether only a realistic shape has the fields that it asks about. */
   public boolean needsRealisticShape() {

@@ -7,14 +7,16 @@ import io.spinecut.synthetic.ItemVisitor;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The benchmark queries of one synthetic document. Once made, any thread may use it. */
-public final class Workload {
+public final class Workload implements QuerySet {
   private final Map<QueryClass, Family> families;
   private final SyntheticDocument document;
   private final @Nullable Path folder;
@@ -28,9 +30,14 @@ public final class Workload {
   }
 
   private Map<QueryClass, Family> saved(String pass, Supplier<Map<QueryClass, Family>> answers) {
-    return folder == null
-        ? answers.get()
-        : SavedAnswers.of(folder, document.label() + "-" + pass, answers);
+    Supplier<Map<String, Family>> byName =
+        () ->
+            answers.get().entrySet().stream()
+                .collect(Collectors.toMap(entry -> entry.getKey().name(), Map.Entry::getValue));
+    Map<QueryClass, Family> byClass = new EnumMap<>(QueryClass.class);
+    SavedAnswers.of(folder, document.label() + "-" + pass, byName)
+        .forEach((name, family) -> byClass.put(QueryClass.valueOf(name), family));
+    return byClass;
   }
 
   private Map<QueryClass, Family> standard() {
@@ -79,20 +86,23 @@ public final class Workload {
     return document.shape().isRealistic() || !queryClass.needsRealisticShape();
   }
 
-  /** How many distinct texts the class has: at least 500. */
-  public int variants(QueryClass queryClass) {
-    return family(queryClass).variants();
+  /** The standard classes, evenly. */
+  @Override
+  public SequencedMap<Form, Double> mix() {
+    SequencedMap<Form, Double> shares = new LinkedHashMap<>();
+    classes().forEach(queryClass -> shares.put(queryClass, 1.0 / families.size()));
+    return shares;
   }
 
-  /**
-   * One query of a class. Variant 0 is the reference query, and the others cost about as much.
-   *
-   * @throws IndexOutOfBoundsException past the last variant, so that no text repeats by accident
-   */
-  public CheckedQuery query(QueryClass queryClass, int variant) {
-    Family family = family(queryClass);
-    Objects.checkIndex(variant, family.variants());
-    return new CheckedQuery(queryClass, family.text(variant), family.answer(variant));
+  @Override
+  public int variants(Form form) {
+    return family((QueryClass) form).variants();
+  }
+
+  /** Variant 0 is the reference query. */
+  @Override
+  public CheckedQuery query(Form form, int variant) {
+    return family((QueryClass) form).query(form, variant);
   }
 
   /** The levels of items in the document. */

@@ -1,0 +1,42 @@
+package io.spinecut.bench.engine;
+
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.query.Page;
+import io.spinecut.query.Query;
+import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.Superstep;
+import io.spinecut.reference.workload.CheckedQuery;
+import java.util.List;
+
+/** Runs queries on one document on this thread, and checks their answers. */
+final class OneCore {
+  /** CPU time in all, and the part of it in tasks. */
+  record Run(double millis, double taskMillis, int supersteps) {}
+
+  private final LocalDocument document;
+  private final SerialExecutor executor;
+  private double taskMillis;
+
+  OneCore(LocalDocument document) {
+    this.document = document;
+    this.executor = new SerialExecutor(document.chunks());
+  }
+
+  Run run(CheckedQuery query) {
+    taskMillis = 0;
+    double start = Cpu.millis();
+    Query.Result result =
+        Query.parse(query.text())
+            .run(document.manifest(), new Page(0, CheckedQuery.ROWS), this::runTasks);
+    double millis = Cpu.millis() - start;
+    Answers.check(query, result.answer());
+    return new Run(millis, taskMillis, result.supersteps());
+  }
+
+  private List<byte[]> runTasks(Superstep superstep) {
+    double start = Cpu.millis();
+    List<byte[]> outputs = executor.run(superstep);
+    taskMillis += Cpu.millis() - start;
+    return outputs;
+  }
+}
