@@ -40,6 +40,9 @@ public final class MatrixCommand extends BaseCommand {
   private static final int INGESTS_AT_ONCE = 4;
   private static final int WARM_UP_MEGABYTES = 24;
 
+  /** The compiler needs about this long in all, however few the forms. */
+  private static final int LEAST_WARM_UP_MILLIS = 5_000;
+
   @Option(names = "--megabytes", paramLabel = "N", description = "Of each document. Default: 256.")
   private int megabytes = 256;
 
@@ -48,7 +51,7 @@ public final class MatrixCommand extends BaseCommand {
   @Option(
       names = "--seconds",
       paramLabel = "N",
-      description = "Of CPU for each form, half of it to warm up. Default: 1.")
+      description = "Of CPU for each form, half to warm up; more if the forms are few. Default: 1.")
   private double seconds = 1;
 
   @Option(
@@ -139,14 +142,18 @@ public final class MatrixCommand extends BaseCommand {
   /** Every form warms up before any is timed, so the code is compiled for all, as on a worker. */
   private void measureInTwoRounds(Map<DumpForm, IngestedDump> work) throws IOException {
     report.start(terminal, "driver ms");
+    double warmUpMillis = seconds * Math.max(500, LEAST_WARM_UP_MILLIS / work.size());
     for (var entry : List.copyOf(work.entrySet())) {
-      if (repeat(entry.getKey(), entry.getValue(), 0).isEmpty()) {
+      if (repeat(entry.getKey(), entry.getValue(), 0, warmUpMillis).isEmpty()) {
         work.remove(entry.getKey());
       }
     }
     try (Recording _ = profile == null ? null : record(profile)) {
       for (var entry : work.entrySet()) {
-        add(entry.getKey(), entry.getValue(), repeat(entry.getKey(), entry.getValue(), 1));
+        add(
+            entry.getKey(),
+            entry.getValue(),
+            repeat(entry.getKey(), entry.getValue(), 1, 500 * seconds));
       }
     }
   }
@@ -177,13 +184,12 @@ public final class MatrixCommand extends BaseCommand {
   }
 
   /** Runs a round's own texts, again if they run out. A failure is printed, and gives no runs. */
-  private List<OneCore.Run> repeat(DumpForm form, IngestedDump dump, int round) throws IOException {
+  private List<OneCore.Run> repeat(DumpForm form, IngestedDump dump, int round, double millis)
+      throws IOException {
     int texts = dump.workload().variants(form) / 2;
     List<OneCore.Run> done = new ArrayList<>();
     try {
-      for (double spent = 0;
-          done.isEmpty() || spent < 500 * seconds;
-          spent += done.getLast().millis()) {
+      for (double spent = 0; done.isEmpty() || spent < millis; spent += done.getLast().millis()) {
         done.add(dump.core().run(dump.workload().query(form, 2 * (done.size() % texts) + round)));
       }
       return done;
