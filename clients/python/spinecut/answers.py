@@ -5,11 +5,16 @@ from decimal import Decimal
 from typing import Any
 
 Json = dict[str, Any]
+Scalar = Decimal | str | bool | None
 
 
 @dataclass(frozen=True)
 class Node:
-    """A node of the document. `text` is the start of its string value."""
+    """A node of the document. `text` is the start of its string value.
+
+    With `cut`, the text or an attribute was cut short and ends in an added "…". A JSON array or
+    object has no text. `json_type` is "" in XML.
+    """
 
     position: int
     depth: int
@@ -17,9 +22,15 @@ class Node:
     name: str
     attributes: dict[str, str]
     text: str
+    json_type: str = ""
+    cut: bool = False
+
+    @property
+    def value(self) -> Scalar:
+        """A JSON number, Boolean or null as such, and otherwise the text."""
+        return _scalar(self.text, "empty" if self.json_type == "null" else self.json_type)
 
 
-Scalar = Decimal | str | bool | None
 Cell = Scalar | Node
 Row = dict[str, Cell]
 
@@ -92,7 +103,8 @@ def _table(page: Json) -> Table:
 def _cell(cell: Json | str | None, kind: str) -> Cell:
     if isinstance(cell, dict):
         keys = ("position", "depth", "kind", "name", "attributes", "text")
-        return Node(**{key: cell[key] for key in keys})
+        same = {key: cell[key] for key in keys}
+        return Node(**same, json_type=cell.get("jsonType", ""), cut=cell.get("cut", False))
     return _scalar(cell, kind)
 
 

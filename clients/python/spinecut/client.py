@@ -9,15 +9,20 @@ import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
+from typing import TYPE_CHECKING
 from urllib.parse import quote, urlencode
 
-from .answers import Json, Result, Row, Scalar, Table, Version, read_result, read_version
+from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
 from .coordinator import Coordinator, Request
 from .errors import SpinecutError
 from .failover import Failover
 from .source import Source
 
+if TYPE_CHECKING:
+    from pandas import DataFrame
+
 _WAIT_MILLIS = 1000
+_PAGE_ROWS = 10_000
 
 
 class Client:
@@ -116,22 +121,38 @@ class Client:
         return answer
 
     def rows(
-        self, document: str, text: str, *, version: int | None = None, page_size: int = 10_000
+        self,
+        document: str,
+        text: str,
+        *,
+        version: int | None = None,
+        page_size: int = _PAGE_ROWS,
+        whole: bool = False,
     ) -> Iterator[Row]:
         """Every row of the answer, all from one version. Later pages are fetched as they are read.
 
-        A scalar is one row with the column `value`, and an empty sequence has no rows.
+        A scalar is one row with the column `value`, and an empty sequence has no rows. With
+        `whole`, nodes have all of their attributes' values, and a leaf all of its text.
         """
         if page_size < 1:
             raise ValueError("page_size is at least 1")
         result = self.query(document, text, version=version, limit=page_size)
         if isinstance(result.answer, Table):
-            return self._rows_from(result.answer, result.id, page_size)
+            return self._rows_from(result.answer, result.id, page_size, whole)
         return iter([] if result.answer is None else [{"value": result.answer}])
 
-    def page(self, id: str, offset: int, limit: int = 1000) -> Table:
+    def frame(self, document: str, text: str, *, version: int | None = None) -> "DataFrame":
+        """Every row in a pandas DataFrame, with whole values and numeric and Boolean columns."""
+        from .frames import to_frame
+
+        result = self.query(document, text, version=version, limit=_PAGE_ROWS)
+        if isinstance(table := result.answer, Table):
+            return to_frame(table.columns, self._rows_from(table, result.id, _PAGE_ROWS, True))
+        return to_frame(["value"], [] if table is None else [{"value": table}])
+
+    def page(self, id: str, offset: int, limit: int = 1000, *, whole: bool = False) -> Table:
         """Another page of a query's table. Large rows make it shorter than `limit`."""
-        path = _path("queries", id, offset=offset, limit=limit)
+        path = _path("queries", id, offset=offset, limit=limit, whole="true" if whole else None)
         answer = self._finish(Request("GET", path), None).answer
         if not isinstance(answer, Table):
             raise TypeError("the query gives a scalar, which has no pages")
@@ -166,10 +187,13 @@ class Client:
                 on_progress(reply["progress"])
         return read_result(reply)
 
-    def _rows_from(self, page: Table, id: str, page_size: int) -> Iterator[Row]:
+    def _rows_from(self, page: Table, id: str, page_size: int, whole: bool) -> Iterator[Row]:
+        cells = (cell for row in page.rows for cell in row.values())
+        if whole and any(isinstance(cell, Node) and cell.cut for cell in cells):
+            page = self.page(id, page.offset, page_size, whole=True)
         yield from page.rows
         while (end := page.offset + len(page.rows)) < page.total:
-            page = self.page(id, end, page_size)
+            page = self.page(id, end, page_size, whole=whole)
             yield from page.rows
 
 

@@ -51,6 +51,26 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(list(frame["price"]), [Decimal("0.1"), Decimal("0.2"), DEAREST])
         self.assertEqual(list(frame["rare"].isna()), [True, True, False])
 
+    def test_a_frame_has_numeric_and_boolean_columns(self) -> None:
+        posts = b"""{"id": 9007199254740993, "score": 996, "w": 0.5, "ok": true, "by": "007"}
+                    {"id": null, "score": 88402, "w": null, "ok": false, "by": "ada"}"""
+        self.client.ingest("posts", posts, format="jsonl")
+        text = "for $p in /json/_ return [$p/id, $p/score, $p/w, $p/ok, $p/by]"
+        frame = self.client.frame("posts", text)
+        types = [str(each) for each in frame.dtypes]
+        self.assertEqual(types, ["Int64", "int64", "float64", "bool", "object"])
+        self.assertEqual((frame["id"][0], frame["score"].max()), (9007199254740993, 88402))
+        self.assertEqual(list(self.client.frame("posts", "//score")["node"]), [996, 88402])
+        self.assertEqual(pd.DataFrame(self.client.rows("posts", text))["score"].max(), 88402)
+
+    def test_long_values_are_marked_or_whole(self) -> None:
+        body = "é" * 300
+        self.client.ingest("long", f'<r><a b="{body}"/><a b="{body}"/></r>'.encode())
+        for whole, expected in ((False, ("é" * 200 + "…", True)), (True, (body, False))):
+            rows = self.client.rows("long", "//@b", page_size=1, whole=whole)
+            nodes = [node for row in rows if isinstance(node := row["node"], Node)]
+            self.assertEqual([(node.text, node.cut) for node in nodes], [expected] * 2)
+
     def test_a_mixed_column_has_the_same_cells_however_it_is_paged(self) -> None:
         text = "//item/(if (@rare) then string(@name) else number(@price))"
         for page_size in (1, 10):

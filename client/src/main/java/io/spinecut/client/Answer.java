@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +29,34 @@ public sealed interface Answer {
     }
   }
 
-  /** A reference to a node, with the start of its string value. */
+  /**
+   * A reference to a node.
+   *
+   * @param text the start of its string value, and "" for a JSON array or object
+   * @param jsonType as {@code json-type} gives it, which is "" in XML
+   * @param cut whether the text or an attribute was cut short, and so ends in an added "…"
+   * @param wholeLeaf whether whole values were asked for and it has no child elements
+   */
   record Node(
       long position,
       long depth,
       String kind,
       String name,
       SequencedMap<String, String> attributes,
-      String text)
-      implements Cell {}
+      String text,
+      String jsonType,
+      boolean cut,
+      boolean wholeLeaf)
+      implements Cell {
+    /** The value of a JSON string, number, Boolean or null, with a number as it was spelled. */
+    public Optional<Scalar> value() {
+      return switch (jsonType) {
+        case "string", "number", "boolean" -> Optional.of(new Scalar(type(jsonType), text));
+        case "null" -> Optional.of(new Scalar(Type.EMPTY, ""));
+        default -> Optional.empty();
+      };
+    }
+  }
 
   /** The rows from {@code offset} on, of {@code total} in all. */
   record Table(List<String> columns, List<List<Cell>> rows, long offset, long total)
@@ -88,6 +108,9 @@ public sealed interface Answer {
         node.text("kind"),
         node.text("name"),
         attributes,
-        node.text("text"));
+        node.text("text"),
+        node.optionalText("jsonType").orElse(""),
+        node.flag("cut"),
+        node.flag("wholeLeaf"));
   }
 }

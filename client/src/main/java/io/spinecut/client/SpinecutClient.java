@@ -58,9 +58,16 @@ public final class SpinecutClient {
 
   /** Another page of a finished query's table, from the same version. */
   public QueryResult page(String id, long offset, int limit) {
-    return await(
-        new Request("GET", "queries", id).parameter("offset", offset).parameter("limit", limit),
-        _ -> {});
+    return await(pageRequest(id, offset, limit), _ -> {});
+  }
+
+  /** A page whose nodes have all of their attributes' values, and a leaf all of its text. */
+  public QueryResult wholePage(String id, long offset, int limit) {
+    return await(pageRequest(id, offset, limit).parameter("whole", true), _ -> {});
+  }
+
+  private static Request pageRequest(String id, long offset, int limit) {
+    return new Request("GET", "queries", id).parameter("offset", offset).parameter("limit", limit);
   }
 
   /** Stays with the coordinator that runs the query, since any other would adopt it. */

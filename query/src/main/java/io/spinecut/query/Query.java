@@ -65,6 +65,6 @@ public final class Query {
   }
 
   Plan plan(Profile profile, Page page) {
-    return new Plan(compiler.compile(profile), page);
+    return new Plan(compiler.compile(profile, page.whole()), page);
   }
 }

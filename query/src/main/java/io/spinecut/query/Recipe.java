@@ -39,6 +39,7 @@ record Recipe(Plan plan, byte[] bytes) {
           out.writeBoolean(query.givesScalar());
           Wire.writeLong(out, page.offset());
           Wire.writeLong(out, page.limit());
+          out.writeBoolean(page.whole());
           Wire.writeBytes(out, answers.toByteArray());
         }));
   }
@@ -50,10 +51,11 @@ record Recipe(Plan plan, byte[] bytes) {
     }
     String text = Wire.readString(in);
     boolean scalar = in.readBoolean();
-    Page page = new Page(Wire.readLong(in), Wire.readInt(in));
+    Page page = new Page(Wire.readLong(in), Wire.readInt(in), in.readBoolean());
     ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
     return new Plan(
-        Compiler.compileAccepted(text, scalar, profile(_ -> answers.read() == 1)), page);
+        Compiler.compileAccepted(text, scalar, page.whole(), profile(_ -> answers.read() == 1)),
+        page);
   }
 
   /** A profile that hands every question to one function. */

@@ -56,6 +56,7 @@ final class EvalCommand extends BaseCommand {
       throw new UsageException("only one of FILE and QUERY can be standard input");
     }
     int pageRows = rows.firstPageRows();
+    boolean whole = rows.needsWholeValues();
     Query query = Query.parse(QueryText.resolve(text, terminal));
     IngestOptions options =
         IngestOptions.of(input.format(file))
@@ -67,14 +68,16 @@ final class EvalCommand extends BaseCommand {
             LocalIngest.onDisk(source, options, TemporaryCluster.defaultParent())) {
       var executor = new LocalExecutor(document.chunks());
       Query.Result first =
-          query.run(document.manifest(), new Page(rows.offset, pageRows), executor);
+          query.run(document.manifest(), new Page(rows.offset, pageRows, whole), executor);
       first.hints().forEach(terminal::hint);
       rows.print(
           terminal,
           LocalAnswers.convert(first.answer()),
           (offset, limit) ->
               LocalAnswers.convert(
-                  query.run(document.manifest(), new Page(offset, limit), executor).answer()));
+                  query
+                      .run(document.manifest(), new Page(offset, limit, whole), executor)
+                      .answer()));
     }
   }
 }

@@ -32,7 +32,16 @@ final class LocalAnswers {
     return switch (cell) {
       case Atom atom -> atom(atom);
       case Node n ->
-          new Answer.Node(n.position(), n.depth(), n.kind(), n.name(), n.attributes(), n.text());
+          new Answer.Node(
+              n.position(),
+              n.depth(),
+              n.kind(),
+              n.name(),
+              n.attributes(),
+              n.text(),
+              n.jsonType(),
+              n.cut(),
+              n.wholeLeaf());
     };
   }
 

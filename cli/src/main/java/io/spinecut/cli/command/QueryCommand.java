@@ -1,6 +1,7 @@
 package io.spinecut.cli.command;
 
 import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.Meter;
 import io.spinecut.client.Answer;
 import io.spinecut.client.ApiException;
@@ -58,8 +59,8 @@ final class QueryCommand extends ClientCommand {
     QueryResult result = await(client, request, settings);
     // An ID that was used before keeps the first page that it was given then.
     if (result.answer() instanceof Answer.Table table
-        && (rows.offset > 0 || table.rows().size() > pageRows)) {
-      result = client.page(request.id(), rows.offset, pageRows);
+        && (rows.offset > 0 || table.rows().size() > pageRows || lacksValues(table))) {
+      result = page(client, request.id(), rows.offset, pageRows);
     }
     result.hints().forEach(terminal::hint);
     if (json) {
@@ -68,8 +69,19 @@ final class QueryCommand extends ClientCommand {
       rows.print(
           terminal,
           result.answer(),
-          (offset, limit) -> client.page(request.id(), offset, limit).answer());
+          (offset, limit) -> page(client, request.id(), offset, limit).answer());
     }
+  }
+
+  /** The page that comes with an answer has only the starts of its nodes' values. */
+  private boolean lacksValues(Answer.Table table) {
+    return rows.needsWholeValues() && !AnswerPrinter.hasAllValues(table);
+  }
+
+  private QueryResult page(SpinecutClient client, String queryId, long offset, int limit) {
+    return rows.needsWholeValues()
+        ? client.wholePage(queryId, offset, limit)
+        : client.page(queryId, offset, limit);
   }
 
   private QueryResult await(SpinecutClient client, QueryRequest request, ClientSettings settings) {

@@ -28,6 +28,11 @@ final class RowOptions {
       description = "How to print rows. Default: table.")
   OutputFormat format = OutputFormat.TABLE;
 
+  /** A file of rows is read by programs, which need all of each value. */
+  boolean needsWholeValues() {
+    return format != OutputFormat.TABLE;
+  }
+
   int firstPageRows() {
     if (limit < 0 || offset < 0) {
       throw new UsageException("--limit and --offset can't be negative");

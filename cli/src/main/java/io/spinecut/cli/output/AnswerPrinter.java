@@ -9,7 +9,6 @@ import io.spinecut.client.Answer.Node;
 import io.spinecut.client.Answer.Scalar;
 import io.spinecut.client.Answer.Table;
 import io.spinecut.client.JsonObject;
-import io.spinecut.query.plan.Field;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,13 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class AnswerPrinter {
   private static final List<String> NODE_COLUMNS =
       List.of("position", "depth", "kind", "name", "attributes", "text");
-  private static final int NODE_TEXT = Field.NodeCase.TEXT_CODE_POINTS;
 
   private final Terminal terminal;
   private final OutputFormat format;
   private @Nullable TextTable table;
   private boolean started;
-  private boolean noted;
 
   /** Whether the answer is a list of nodes, whose parts then get a column each. */
   private boolean spreadNodes;
@@ -60,7 +57,6 @@ public final class AnswerPrinter {
       table = new TextTable(headings);
     }
     started = true;
-    noteCutText(page);
     for (List<Cell> row : page.rows()) {
       if (table != null) {
         table.add(texts(row));
@@ -79,24 +75,13 @@ public final class AnswerPrinter {
     terminal.out().write(lines.toString().getBytes(UTF_8));
   }
 
-  /** A file of rows that silently lacked the end of each long text would pass for complete. */
-  private void noteCutText(Table page) {
-    for (List<Cell> row : page.rows()) {
-      if (!noted
-          && (spreadNodes || format == OutputFormat.JSONL)
-          && row.stream().anyMatch(AnswerPrinter::fillsItsText)) {
-        noted = true;
-        terminal.hint(
-            "a node shows only its first "
-                + NODE_TEXT
-                + " characters; end the path with /string() for all");
-      }
-    }
-  }
-
-  private static boolean fillsItsText(Cell cell) {
-    return cell instanceof Node node
-        && node.text().codePointCount(0, node.text().length()) >= NODE_TEXT;
+  /** Whether a page is sure to print as it would if whole values had been asked for. */
+  public static boolean hasAllValues(Table page) {
+    boolean listsNodes =
+        page.rows().stream().allMatch(row -> row.size() == 1 && row.getFirst() instanceof Node);
+    return page.rows().stream()
+        .flatMap(List::stream)
+        .noneMatch(cell -> cell instanceof Node node && (node.cut() || !listsNodes));
   }
 
   private List<String> texts(List<Cell> row) {
@@ -119,10 +104,17 @@ public final class AnswerPrinter {
   private static String text(Cell cell) {
     return switch (cell) {
       case Scalar scalar -> scalar.text();
-      case Node node when node.kind().equals("element") ->
-          "<" + (node.name() + " " + attributes(node)).strip() + "> at " + node.position();
+      case Node node when node.kind().equals("element") && node.value().isEmpty() -> element(node);
       case Node node -> node.text();
     };
+  }
+
+  private static String element(Node node) {
+    String tag = "<" + (node.name() + " " + attributes(node)).strip() + "> at " + node.position();
+    if (!node.wholeLeaf() || node.text().isEmpty()) {
+      return tag;
+    }
+    return node.attributes().isEmpty() ? node.text() : tag + ": " + node.text();
   }
 
   private static String attributes(Node node) {
@@ -168,7 +160,18 @@ public final class AnswerPrinter {
         members.put("name", node.name());
         members.put("attributes", node.attributes());
         members.put("text", node.text());
-        yield JsonObject.write(members);
+        if (node.cut()) {
+          members.put("cut", true);
+        }
+        if (!node.jsonType().isEmpty()) {
+          members.put("jsonType", node.jsonType());
+        }
+        String object = JsonObject.write(members);
+        // A number goes in as it was spelled, which no Java type would keep.
+        yield node.value()
+            .map(value ->
+                object.substring(0, object.length() - 1) + ",\"value\":" + json(value) + "}")
+            .orElse(object);
       }
     };
   }

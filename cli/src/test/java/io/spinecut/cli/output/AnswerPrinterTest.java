@@ -64,8 +64,20 @@ class AnswerPrinterTest {
   }
 
   @Test
+  void aLeafInARowShowsItsValue() throws IOException {
+    Node title = new Node(4, 2, "element", "title", new TreeMap<>(), "hi", "", false, true);
+    Node price = new Node(6, 2, "element", "p", new TreeMap<>(), "1.50", "number", false, true);
+    Table page = new Table(List.of("t", "p"), List.of(List.of(title, price)), 0, 1);
+    assertThat(print(OutputFormat.CSV, page)).isEqualTo("t,p\nhi,1.50\n");
+    assertThat(print(OutputFormat.JSONL, page))
+        .endsWith("\"text\":\"1.50\",\"jsonType\":\"number\",\"value\":1.50}}\n");
+  }
+
+  @Test
   void aListOfNodesHasAColumnForEachPart() throws IOException {
-    Node node = new Node(4, 2, "element", "post", new TreeMap<>(Map.of("by", "ada")), "hi");
+    Node node =
+        new Node(
+            4, 2, "element", "post", new TreeMap<>(Map.of("by", "ada")), "hi", "", false, false);
     assertThat(print(OutputFormat.CSV, new Table(List.of("node"), List.of(List.of(node)), 0, 1)))
         .isEqualTo(
             "position,depth,kind,name,attributes,text\n4,2,element,post,\"by=\"\"ada\"\"\",hi\n");

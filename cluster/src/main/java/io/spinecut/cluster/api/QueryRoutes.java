@@ -70,10 +70,11 @@ public final class QueryRoutes {
   private void get(Context context, Caller caller) {
     OptionalLong offset = Requests.number(context, "offset", Long.MAX_VALUE);
     OptionalLong limit = Requests.number(context, "limit", Page.MAX_LIMIT);
-    Page page = new Page(offset.orElse(0), (int) limit.orElse(Page.FIRST.limit()));
+    boolean whole = Requests.flag(context, "whole");
+    Page page = new Page(offset.orElse(0), (int) limit.orElse(Page.FIRST.limit()), whole);
     reply(
         context,
-        offset.isEmpty() && limit.isEmpty()
+        offset.isEmpty() && limit.isEmpty() && !whole
             ? queries.get(caller.user(), id(context), waitOf(context))
             : queries.page(caller.user(), id(context), page, waitOf(context)));
   }

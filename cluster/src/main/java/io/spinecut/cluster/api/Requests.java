@@ -87,6 +87,15 @@ final class Requests {
         parameter, NUMBER.matcher(value).matches() ? Long.parseLong(value) : -1, 0, most);
   }
 
+  /** A query parameter that is "true" or "false", and false if it isn't there. */
+  static boolean flag(Context context, String parameter) {
+    String value = parameter(context, parameter).orElse("false");
+    if (!value.equals("true") && !value.equals("false")) {
+      throw bad("'" + parameter + "' is true or false");
+    }
+    return value.equals("true");
+  }
+
   /** The body, which must be a JSON object with no fields but these. */
   static JsonNode body(Context context, String... fields) throws IOException {
     byte[] bytes = context.bodyInputStream().readNBytes(MAX_BODY_BYTES + 1);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.spinecut.query.Answer;
+import io.spinecut.query.operator.Datum;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.IOException;
@@ -18,6 +19,8 @@ final class AnswerJson {
 
   /** The most that JSON takes for one character. */
   private static final long ESCAPE_BYTES = 6;
+
+  private static final long NODE_FIELD_CHARACTERS = 100;
 
   private static final JsonFactory FACTORY = new JsonFactory();
 
@@ -103,7 +106,7 @@ final class AnswerJson {
   }
 
   private static void writeCell(JsonGenerator json, Answer.Cell cell) throws IOException {
-    Heap.expect(cell instanceof Answer.Atom atom ? ESCAPE_BYTES * atom.text().length() : 1_000);
+    Heap.expect(ESCAPE_BYTES * characters(cell));
     switch (cell) {
       case Answer.Atom atom when atom.type() == Answer.Type.EMPTY -> json.writeNull();
       case Answer.Atom atom -> json.writeString(atom.text());
@@ -119,9 +122,25 @@ final class AnswerJson {
         }
         json.writeEndObject();
         json.writeStringField("text", node.text());
+        if (!node.jsonType().isEmpty()) {
+          json.writeStringField("jsonType", node.jsonType());
+        }
+        if (node.cut()) {
+          json.writeBooleanField("cut", true);
+        }
+        if (node.wholeLeaf()) {
+          json.writeBooleanField("wholeLeaf", true);
+        }
         json.writeEndObject();
       }
     }
+  }
+
+  private static long characters(Answer.Cell cell) {
+    return switch (cell) {
+      case Answer.Atom atom -> atom.text().length();
+      case Answer.Node node -> new Datum.Reference(node).characters() + NODE_FIELD_CHARACTERS;
+    };
   }
 
   private static String columnType(Answer.Table table, int column) {

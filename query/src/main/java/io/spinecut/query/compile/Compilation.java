@@ -50,6 +50,7 @@ final class Compilation {
 
   private final Program program;
   private final Profile profile;
+  private final Results.Form form;
   private final boolean expanded;
   private final List<List<Grouping.Aggregate>> foreseen;
   private final List<List<Grouping.Aggregate>> requested = new ArrayList<>();
@@ -62,9 +63,14 @@ final class Compilation {
    * @param foreseen the totals that an earlier attempt asked of each grouping in turn
    */
   Compilation(
-      Program program, Profile profile, boolean expanded, List<List<Grouping.Aggregate>> foreseen) {
+      Program program,
+      Profile profile,
+      Results.Form form,
+      boolean expanded,
+      List<List<Grouping.Aggregate>> foreseen) {
     this.program = program;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
+    this.form = form;
     this.expanded = expanded;
     this.foreseen = foreseen;
   }
@@ -102,6 +108,10 @@ final class Compilation {
 
   boolean mayOccur(Labels labels) {
     return profile.mayOccur(labels.toTest());
+  }
+
+  boolean showsWholeValues() {
+    return form == Results.Form.WHOLE_TABLE;
   }
 
   boolean isExpanded() {

@@ -79,27 +79,32 @@ public final class Compiler {
     return general.result() instanceof Output.Scalar;
   }
 
-  /** The operators for one document. They depend only on the answers that the profile gives. */
-  public Output compile(Profile profile) {
-    Output output = specialize(program, givesScalar(), profile);
+  /**
+   * The operators for one document. They depend only on the answers that the profile gives.
+   *
+   * @param whole whether nodes are to show the whole values of attributes and leaves
+   */
+  public Output compile(Profile profile, boolean whole) {
+    Output output = specialize(program, Results.Form.of(givesScalar(), whole), profile);
     Output.Result result = Results.withColumnsOf(general.result(), output.result());
     return new Output(result, output.checks(), output.expanded(), Hints.of(program, profile));
   }
 
   /** The operators of {@link #compile}, for a query that has been accepted elsewhere. */
-  public static Output compileAccepted(String text, boolean givesScalar, Profile profile) {
-    return specialize(Parser.parse(text), givesScalar, profile);
+  public static Output compileAccepted(
+      String text, boolean givesScalar, boolean whole, Profile profile) {
+    return specialize(Parser.parse(text), Results.Form.of(givesScalar, whole), profile);
   }
 
   private static Output general(Program program) {
     return translate(program, ANY_DOCUMENT, Results.Form.EITHER);
   }
 
-  private static Output specialize(Program program, boolean scalar, Profile profile) {
+  private static Output specialize(Program program, Results.Form form, Profile profile) {
     return DeepStack.run(
         program,
         () -> {
-          Output output = simplest(program, scalar, profile);
+          Output output = simplest(program, form, profile);
           List<Output.Check> checks =
               Stream.concat(Misreading.check(program, profile).stream(), output.checks().stream())
                   .toList();
@@ -107,12 +112,12 @@ public final class Compiler {
         });
   }
 
-  private static Output simplest(Program program, boolean scalar, Profile profile) {
+  private static Output simplest(Program program, Results.Form form, Profile profile) {
     try {
-      return translate(program, profile, scalar ? Results.Form.SCALAR : Results.Form.TABLE);
+      return translate(program, profile, form);
     } catch (SpinecutException _) {
       // A simplification can hide from a later rule the form that it accepts.
-      return general(program);
+      return translate(program, ANY_DOCUMENT, form);
     }
   }
 
@@ -126,12 +131,12 @@ public final class Compiler {
 
   private static Output translate(
       Program program, Profile profile, Results.Form form, boolean expanded) {
-    Compilation first = new Compilation(program, profile, expanded, List.of());
+    Compilation first = new Compilation(program, profile, form, expanded, List.of());
     Output output = attempt(first, form);
     List<List<Grouping.Aggregate>> totals = first.requestedTotals();
     return totals.stream().allMatch(List::isEmpty)
         ? output
-        : attempt(new Compilation(program, profile, expanded, totals), form);
+        : attempt(new Compilation(program, profile, form, expanded, totals), form);
   }
 
   private static Output attempt(Compilation compilation, Results.Form form) {

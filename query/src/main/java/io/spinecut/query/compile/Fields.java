@@ -6,7 +6,6 @@ import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
-import io.spinecut.query.operator.Abridgement;
 import io.spinecut.query.operator.Carrying;
 import io.spinecut.query.operator.Datum;
 import io.spinecut.query.operator.Strings;
@@ -41,7 +40,7 @@ final class Fields {
 
   private static Field byType(Context context, Textual value) {
     JsonTypes types = value.types();
-    Mask scalars = value.present().and(types.is(JsonType.ARRAY, JsonType.OBJECT).not());
+    Mask scalars = Coercions.withoutContainers(value).present();
     var text = value.text().whole(context.where(scalars));
     List<Field.Case> cases = new ArrayList<>();
     if (types.mayBe(JsonType.NUMBER)) {
@@ -113,14 +112,7 @@ final class Fields {
     if (value instanceof Value.Nodes nodes
         && nodes.attribute() == null
         && nodes.route().moves().isEmpty()) {
-      Mask present = nodes.route().exists();
-      Text text = Atoms.valueOf(context.where(present), nodes).text();
-      var start = text.abridged(context, new Abridgement.Head(Field.NodeCase.TEXT_BYTES));
-      return Field.of(
-          new Field.NodeCase(
-              present.operator(),
-              start,
-              text instanceof Text.StringValue own ? own.starts() : _ -> start));
+      return References.of(context.where(nodes.route().exists()), nodes);
     }
     if (value instanceof Value.Items(List<Value> items, boolean exclusive)
         && (exclusive || items.isEmpty())) {

@@ -52,10 +52,10 @@ final class Keys {
   }
 
   private static Atom isUnreadable(Context context, Atom atom) {
-    if (!(atom instanceof Textual text) || !text.types().mayBe(NUMBER)) {
-      return Truth.of(Mask.NONE);
-    }
-    return Truth.of(Coercions.nonNumeric(context, Coercions.ofType(text, NUMBER)));
+    return Truth.of(
+        atom instanceof Textual text && text.types().mayBe(NUMBER)
+            ? Coercions.nonNumeric(context, Coercions.ofType(text, NUMBER))
+            : Mask.NONE);
   }
 
   /** A checked value to sort by. Numbers are read where they are stored, and carried as such. */
@@ -68,8 +68,7 @@ final class Keys {
   }
 
   private static Atom number(Context context, Atom atom) {
-    Textual text = (Textual) atom;
-    return Numeric.of(text.text().number(context.where(text.present())).where(text.present()));
+    return Numeric.of(Coercions.number(context, (Textual) atom));
   }
 
   /**

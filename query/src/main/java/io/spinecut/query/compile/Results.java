@@ -12,8 +12,14 @@ final class Results {
   enum Form {
     SCALAR,
     TABLE,
+    /** A table whose nodes have the whole values of attributes and leaves. */
+    WHOLE_TABLE,
     /** A scalar if the query can give at most one atomic value. */
-    EITHER
+    EITHER;
+
+    static Form of(boolean scalar, boolean whole) {
+      return scalar ? SCALAR : whole ? WHOLE_TABLE : TABLE;
+    }
   }
 
   private Results() {}

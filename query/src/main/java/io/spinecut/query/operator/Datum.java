@@ -135,6 +135,9 @@ public sealed interface Datum extends Comparable<Datum> {
           Wire.writeString(out, node.kind());
           Wire.writeString(out, node.name());
           Wire.writeString(out, node.text());
+          Wire.writeString(out, node.jsonType());
+          out.writeBoolean(node.cut());
+          out.writeBoolean(node.wholeLeaf());
         }
       }
     }
@@ -162,6 +165,14 @@ public sealed interface Datum extends Comparable<Datum> {
       attributes.put(Wire.readString(in), Wire.readString(in));
     }
     return new Answer.Node(
-        position, depth, Wire.readString(in), Wire.readString(in), attributes, Wire.readString(in));
+        position,
+        depth,
+        Wire.readString(in),
+        Wire.readString(in),
+        attributes,
+        Wire.readString(in),
+        Wire.readString(in),
+        in.readBoolean(),
+        in.readBoolean());
   }
 }

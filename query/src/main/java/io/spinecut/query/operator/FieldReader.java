@@ -131,7 +131,7 @@ final class FieldReader {
                 ? new Datum.Reference(node)
                 : Datum.Plain.EMPTY;
       }
-      case Field.NodeCase it -> new NodeReader(frame, frame.get(it.column()))::read;
+      case Field.NodeCase it -> new NodeReader(frame, frame.get(it.column()), it.whole())::read;
     };
   }
 }

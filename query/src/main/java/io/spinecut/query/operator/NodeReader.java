@@ -5,6 +5,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeReader {
   private final Frame frame;
   private final Texts texts;
+  private final Field.Whole whole;
   private final long[] ranks;
   private final long[] expandedRanks;
   private final int expandedRows;
@@ -28,9 +30,10 @@ final class NodeReader {
   private final List<Label> labels;
   private final @Nullable ValueColumn attributeValues;
 
-  NodeReader(Frame frame, Texts texts) {
+  NodeReader(Frame frame, Texts texts, Field.Whole whole) {
     this.frame = frame;
     this.texts = texts;
+    this.whole = whole;
     ranks = frame.scratch().longs();
     frame.tile().ranks(ranks);
     Tile expanded = frame.tile().expanded();
@@ -48,13 +51,18 @@ final class NodeReader {
     Label label = labels.get(codes[at]);
     var attributes = new LinkedHashMap<String, String>();
     Slice value = new Slice();
+    boolean cut = false;
     if (label.kind() == NodeKind.ELEMENT && attributeValues != null) {
       for (at++; at < expandedRows && labels.get(codes[at]).kind() == NodeKind.ATTRIBUTE; at++) {
         attributeValues.read(at, value);
-        attributes.put(labels.get(codes[at]).name(), capped(value));
+        boolean isCut = whole == Field.Whole.NOTHING && shorten(value);
+        attributes.put(labels.get(codes[at]).name(), marked(value, isCut));
+        cut |= isCut;
       }
     }
     texts.read(row, value);
+    boolean leaf = whole == Field.Whole.EVERYTHING;
+    boolean textIsCut = !leaf && shorten(value);
     return new Datum.Reference(
         new Answer.Node(
             Nodes.positionOf(frame, row),
@@ -62,13 +70,26 @@ final class NodeReader {
             label.kind().name().toLowerCase(Locale.ROOT).replace('_', '-'),
             label.name(),
             attributes,
-            capped(value)));
+            marked(value, textIsCut),
+            label.type() == JsonType.NONE ? "" : label.type().name().toLowerCase(Locale.ROOT),
+            cut || textIsCut,
+            leaf));
   }
 
-  private static String capped(Slice text) {
-    int end = Math.min(text.end(), text.start() + Field.NodeCase.TEXT_BYTES);
-    String start = text.set(text.bytes(), text.start(), end).toString();
-    int kept = Math.min(start.codePointCount(0, start.length()), Field.NodeCase.TEXT_CODE_POINTS);
-    return start.substring(0, start.offsetByCodePoints(0, kept));
+  /** Narrows a text to the part that is shown, and says whether there was more. */
+  private static boolean shorten(Slice text) {
+    int characters = 0;
+    for (int at = text.start(); at < text.end(); at++) {
+      boolean startsCharacter = (text.bytes()[at] & 0xC0) != 0x80;
+      if (startsCharacter && ++characters > Field.NodeCase.TEXT_CODE_POINTS) {
+        text.set(text.bytes(), text.start(), at);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String marked(Slice text, boolean isCut) {
+    return isCut ? text + "…" : text.toString();
   }
 }

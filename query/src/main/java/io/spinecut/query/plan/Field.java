@@ -39,15 +39,27 @@ public record Field(List<Case> cases) {
    * A reference to the row's node.
    *
    * @param column at least the first {@link #TEXT_BYTES} bytes of its string value
+   * @param whole which of the node's values aren't cut short
    * @param narrowed gives a column that is good only on some rows, and may cost far less
    */
   public record NodeCase(
       Operator<long[]> when,
       Operator<Texts> column,
+      Whole whole,
       Function<Operator<long[]>, Operator<Texts>> narrowed)
       implements Case {
     public static final int TEXT_CODE_POINTS = 200;
-    public static final int TEXT_BYTES = 4 * TEXT_CODE_POINTS;
+
+    /** With one more character than is shown, to tell whether there is more. */
+    public static final int TEXT_BYTES = 4 * (TEXT_CODE_POINTS + 1);
+  }
+
+  /** The values of a node that are shown in full. */
+  public enum Whole {
+    NOTHING,
+    ATTRIBUTES,
+    /** The node is a leaf. */
+    EVERYTHING
   }
 
   /** A reference that has been carried from another row. */
@@ -68,7 +80,7 @@ public record Field(List<Case> cases) {
         cases.stream()
             .map(each ->
                 each instanceof NodeCase node
-                    ? new NodeCase(node.when, node.narrowed.apply(rows), node.narrowed)
+                    ? new NodeCase(node.when, node.narrowed.apply(rows), node.whole, node.narrowed)
                     : each)
             .toList());
   }

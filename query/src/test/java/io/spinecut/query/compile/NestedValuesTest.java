@@ -94,7 +94,7 @@ class NestedValuesTest {
           String.join("", before.subList(offset + at, depth))
               + String.join("", after.subList(offset + at, depth).reversed());
       assertThat(((Answer.Node) page.rows().get(at).getFirst()).text())
-          .isEqualTo(value.substring(0, Math.min(value.length(), 200)));
+          .isEqualTo(value.length() > 200 ? value.substring(0, 200) + "…" : value);
     }
   }
 

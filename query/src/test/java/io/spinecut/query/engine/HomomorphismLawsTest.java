@@ -114,7 +114,7 @@ class HomomorphismLawsTest {
   }
 
   private void check(String query, Profile profile, Piece piece, Set<String> checked) {
-    Plan plan = new Plan(Compiler.of(query).compile(profile), Page.FIRST);
+    Plan plan = new Plan(Compiler.of(query).compile(profile, false), Page.FIRST);
     Graph graph = plan.graph();
     Pass pass = new Pass(new int[0], new int[0], new int[0], new int[0], Guesses.none(graph));
     Skeleton skeleton = piece.skeleton();

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.Answer;
 import io.spinecut.query.Answer.Cell;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,8 +69,18 @@ public sealed interface Outcome {
       SequencedMap<String, String> attributes = new LinkedHashMap<>();
       node.attributes.forEach(attribute -> attributes.put(attribute.name, attribute.content));
       String kind = node.kind.name().toLowerCase(Locale.ROOT).replace('_', '-');
+      JsonType own = node.jsonType;
+      JsonType shown = node.kind == NodeKind.DOCUMENT ? node.children.getLast().jsonType : own;
       return new Answer.Node(
-          node.position, node.depth, kind, node.name, attributes, node.stringValue());
+          node.position,
+          node.depth,
+          kind,
+          node.name,
+          attributes,
+          shown == JsonType.ARRAY || shown == JsonType.OBJECT ? "" : node.stringValue(),
+          own == JsonType.NONE ? "" : own.name().toLowerCase(Locale.ROOT),
+          false,
+          false);
     }
     return item instanceof Untyped value
         ? value.typed().map(Outcome::atom).orElse(new Answer.Atom(Answer.Type.EMPTY, ""))

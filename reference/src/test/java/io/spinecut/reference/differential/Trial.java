@@ -18,6 +18,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -223,21 +224,32 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
         && actual.equals(new Answer.Atom(Answer.Type.STRING, node.text()));
   }
 
-  /** The engine cuts a node's text short. */
+  /** The engine cuts a node's values short, and marks them. */
   private static boolean matches(Cell expected, Cell actual) {
-    if (expected instanceof Answer.Node ours && actual instanceof Answer.Node theirs) {
-      return ours.text().startsWith(theirs.text())
-          && theirs.text().length() >= Math.min(ours.text().length(), 20)
-          && theirs.equals(
-              new Answer.Node(
-                  ours.position(),
-                  ours.depth(),
-                  ours.kind(),
-                  ours.name(),
-                  ours.attributes(),
-                  theirs.text()));
+    if (!(expected instanceof Answer.Node node)) {
+      return expected.equals(actual);
     }
-    return expected.equals(actual);
+    var attributes = new LinkedHashMap<>(node.attributes());
+    attributes.replaceAll((_, value) -> capped(value));
+    String text = capped(node.text());
+    boolean cut = !text.equals(node.text()) || !attributes.equals(node.attributes());
+    return actual.equals(
+        new Answer.Node(
+            node.position(),
+            node.depth(),
+            node.kind(),
+            node.name(),
+            attributes,
+            text,
+            node.jsonType(),
+            cut,
+            false));
+  }
+
+  private static String capped(String text) {
+    return text.codePointCount(0, text.length()) > 200
+        ? text.substring(0, text.offsetByCodePoints(0, 200)) + "…"
+        : text;
   }
 
   private static String show(Outcome outcome) {
