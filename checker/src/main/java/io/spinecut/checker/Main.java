@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       PairsCommand.class,
       StragglersCommand.class,
       OldDiskCommand.class,
+      RollbackCommand.class,
       StaleLeaderCommand.class,
       RestoreCommand.class,
       ThreeLostCommand.class,

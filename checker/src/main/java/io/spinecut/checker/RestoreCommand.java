@@ -107,7 +107,7 @@ final class RestoreCommand extends RecordingCommand {
     Deadline.await(history, Promise.OPERATIONS_END, "for a new admin token", () -> renewToken(rig));
   }
 
-  private static Optional<String> renewToken(Rig rig) throws InterruptedException {
+  static Optional<String> renewToken(Rig rig) throws InterruptedException {
     try {
       String printed = rig.catalog(rig.machines().getFirst(), "admin-token");
       Files.writeString(
@@ -118,7 +118,7 @@ final class RestoreCommand extends RecordingCommand {
     }
   }
 
-  private static Api connect(Rig rig, History history) throws IOException {
+  static Api connect(Rig rig, History history) throws IOException {
     return new Api(rig.api().urls(), rig.dir().resolve("secrets"), history);
   }
 

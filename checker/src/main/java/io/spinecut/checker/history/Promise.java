@@ -19,6 +19,7 @@ public enum Promise {
   DEADLINES_HOLD,
   OPERATIONS_END,
   RESTORE_IS_SAFE,
+  NO_SILENT_ROLLBACK,
   TOKENS_HOLD,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
   RUN_IS_MEANINGFUL;

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +34,7 @@ final class CatalogCommands extends Documented {
         .addSubcommand("status", new Status(terminal))
         .addSubcommand("replace", new Replace(terminal))
         .addSubcommand("override", new OverrideGate(terminal))
+        .addSubcommand("resume", new Resume(terminal))
         .addSubcommand("backup", new Backup(terminal))
         .addSubcommand("restore", new Restore(terminal))
         .addSubcommand("admin-token", new AdminToken(terminal));
@@ -77,7 +79,8 @@ final class CatalogCommands extends Documented {
   }
 
   @Command(
-      description = "Ask each voter for its state. Exits with 75 if none leads.",
+      description =
+          "Ask each voter for its state. Exits with 75 if none leads, or if the catalog has stopped.",
       footer = "  spinecut catalog status --config c1.properties")
   static final class Status extends AdminCommand {
     Status(Terminal terminal) {
@@ -88,6 +91,10 @@ final class CatalogCommands extends Documented {
     void run(CatalogAdmin admin) throws IOException {
       List<VoterStatus> voters = admin.status();
       print(voters);
+      Optional<String> rollback = CatalogAdmin.rollback(voters);
+      if (rollback.isPresent()) {
+        throw SpinecutException.unavailable("CATALOG_ROLLED_BACK", rollback.get());
+      }
       if (voters.stream().noneMatch(voter -> voter.getState() == VoterStatus.State.LEADER)) {
         throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "No voter leads the catalog.");
       }
@@ -135,6 +142,30 @@ final class CatalogCommands extends Documented {
     void run(CatalogAdmin admin) throws IOException {
       print(admin.override());
       terminal.err().println("For one minute, the voters that answered may recover on their own.");
+    }
+  }
+
+  @Command(
+      description = "Let a catalog that has gone back in time go on from the state that it has.",
+      footer = "  spinecut catalog resume --accept-loss --config c1.properties")
+  static final class Resume extends AdminCommand {
+    @Option(
+        names = "--accept-loss",
+        required = true,
+        description =
+            "Your word that the versions and answers that it lacks may be given up. As after a"
+                + " restore, every token is revoked and older IDs are refused.")
+    boolean accepted;
+
+    Resume(Terminal terminal) {
+      super(terminal);
+    }
+
+    @Override
+    void run(CatalogAdmin admin) throws IOException {
+      admin.acceptLoss();
+      print(admin.status());
+      terminal.hint("every token is revoked; 'spinecut catalog admin-token' makes a new one");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.api;
 
+import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
@@ -16,11 +17,6 @@ record ClusterStatus(
   /** A worker or a coordinator, with its heartbeat if it is up. */
   record Seen(Member member, Optional<Heartbeat> heartbeat) {}
 
-  static boolean counts(VoterStatus voter) {
-    return voter.getState() == VoterStatus.State.LEADER
-        || voter.getState() == VoterStatus.State.FOLLOWER;
-  }
-
   /** A deposed leader may not know it yet, so the latest term decides. */
   String leader() {
     return voters.stream()
@@ -30,8 +26,14 @@ record ClusterStatus(
         .orElse("");
   }
 
+  boolean acceptsIngest() {
+    return storage.acceptsIngest()
+        && !leader().isEmpty()
+        && CatalogAdmin.rollback(voters).isEmpty();
+  }
+
   long votersUp() {
-    return voters.stream().filter(ClusterStatus::counts).count();
+    return voters.stream().filter(CatalogAdmin::counts).count();
   }
 
   long workers(boolean up) {
@@ -59,6 +61,7 @@ record ClusterStatus(
   /** Why two more losses might not be survived. */
   List<String> risks() {
     List<String> risks = new ArrayList<>();
+    CatalogAdmin.rollback(voters).ifPresent(risks::add);
     String ofAll = " of " + storage.chunks() + " chunks";
     if (storage.unavailable() > 0) {
       risks.add("no copy is in reach for " + storage.unavailable() + ofAll);
@@ -77,8 +80,10 @@ record ClusterStatus(
   }
 
   String summary() {
-    return risks().isEmpty()
-        ? "no data is at risk: every chunk has three copies"
-        : "data is at risk: " + String.join("; ", risks());
+    return CatalogAdmin.rollback(voters)
+        .orElse(
+            risks().isEmpty()
+                ? "no data is at risk: every chunk has three copies"
+                : "data is at risk: " + String.join("; ", risks()));
   }
 }

@@ -69,7 +69,7 @@ public final class StatusRoutes {
         Json.object()
             .put("summary", status.summary())
             .put("dataAtRisk", !status.risks().isEmpty())
-            .put("acceptsIngest", status.storage().acceptsIngest() && !status.leader().isEmpty())
+            .put("acceptsIngest", status.acceptsIngest())
             .put("versions", view.placements().size());
     body.putObject("catalog")
         .put("leader", status.leader())
@@ -89,7 +89,7 @@ public final class StatusRoutes {
           .put("machine", "")
           .put("rack", "")
           .put("address", voter.getPeer().getAddress())
-          .put("state", ClusterStatus.counts(voter) ? "up" : "down")
+          .put("state", CatalogAdmin.counts(voter) ? "up" : "down")
           .put("voter", Json.word(voter.getState()))
           .put("freeBytes", 0);
     }

@@ -23,6 +23,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -75,6 +77,31 @@ public final class CatalogAdmin {
   public void replace(String name, String address) {
     Replacement request = Replacement.newBuilder().setName(name).setAddress(address).build();
     Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.replace(request, replies)));
+  }
+
+  /**
+   * Lets a catalog that has gone back in time go on from the state that it has, under the rules for
+   * a restored one. Refuses with {@code NOT_ROLLED_BACK} if it has not stopped.
+   */
+  public void acceptLoss() {
+    Command accept =
+        Command.newBuilder().setRequestId(UUID.randomUUID().toString()).setAcceptLoss(NONE).build();
+    Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(accept, replies)));
+  }
+
+  /** Why the catalog has stopped, by the word of the voter that has got furthest. */
+  public static Optional<String> rollback(List<VoterStatus> voters) {
+    return voters.stream()
+        .max(
+            Comparator.comparing(CatalogAdmin::counts)
+                .thenComparingLong(VoterStatus::getAppliedIndex))
+        .map(VoterStatus::getRollback)
+        .filter(why -> !why.isEmpty());
+  }
+
+  public static boolean counts(VoterStatus voter) {
+    return voter.getState() == VoterStatus.State.LEADER
+        || voter.getState() == VoterStatus.State.FOLLOWER;
   }
 
   /** Makes a token for the user {@code admin} and returns its secret. */

@@ -1,6 +1,8 @@
 package io.spinecut.cluster.catalog;
 
 import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.rpc.Channels;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -21,11 +23,27 @@ public final class RemoteCatalog {
     return connect(channels::get, addresses, PATIENCE);
   }
 
+  /** The same for a node, which testifies with each command and notes each result's entry. */
+  public static Catalog connect(Channels channels, List<String> addresses, Witness witness) {
+    CatalogClient.Transport leader = toLeader(channels::get, addresses, PATIENCE);
+    return new CatalogClient(
+        command -> {
+          Testimony testimony = witness.testimony();
+          Result result = leader.send(command.toBuilder().setTestimony(testimony).build());
+          witness.advance(testimony.getMark(), result.getMark());
+          return result;
+        },
+        new SecureRandom());
+  }
+
   public static Catalog connect(
       Function<String, Channel> channels, List<String> addresses, Duration patience) {
+    return new CatalogClient(toLeader(channels, addresses, patience), new SecureRandom());
+  }
+
+  private static CatalogClient.Transport toLeader(
+      Function<String, Channel> channels, List<String> addresses, Duration patience) {
     LeaderCalls calls = new LeaderCalls(channels, addresses);
-    return new CatalogClient(
-        command -> calls.call(patience, (voter, replies) -> voter.submit(command, replies)),
-        new SecureRandom());
+    return command -> calls.call(patience, (voter, replies) -> voter.submit(command, replies));
   }
 }

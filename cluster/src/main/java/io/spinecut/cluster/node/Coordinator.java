@@ -12,6 +12,7 @@ import io.spinecut.cluster.api.StatusRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.Evaluator;
@@ -36,7 +37,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
-/** Puts a coordinator together. It keeps nothing durable but its audit log. */
+/** Puts a coordinator together. It keeps nothing durable but its audit log and its witness. */
 final class Coordinator {
   /** This is also how long a revoked token may still be accepted. */
   private static final Duration REFRESH = Duration.ofMillis(200);
@@ -63,12 +64,14 @@ final class Coordinator {
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
 
-  static ApiServer start(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+  static ApiServer start(
+      NodeConfig config, NodeIdentity identity, Catalog catalog, Witness witness, Parts parts) {
     return new Coordinator(config, identity, catalog, parts)
-        .serve(config, identity, catalog, parts);
+        .serve(config, identity, catalog, witness, parts);
   }
 
-  private ApiServer serve(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+  private ApiServer serve(
+      NodeConfig config, NodeIdentity identity, Catalog catalog, Witness witness, Parts parts) {
     Monitor monitor = new Monitor(config.id(), catalog, view, channels, transfers, dispatcher);
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
@@ -110,7 +113,8 @@ final class Coordinator {
       Presence presence =
           new Presence(config, Member.Role.COORDINATOR, 0, Heartbeat::getDefaultInstance);
       RpcServer server =
-          parts.add(RpcServer.start(config.host(), config.port(), identity, List.of(presence)));
+          parts.add(
+              RpcServer.start(config.host(), config.port(), identity, List.of(presence, witness)));
       parts.add(presence.announce(catalog, server.address()));
     }
     return api;

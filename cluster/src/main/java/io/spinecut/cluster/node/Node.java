@@ -3,6 +3,7 @@ package io.spinecut.cluster.node;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.consensus.VoterConfig;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -111,17 +112,22 @@ public final class Node implements AutoCloseable {
     NodeIdentity identity = NodeIdentity.load(config.secrets());
     occupy(config.dir());
     Channels channels = parts.add(new Channels(identity));
-    Catalog catalog = parts.add(RemoteCatalog.connect(channels, config.catalogAddresses()));
+    Witness witness = new Witness(config.id(), config.dir().resolve("witness"));
+    parts.add(new Chore("witness", Witness.SAVE_INTERVAL, Witness.SAVE_INTERVAL, witness::save));
+    Catalog catalog =
+        parts.add(RemoteCatalog.connect(channels, config.catalogAddresses(), witness));
     if (config.role() == NodeConfig.Role.CATALOG) {
       Voter voter = parts.add(Voter.start(voterConfig(config), channels, failure::complete));
-      parts.add(RpcServer.start(config.host(), config.port(), identity, List.of(voter.service())));
+      parts.add(
+          RpcServer.start(
+              config.host(), config.port(), identity, List.of(voter.service(), witness)));
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
     if (config.role() == NodeConfig.Role.WORKER) {
-      runner = Worker.start(config, identity, catalog, faults, parts);
+      runner = Worker.start(config, identity, catalog, witness, faults, parts);
     }
     if (config.servesApi()) {
-      api = Coordinator.start(config, identity, catalog, parts);
+      api = Coordinator.start(config, identity, catalog, witness, parts);
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())

@@ -2,6 +2,7 @@ package io.spinecut.cluster.node;
 
 import io.grpc.BindableService;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -28,6 +29,7 @@ final class Worker {
       NodeConfig config,
       NodeIdentity identity,
       Catalog catalog,
+      Witness witness,
       UnaryOperator<TaskService.Engine> faults,
       Parts parts) {
     Channels transfers = parts.add(Channels.forTransfers(identity));
@@ -56,6 +58,7 @@ final class Worker {
     TaskRunner runner = new TaskRunner();
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(presence);
+    services.add(witness);
     services.add(
         parts.add(
             new TaskService(

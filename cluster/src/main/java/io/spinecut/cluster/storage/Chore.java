@@ -9,6 +9,8 @@ import org.slf4j.LoggerFactory;
 public final class Chore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
 
+  private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Thread thread;
   private volatile boolean closed;
 
@@ -25,6 +27,7 @@ public final class Chore implements AutoCloseable {
 
   private void repeat(String name, Duration delay, UnaryOperator<Duration> rest, Runnable work) {
     long started = 0;
+    long complained = System.nanoTime() - COMPLAINT_NANOS;
     for (Duration wait = delay;
         !closed;
         wait = rest.apply(Duration.ofNanos(System.nanoTime() - started))) {
@@ -35,7 +38,8 @@ public final class Chore implements AutoCloseable {
       } catch (InterruptedException e) {
         return;
       } catch (RuntimeException e) {
-        if (!closed) {
+        if (!closed && System.nanoTime() - complained >= COMPLAINT_NANOS) {
+          complained = System.nanoTime();
           LOG.warn("{} failed, and will run again: {}", name, e.toString());
         }
       }

@@ -67,6 +67,11 @@ final class Admissions {
     }
   }
 
+  synchronized int format(String peer) {
+    Follower follower = followers.get(peer);
+    return follower == null ? 0 : follower.report.getFormat();
+  }
+
   /** The peer's boot if it is due to be admitted, or else 0. */
   long bootToAdmit(String peer) {
     Follower follower;

@@ -45,17 +45,22 @@ final class Appender extends LogAppenderBase {
   private final RaftLinks links;
   private final Admissions admissions;
   private final String peer;
+  private final Forks forks;
   private boolean reachable = true;
+  private Forks.Verdict history = Forks.Verdict.OURS;
+  private long dismissedBoot;
 
   Appender(
       RaftServer.Division leader,
       LeaderState state,
       FollowerInfo follower,
       RaftLinks links,
-      Admissions admissions) {
+      Admissions admissions,
+      Forks forks) {
     super(leader, state, follower);
     this.links = links;
     this.admissions = admissions;
+    this.forks = forks;
     peer = follower.getId().toString();
   }
 
@@ -143,13 +148,14 @@ final class Appender extends LogAppenderBase {
       return;
     }
     // Only a follower that answers is worth reading entries or a snapshot for.
-    SnapshotInfo snapshot = reachable ? shouldInstallSnapshot() : null;
+    boolean receptive = reachable && history == Forks.Verdict.OURS;
+    SnapshotInfo snapshot = receptive ? shouldInstallSnapshot() : null;
     if (snapshot != null) {
       install(snapshot);
       return;
     }
     AppendEntriesRequestProto request =
-        newAppendEntriesRequest(CallId.getAndIncrement(), !reachable);
+        newAppendEntriesRequest(CallId.getAndIncrement(), !receptive);
     if (request != null) {
       append(request);
     }
@@ -204,8 +210,16 @@ final class Appender extends LogAppenderBase {
       throws InterruptedException, IOException, ExecutionException {
     resetHeartbeatTrigger();
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
-    RaftReply report = exchange(appendCall(request).setAdmitBoot(admissions.bootToAdmit(peer)));
+    RaftReply report =
+        exchange(
+            appendCall(request)
+                .setAdmitBoot(history == Forks.Verdict.OURS ? admissions.bootToAdmit(peer) : 0)
+                .setDismissBoot(dismissedBoot));
     var reply = AppendEntriesReplyProto.parseFrom(report.getReply().asReadOnlyByteBuffer());
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER && hasForked(report)) {
+      Thread.sleep(RETRY_MILLIS);
+      return;
+    }
     switch (reply.getResult()) {
       case SUCCESS -> {
         if (request.getEntriesCount() > 0) {
@@ -224,6 +238,21 @@ final class Appender extends LogAppenderBase {
       case NOT_LEADER -> deposedBy(reply.getTerm());
       case UNRECOGNIZED -> throw new IOException("Unknown reply from " + peer);
     }
+  }
+
+  private boolean hasForked(RaftReply report) {
+    Forks.Verdict verdict = forks.judge(getServer(), peer, report.getApplied());
+    if (verdict == Forks.Verdict.FOREIGN && history != verdict) {
+      LOGGER.error(
+          "Voter {} has applied entry {} of a history that this leader lacks",
+          peer,
+          report.getApplied().getIndex());
+    }
+    history = verdict;
+    if (verdict == Forks.Verdict.ABANDONED) {
+      dismissedBoot = report.getBoot();
+    }
+    return verdict != Forks.Verdict.OURS;
   }
 
   private void count(RaftReply report) {

@@ -20,6 +20,7 @@ final class Ballot {
   private final Set<String> admitted = new HashSet<>();
   private final Set<Long> boots = new HashSet<>();
   private final CompletableFuture<Boolean> won = new CompletableFuture<>();
+  private boolean recovery;
 
   Ballot(long term, boolean preVote, VoteGate candidate) {
     this.term = term;
@@ -45,6 +46,7 @@ final class Ballot {
       admitted.add(peer);
     }
     if (quorum.isMet(agreeing, admitted)) {
+      recovery = !Quorum.isMajority(quorum.groups(), admitted);
       won.complete(true);
     }
   }
@@ -55,6 +57,11 @@ final class Ballot {
     } catch (ExecutionException | TimeoutException e) {
       return false;
     }
+  }
+
+  /** Whether it was won only with the votes of disks that may be old. */
+  synchronized boolean wasRecovery() {
+    return recovery;
   }
 
   /** The boots that voted before this term was won, and so began before any of its entries. */

@@ -60,6 +60,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   private final RaftLinks links;
   private final Timeouts timeouts;
   private final Runnable appendEntry;
+  private final Forks forks;
   private volatile @Nullable RaftServer server;
   private volatile VoterList voterList = VoterList.SOUND;
   private @Nullable Ballot ballot;
@@ -67,11 +68,12 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   private long campaignTerm;
   private long ballots;
 
-  GatedRpc(VoteGate gate, RaftLinks links, Timeouts timeouts, Runnable appendEntry) {
+  GatedRpc(VoteGate gate, RaftLinks links, Timeouts timeouts, Runnable appendEntry, Forks forks) {
     this.gate = gate;
     this.links = links;
     this.timeouts = timeouts;
     this.appendEntry = appendEntry;
+    this.forks = forks;
   }
 
   @Override
@@ -139,6 +141,11 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     return voterList == VoterList.LOST;
   }
 
+  /** The newest format of the catalog that a follower has told this leader it reads, or 0. */
+  synchronized int formatOf(String follower) {
+    return admissions == null ? 0 : admissions.format(follower);
+  }
+
   /** How many rounds this boot has begun. */
   synchronized long ballots() {
     return ballots;
@@ -151,8 +158,11 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     if (admissions == null || admissions.term() != term) {
       Set<Long> electors = ballot == null ? Set.of() : ballot.electors(term);
       admissions = new Admissions(leader, gate, electors, appendEntry);
+      if (ballot != null && ballot.wasRecovery()) {
+        gate.setHearing(true);
+      }
     }
-    return new Appender(leader, state, follower, links, admissions);
+    return new Appender(leader, state, follower, links, admissions, forks);
   }
 
   @Override

@@ -2,10 +2,12 @@ package io.spinecut.cluster.catalog.consensus;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.DurableFiles;
 import io.spinecut.cluster.catalog.state.RocksStore;
+import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientInvocationId;
 import org.apache.ratis.protocol.Message;
@@ -29,19 +32,23 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds the log to {@link CatalogState}. The working store is thrown away at each start and made
  * again from the latest snapshot, so no crash can leave it half-way through a command.
  */
 final class LogApplier extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
+
   private record Open(RocksStore store, CatalogState state) {}
 
   private final VoterFolder folder;
   private final Snapshots snapshots;
   private final BiConsumer<ClientInvocationId, Result> results;
   private final Consumer<Throwable> logFailures;
-  private @Nullable Open open;
+  private volatile @Nullable Open open;
   private @Nullable Path incoming;
   private volatile boolean paused;
 
@@ -77,15 +84,41 @@ final class LogApplier extends BaseStateMachine {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("Log entry " + entry.getIndex() + " is not a command", e);
     }
-    Result result = Objects.requireNonNull(open).state.apply(command);
+    CatalogState state = Objects.requireNonNull(open).state;
+    boolean wasStopped = state.rollback().isPresent();
+    Result result = state.apply(command, entry.getIndex());
+    if (!wasStopped) {
+      state
+          .rollback()
+          .ifPresent(why -> LOGGER.error("At entry {}: {}", entry.getIndex(), why.getMessage()));
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     results.accept(ClientInvocationId.valueOf(entry.getStateMachineLogEntry()), result);
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   /** See {@link CatalogState#read}. */
-  synchronized Optional<Result> read(Command command) {
-    return open == null ? Optional.empty() : open.state.read(command);
+  Optional<Result> read(Command command) {
+    return ask(state -> state.read(command)).flatMap(result -> result);
+  }
+
+  /** Reads what has been applied. Empty if the store is closed. */
+  synchronized <T> Optional<T> ask(Function<CatalogState, T> question) {
+    return state().map(question);
+  }
+
+  /** This waits for no snapshot. */
+  Mark lastMark() {
+    return state().map(CatalogState::lastMark).orElse(Mark.getDefaultInstance());
+  }
+
+  /** Nor does this. */
+  Optional<SpinecutException> rollback() {
+    return state().flatMap(CatalogState::rollback);
+  }
+
+  private Optional<CatalogState> state() {
+    return Optional.ofNullable(open).map(Open::state);
   }
 
   /** Copies the store, as of the last entry applied, into a new folder. */

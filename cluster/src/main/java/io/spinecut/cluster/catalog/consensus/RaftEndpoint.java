@@ -1,12 +1,14 @@
 package io.spinecut.cluster.catalog.consensus;
 
 import io.spinecut.cluster.catalog.consensus.GatedRpc.VoterList;
+import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -28,6 +30,7 @@ final class RaftEndpoint {
   private final VoteGate gate;
   private final GatedRpc rpc;
   private final Timeouts timeouts;
+  private final Supplier<Mark> lastApplied;
 
   /** A call that its sender gave up on may still be writing when the next arrives. */
   private final ReentrantLock writing = new ReentrantLock();
@@ -35,11 +38,17 @@ final class RaftEndpoint {
   /** The ID of the last transfer of a snapshot to begin. */
   private String transfer = "";
 
-  RaftEndpoint(RaftServer.Division division, VoteGate gate, GatedRpc rpc, Timeouts timeouts) {
+  RaftEndpoint(
+      RaftServer.Division division,
+      VoteGate gate,
+      GatedRpc rpc,
+      Timeouts timeouts,
+      Supplier<Mark> lastApplied) {
     this.division = division;
     this.gate = gate;
     this.rpc = rpc;
     this.timeouts = timeouts;
+    this.lastApplied = lastApplied;
     server = division.getRaftServer();
   }
 
@@ -50,6 +59,8 @@ final class RaftEndpoint {
           "ANOTHER_VOTER", "This is voter " + gate.id() + ", not " + call.getTo() + ".");
     }
     gate.admit(call.getAdmitBoot());
+    gate.dismiss(call.getDismissBoot());
+    Mark applied = lastApplied.get();
     boolean wasAdmitted = gate.isAdmitted();
     long arrived = System.nanoTime();
     MessageLite reply =
@@ -72,7 +83,11 @@ final class RaftEndpoint {
       // If a vote is slow to sync here, it is elsewhere too, and its candidate needs the time.
       timeouts.observe(System.nanoTime() - arrived);
     }
-    return gate.report(wasAdmitted).setReply(RaftLinks.bytes(reply)).build();
+    if (reply instanceof AppendEntriesReplyProto appended
+        && appended.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      gate.setHearing(call.getHearing());
+    }
+    return gate.report(wasAdmitted).setApplied(applied).setReply(RaftLinks.bytes(reply)).build();
   }
 
   private synchronized RequestVoteReplyProto vote(

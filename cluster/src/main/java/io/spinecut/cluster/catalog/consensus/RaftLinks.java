@@ -60,7 +60,12 @@ final class RaftLinks {
         CatalogVoterGrpc.newStub(channels.apply(peer.getAddress()))
             .withExecutor(Runnable::run)
             .withDeadlineAfter(deadlineMillis, TimeUnit.MILLISECONDS)
-            .raft(call.setTo(id).setRecovering(!gate.isAdmitted()).build(), replies));
+            .raft(
+                call.setTo(id)
+                    .setRecovering(!gate.isAdmitted())
+                    .setHearing(gate.isHearing())
+                    .build(),
+                replies));
     return result;
   }
 }

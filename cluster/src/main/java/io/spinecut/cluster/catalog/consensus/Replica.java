@@ -8,7 +8,9 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Seat;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -72,6 +74,7 @@ final class Replica implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftEndpoint endpoint;
+  private final Witnesses witnesses;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final Map<ClientInvocationId, CompletableFuture<Optional<Result>>> waiting =
@@ -91,7 +94,11 @@ final class Replica implements AutoCloseable {
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
     rpc =
         new GatedRpc(
-            gate, new RaftLinks(channels, gate, timeouts), timeouts, () -> tickWanted.set(true));
+            gate,
+            new RaftLinks(channels, gate, timeouts),
+            timeouts,
+            () -> tickWanted.set(true),
+            new Forks(applier, this::report));
     RaftProperties properties = RatisSettings.of(folder.raft(), config.snapshotEntries());
     RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
     Parameters parameters = new Parameters();
@@ -114,7 +121,20 @@ final class Replica implements AutoCloseable {
       throw e;
     }
     timeouts.installIn(division);
-    endpoint = new RaftEndpoint(division, gate, rpc, timeouts);
+    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, applier::lastMark);
+    witnesses = new Witnesses(this, channels, config.grace());
+  }
+
+  static Command testifying(Testimony testimony) {
+    return TICK.toBuilder().setTestimony(testimony).build();
+  }
+
+  private void report(Testimony testimony) {
+    var _ = submit(testifying(testimony));
+  }
+
+  Witnesses witnesses() {
+    return witnesses;
   }
 
   Peer self() {
@@ -189,6 +209,20 @@ final class Replica implements AutoCloseable {
       applied(call, null);
     }
     return result;
+  }
+
+  /**
+   * On the leader: moves the catalog to this release's format, once every voter has said that it
+   * reads it. Until then the voters may be upgraded one by one, or go back.
+   */
+  void raiseFormat() {
+    if (applier.ask(CatalogState::format).orElse(CatalogState.FORMAT) < CatalogState.FORMAT
+        && applier.rollback().isEmpty()
+        && division.getRaftConf().getAllPeers().stream()
+            .map(peer -> peer.getId().toString())
+            .allMatch(id -> id.equals(gate.id()) || rpc.formatOf(id) >= CatalogState.FORMAT)) {
+      submit(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build()).join();
+    }
   }
 
   /** Changes the voters if they still are those expected, and returns whether it did. */
@@ -305,6 +339,7 @@ final class Replica implements AutoCloseable {
         .setLastIndex(division.getRaftLog().getNextIndex() - 1)
         .setAppliedIndex(division.getInfo().getLastAppliedIndex())
         .addAllVoters(voters())
+        .setRollback(applier.rollback().map(Throwable::getMessage).orElse(""))
         .build();
   }
 

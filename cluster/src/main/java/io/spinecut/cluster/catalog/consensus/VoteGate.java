@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.consensus;
 
 import io.spinecut.cluster.catalog.proto.RaftReply;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ final class VoteGate {
   private final long boot = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final Attendance attendance;
   private volatile boolean admitted;
+  private volatile boolean dismissed;
+  private volatile boolean hearing = true;
   private volatile long overriddenUntilNanos = System.nanoTime();
   private TermIndex held = TermIndex.INITIAL_VALUE;
 
@@ -69,6 +72,26 @@ final class VoteGate {
     }
   }
 
+  /** Whether a leader has said that this voter's log belongs to a history that was given up. */
+  boolean isDismissed() {
+    return dismissed;
+  }
+
+  void dismiss(long dismissedBoot) {
+    if (dismissedBoot == boot) {
+      dismissed = true;
+    }
+  }
+
+  /** Whether, as far as this voter knows, the catalog has yet to hear its {@link Witnesses}. */
+  boolean isHearing() {
+    return hearing;
+  }
+
+  void setHearing(boolean hearing) {
+    this.hearing = hearing;
+  }
+
   void override() {
     LOG.warn("An operator lets voter {} recover with a bare majority", id);
     overriddenUntilNanos = System.nanoTime() + OVERRIDE_LASTS.toNanos();
@@ -85,6 +108,7 @@ final class VoteGate {
   synchronized RaftReply.Builder report(boolean wasAdmitted) {
     return RaftReply.newBuilder()
         .setBoot(boot)
+        .setFormat(CatalogState.FORMAT)
         .setAdmitted(wasAdmitted)
         .setHeldTerm(held.getTerm())
         .setHeldIndex(held.getIndex());

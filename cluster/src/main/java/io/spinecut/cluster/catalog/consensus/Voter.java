@@ -9,6 +9,7 @@ import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,9 @@ public final class Voter implements AutoCloseable {
 
   /** Apart from the watcher, because its calls may wait for a paused peer. */
   private final Thread seatKeeper = Thread.ofVirtual().name("voter-seat").unstarted(this::keepSeat);
+
+  /** The same, for a leader's calls to witnesses. */
+  private final Thread clerk = Thread.ofVirtual().name("voter-clerk").unstarted(this::clerk);
 
   private long tickedNanos = System.nanoTime();
   private long complainedNanos = tickedNanos;
@@ -102,6 +106,7 @@ public final class Voter implements AutoCloseable {
       Voter voter = new Voter(config, channels, onStop);
       voter.watcher.start();
       voter.seatKeeper.start();
+      voter.clerk.start();
       return voter;
     } catch (IOException | IllegalStateException | CompletionException e) {
       throw unusable(config, e);
@@ -127,9 +132,7 @@ public final class Voter implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    closed = true;
-    watcher.interrupt();
-    seatKeeper.interrupt();
+    endThreads();
     service.close();
     try {
       replica.close();
@@ -212,20 +215,42 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private void checkSeat(Replica current) {
-    if (current.isNewcomer()) {
-      seating.askForOwnSeat();
-    } else if (current.doubtsSeat() && seating.isLost(current.self())) {
-      retire(current);
+  private void clerk() {
+    try {
+      while (true) {
+        Thread.sleep(Replica.CHECK_MILLIS);
+        try {
+          working()
+              .filter(Replica::leads)
+              .ifPresent(leader -> {
+                leader.raiseFormat();
+                leader.witnesses().tend();
+              });
+        } catch (RuntimeException e) {
+          LOG.warn("Voter {} cannot consult the witnesses", config.name(), e);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
-  private synchronized void retire(Replica unseated) {
+  private void checkSeat(Replica current) {
+    if (current.gate().isDismissed()) {
+      retire(current, "has a log that an operator has given up");
+    } else if (current.isNewcomer()) {
+      seating.askForOwnSeat();
+    } else if (current.doubtsSeat() && seating.isLost(current.self())) {
+      retire(current, "has lost its seat to another disk");
+    }
+  }
+
+  private synchronized void retire(Replica unseated, String why) {
     if (working().equals(Optional.of(unseated))) {
       LOG.warn(
-          "Voter {} has lost its seat to another disk. It sets its log aside in {}, and starts"
-              + " afresh",
+          "Voter {} {}. It sets its log aside in {}, and starts afresh",
           unseated.self().getId(),
+          why,
           folder.retired());
       reopen(true);
     }
@@ -254,10 +279,13 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private void stop(String why) {
+  private void endThreads() {
     closed = true;
-    watcher.interrupt();
-    seatKeeper.interrupt();
+    List.of(watcher, seatKeeper, clerk).forEach(Thread::interrupt);
+  }
+
+  private void stop(String why) {
+    endThreads();
     onStop.accept("Voter " + config.name() + " has stopped: " + why + ".");
   }
 

@@ -63,8 +63,21 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
         replies,
         leader -> {
           Limits.check(command);
-          return leader.applier().read(command).or(() -> leader.submit(command).join());
+          return carryOut(leader, command);
         });
+  }
+
+  private static Optional<Result> carryOut(Replica leader, Command command) {
+    if (leader.gate().isHearing()) {
+      leader.witnesses().hear(command.getTestimony());
+      return Optional.empty();
+    }
+    Optional<Result> result =
+        leader.applier().read(command).or(() -> leader.submit(command).join());
+    if (Witnesses.mustSee(command) && result.filter(done -> !done.hasRefusal()).isPresent()) {
+      leader.witnesses().tellPanel();
+    }
+    return result;
   }
 
   @Override

@@ -2,8 +2,11 @@ package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.SpinecutException;
@@ -17,6 +20,9 @@ import java.util.Optional;
  * <p>There is no rollback, so each action makes all of its checks before its first write.
  */
 public final class CatalogState {
+  /** The newest format that this release reads. Format 2 adds the {@link History}. */
+  public static final int FORMAT = 2;
+
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
 
@@ -24,6 +30,7 @@ public final class CatalogState {
   private static final int PAGE_CHANGES = 10_000;
 
   private final Timeline timeline;
+  private final History history;
   private final ChangeFeed feed;
   private final Members members;
   private final Placements placements;
@@ -36,6 +43,7 @@ public final class CatalogState {
   public CatalogState(Store store) {
     Table<Upload> uploadRecords = new Table<>(store, "upload", Upload.parser());
     timeline = new Timeline(store);
+    history = new History(store);
     feed = new ChangeFeed(store, timeline);
     members = new Members(store, timeline, feed);
     placements = new Placements(store, members, feed);
@@ -46,18 +54,34 @@ public final class CatalogState {
     requests = new Table<>(store, "request", Result.parser());
   }
 
-  /** Applies the next entry of the log. */
+  /** Applies a command where there is no log to number it. */
   public synchronized Result apply(Command command) {
+    return apply(command, history.last().getIndex() + 1);
+  }
+
+  /** Applies the next entry of the log. */
+  public synchronized Result apply(Command command, long index) {
     timeline.advance(command.getStamp());
     if (timeline.isRestored()) {
-      timeline.beginEpoch();
-      uploads.orphanOpenUploads();
-      tokens.revokeAll();
+      beginEpoch();
     }
-    timeline.takeDue().forEach(this::fire);
-    Result result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
+    if (lacks(command.getTestimony().getMark())) {
+      history.stop(command.getTestimony());
+    }
+    Result result;
+    if (history.lost().isEmpty()) {
+      timeline.takeDue().forEach(this::fire);
+      result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
+    } else if (command.hasAcceptLoss()) {
+      result = attemptOnce(command);
+    } else {
+      result = Refusals.toResult(rollback().orElseThrow());
+    }
+    if (timeline.format() > 1) {
+      history.append(index, command.getStamp().getClockId(), timeline.epoch());
+    }
     timeline.save();
-    return result;
+    return marked(result);
   }
 
   /**
@@ -66,7 +90,15 @@ public final class CatalogState {
    */
   public synchronized Optional<Result> read(Command command) {
     boolean mayLag = command.hasGetChanges() || command.hasGetUploadStates();
-    return mayLag && !timeline.isRestored() ? Optional.of(attempt(command)) : Optional.empty();
+    if (!mayLag || timeline.isRestored()) {
+      return Optional.empty();
+    }
+    if (history.lost().isPresent()) {
+      return rollback().map(Refusals::toResult);
+    }
+    return lacks(command.getTestimony().getMark())
+        ? Optional.empty()
+        : Optional.of(marked(attempt(command)));
   }
 
   /**
@@ -75,7 +107,61 @@ public final class CatalogState {
    */
   public synchronized void markRestored() {
     timeline.markRestored();
+    history.forgetPosition();
     timeline.save();
+  }
+
+  /** The last entry applied, which is empty in format 1. This takes no lock. */
+  public Mark lastMark() {
+    return history.last();
+  }
+
+  public synchronized boolean hasApplied(Mark mark) {
+    return history.contains(mark);
+  }
+
+  /** Whether this entry is neither in the history nor among those that an operator gave up. */
+  public synchronized boolean lacks(Mark mark) {
+    return !hasGivenUp(mark) && !history.contains(mark);
+  }
+
+  /** Whether the entry is from before the latest restore or accepted loss. */
+  public synchronized boolean hasGivenUp(Mark mark) {
+    return mark.getEpoch() < timeline.epoch();
+  }
+
+  /** What every command is refused with, once the catalog has gone back in time. No lock. */
+  public Optional<SpinecutException> rollback() {
+    return history.lost().map(History::rolledBack);
+  }
+
+  public synchronized int format() {
+    return timeline.format();
+  }
+
+  public synchronized List<Member> members() {
+    return members.list();
+  }
+
+  private void acceptLoss() {
+    if (history.lost().isEmpty()) {
+      throw Refusals.conflict("NOT_ROLLED_BACK", "The catalog has not stopped over a lost entry.");
+    }
+    beginEpoch();
+  }
+
+  /** From here on, nothing is assumed about what was acknowledged after this state. */
+  private void beginEpoch() {
+    timeline.beginEpoch(history.lost().map(Testimony::getMark).map(Mark::getEpoch).orElse(0L));
+    history.resume();
+    uploads.orphanOpenUploads();
+    tokens.revokeAll();
+  }
+
+  private Result marked(Result result) {
+    return history.lost().isPresent() || history.last().getLineage() == 0
+        ? result
+        : result.toBuilder().setMark(history.last()).build();
   }
 
   private void fire(Timeline.Timer timer) {
@@ -121,6 +207,8 @@ public final class CatalogState {
   private void execute(Command command, Result.Builder result) {
     switch (command.getActionCase()) {
       case TICK -> {}
+      case RAISE_FORMAT -> timeline.raiseFormat(command.getRaiseFormat());
+      case ACCEPT_LOSS -> acceptLoss();
       case REGISTER -> result.addMembers(members.register(command.getRegister()));
       case SET_MEMBER_STATE -> result.addMembers(members.setState(command.getSetMemberState()));
       case REMOVE_MEMBER -> members.remove(command.getRemoveMember());

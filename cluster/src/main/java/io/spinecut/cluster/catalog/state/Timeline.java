@@ -25,7 +25,8 @@ final class Timeline {
   /** A timer that is due. */
   record Timer(Purpose purpose, List<String> subject) {}
 
-  private static final int FORMAT = 1;
+  /** Every catalog begins in this format, and is raised by a command. */
+  private static final int FIRST_FORMAT = 1;
 
   /** Bounds the work that one command does for timers. */
   private static final int TIMERS_PER_COMMAND = 64;
@@ -40,10 +41,14 @@ final class Timeline {
   Timeline(Store store) {
     saved = new Table<>(store, "counters", Counters.parser());
     timers = new Table<>(store, "timer", StringValue.parser());
-    counters = saved.get().map(Counters::toBuilder).orElse(Counters.newBuilder().setFormat(FORMAT));
-    if (counters.getFormat() != FORMAT) {
+    counters =
+        saved.get().map(Counters::toBuilder).orElse(Counters.newBuilder().setFormat(FIRST_FORMAT));
+    if (format() < FIRST_FORMAT || format() > CatalogState.FORMAT) {
       throw new IllegalStateException(
-          "The catalog has format " + counters.getFormat() + "; this release reads " + FORMAT);
+          "The catalog has format "
+              + format()
+              + "; this release reads up to "
+              + CatalogState.FORMAT);
     }
   }
 
@@ -59,6 +64,18 @@ final class Timeline {
 
   void save() {
     saved.put(counters.build());
+  }
+
+  int format() {
+    return counters.getFormat();
+  }
+
+  void raiseFormat(int format) {
+    if (format > CatalogState.FORMAT) {
+      throw new IllegalStateException(
+          "The catalog now has format " + format + ": upgrade this voter");
+    }
+    counters.setFormat(Math.max(format(), format));
   }
 
   long now() {
@@ -77,7 +94,7 @@ final class Timeline {
     return counters.setRevision(revision() + 1).getRevision();
   }
 
-  /** The wall time of the latest restore from a backup, or 0. */
+  /** The wall time of the latest restore from a backup or accepted loss, or 0. */
   long epoch() {
     return counters.getEpoch();
   }
@@ -91,8 +108,9 @@ final class Timeline {
     counters.setRestored(true);
   }
 
-  void beginEpoch() {
-    counters.setEpoch(Math.max(wallMillis(), epoch() + 1)).clearRestored();
+  /** Begins an epoch that is later than the present one and than {@code known}. */
+  void beginEpoch(long known) {
+    counters.setEpoch(Math.max(wallMillis(), Math.max(epoch(), known) + 1)).clearRestored();
   }
 
   void schedule(long due, Purpose purpose, String... subject) {

@@ -73,7 +73,8 @@ class AppenderTest {
                   default -> Timestamp.currentTime();
                 }),
         new RaftLinks(_ -> voters.channel(0), leader.gate(), leader.timeouts()),
-        new Admissions(division, leader.gate(), Set.of(), () -> {}));
+        new Admissions(division, leader.gate(), Set.of(), () -> {}),
+        new Forks(leader.applier(), _ -> {}));
   }
 
   private RaftLog faulty(RaftLog log) {

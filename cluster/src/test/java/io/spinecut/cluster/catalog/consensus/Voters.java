@@ -12,6 +12,7 @@ import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
@@ -238,6 +239,11 @@ final class Voters implements AutoCloseable {
     await("admission", () -> IntStream.of(voters).allMatch(this::isAdmitted));
   }
 
+  /** Waits until the leader has raised the catalog to this release's format. */
+  void awaitFormat() {
+    await("the format", () -> voter(leader()).replica().applier().lastMark().getLineage() != 0);
+  }
+
   /** Waits until these voters have applied all that the leader has now. */
   void awaitCaughtUp(int... voters) {
     long applied = status(leader()).getAppliedIndex();
@@ -252,6 +258,10 @@ final class Voters implements AutoCloseable {
 
   Catalog catalog(Duration patience) {
     return RemoteCatalog.connect(channels::get, addresses(), patience);
+  }
+
+  Catalog catalog(Witness witness) {
+    return RemoteCatalog.connect(channels, addresses(), witness);
   }
 
   /** A client that never calls one of the voters. */

@@ -1,0 +1,158 @@
+package io.spinecut.cluster.catalog;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.proto.CatalogWitnessGrpc;
+import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Notice;
+import io.spinecut.cluster.catalog.proto.Testimony;
+import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.rpc.Replies;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's memory of the newest entry that it has seen the catalog apply. The node shows it with
+ * each command and whenever a leader asks, and a catalog that lacks the entry stops.
+ *
+ * <p>The file is the line {@code spinecut witness 1}, a {@link Mark}'s three numbers, and their
+ * CRC-32C. It fits one sector and is overwritten in place, so a full disk can't stop it.
+ */
+public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
+  /** How often a node should {@link #save}. */
+  public static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+  private static final byte[] HEADER = "spinecut witness 1\n".getBytes(US_ASCII);
+  private static final int FILE_BYTES = HEADER.length + 3 * Long.BYTES + Integer.BYTES;
+
+  private final String node;
+  private final Path file;
+  private final AtomicReference<Mark> seen;
+  private final ReentrantLock saving = new ReentrantLock();
+  private Mark saved;
+  private boolean failing;
+
+  public Witness(String node, Path file) {
+    this.node = node;
+    this.file = file;
+    saved = load(file);
+    seen = new AtomicReference<>(saved);
+  }
+
+  Testimony testimony() {
+    return Testimony.newBuilder().setWitness(node).setMark(seen.get()).build();
+  }
+
+  /**
+   * Moves on to an entry of a catalog that has found {@code checked} in its history, but only if
+   * the entry is known to follow this witness's. Another history must not wipe out the evidence.
+   */
+  void advance(Mark checked, Mark next) {
+    seen.updateAndGet(mine -> follows(mine, checked, next) ? next : mine);
+  }
+
+  private static boolean follows(Mark mine, Mark checked, Mark next) {
+    if (next.getLineage() == 0 || next.getEpoch() != mine.getEpoch()) {
+      return next.getEpoch() > mine.getEpoch();
+    }
+    return next.getIndex() > mine.getIndex()
+        && (next.getLineage() == mine.getLineage()
+            || mine.getLineage() == 0
+            || mine.equals(checked));
+  }
+
+  @Override
+  public void tell(Notice notice, StreamObserver<Testimony> replies) {
+    Replies.unary(
+        replies,
+        () -> {
+          advance(notice.getChecked(), notice.getNext());
+          save();
+          return testimony();
+        });
+  }
+
+  /** Syncs the entry if it is new. A disk that fails or hangs costs only this node's evidence. */
+  public void save() {
+    try {
+      if (saving.tryLock(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        try {
+          write(seen.get());
+        } finally {
+          saving.unlock();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void write(Mark mark) {
+    if (mark.equals(saved)) {
+      return;
+    }
+    try {
+      if (saved.getLineage() == 0 || failing) {
+        DurableFiles.replace(file, out -> out.write(encode(mark)));
+      } else {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.write(ByteBuffer.wrap(encode(mark)), 0);
+          channel.force(false);
+        }
+      }
+      saved = mark;
+      failing = false;
+    } catch (IOException e) {
+      if (!failing && !Thread.currentThread().isInterrupted()) {
+        LOG.warn("Cannot note the catalog's progress in {}: {}", file, e.toString());
+      }
+      failing = true;
+    }
+  }
+
+  private static Mark load(Path file) {
+    try {
+      if (!Files.exists(file)) {
+        return Mark.getDefaultInstance();
+      }
+      byte[] bytes = Files.readAllBytes(file);
+      ByteBuffer numbers =
+          ByteBuffer.wrap(Arrays.copyOf(bytes, FILE_BYTES)).position(HEADER.length);
+      Mark mark =
+          Mark.newBuilder()
+              .setEpoch(numbers.getLong())
+              .setIndex(numbers.getLong())
+              .setLineage(numbers.getLong())
+              .build();
+      if (!Arrays.equals(bytes, encode(mark))) {
+        throw new IOException("it is damaged, or from a later release");
+      }
+      return mark;
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}, so this node vouches for no entry yet: {}", file, e.toString());
+      return Mark.getDefaultInstance();
+    }
+  }
+
+  private static byte[] encode(Mark mark) {
+    ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES).put(HEADER);
+    bytes.putLong(mark.getEpoch()).putLong(mark.getIndex()).putLong(mark.getLineage());
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, bytes.position());
+    return bytes.putInt((int) checksum.getValue()).array();
+  }
+}

@@ -1,0 +1,58 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import io.spinecut.cluster.catalog.PeerIds;
+import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Testimony;
+import java.util.function.Consumer;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Tells a leader whether a follower has applied entries of another history, as one has that was
+ * away while the others went back in time. Raft can't tell, since the two may share their terms.
+ */
+final class Forks {
+  /** What a follower has applied. */
+  enum Verdict {
+    OURS,
+    /** It must not count, and it keeps its log until an operator has decided. */
+    FOREIGN,
+    /** An operator has given its history up, so it starts afresh. */
+    ABANDONED
+  }
+
+  private final LogApplier applier;
+  private final Consumer<Testimony> report;
+
+  /** {@code report} puts a testimony in the log, and does not wait. */
+  Forks(LogApplier applier, Consumer<Testimony> report) {
+    this.applier = applier;
+    this.report = report;
+  }
+
+  /** The mark must be from before a reply in which the follower accepted this leader. */
+  Verdict judge(RaftServer.Division leader, String follower, Mark applied) {
+    if (!isForeign(leader, applied)) {
+      return Verdict.OURS;
+    }
+    if (applier.ask(state -> state.hasGivenUp(applied)).orElse(false)) {
+      return Verdict.ABANDONED;
+    }
+    if (applier.rollback().isEmpty() && leader.getInfo().isLeaderReady()) {
+      report.accept(
+          Testimony.newBuilder().setWitness(PeerIds.name(follower)).setMark(applied).build());
+    }
+    return Verdict.FOREIGN;
+  }
+
+  /** A follower may apply an entry before its leader does, but never one that the leader lacks. */
+  private boolean isForeign(RaftServer.Division leader, Mark applied) {
+    Mark own = applier.lastMark();
+    if (applied.getLineage() == 0
+        || (applied.getLineage() == own.getLineage() && applied.getIndex() <= own.getIndex())) {
+      return false;
+    }
+    return applied.getIndex() > leader.getInfo().getLastAppliedIndex()
+        ? applied.getIndex() >= leader.getRaftLog().getNextIndex()
+        : !applier.ask(state -> state.hasApplied(applied)).orElse(true);
+  }
+}

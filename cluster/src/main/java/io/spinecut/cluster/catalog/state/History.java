@@ -1,0 +1,89 @@
+package io.spinecut.cluster.catalog.state;
+
+import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Testimony;
+import io.spinecut.cluster.catalog.proto.Trail;
+import io.spinecut.tree.SpinecutException;
+import java.util.Optional;
+
+/**
+ * Which entries this catalog has applied, ever, and whether a witness has seen one that it lacks.
+ *
+ * <p>A term and an index would not do: voters that go back in time use both again. So each run of
+ * entries by one leader has a <em>lineage</em>, which digests that leader's random clock ID and all
+ * earlier runs. Two histories that have once differed never share a lineage again. One small record
+ * is kept for each run.
+ */
+final class History {
+  private final Table<Trail> saved;
+
+  /** The last entry of each run that has ended, by lineage. */
+  private final Table<Mark> runs;
+
+  private volatile Trail trail;
+
+  History(Store store) {
+    saved = new Table<>(store, "trail", Trail.parser());
+    runs = new Table<>(store, "run", Mark.parser());
+    trail = saved.get().orElse(Trail.getDefaultInstance());
+  }
+
+  /** Safe from any thread. */
+  Mark last() {
+    return trail.getLast();
+  }
+
+  void append(long index, long clockId, long epoch) {
+    Mark last = last();
+    Mark.Builder next = last.toBuilder().setIndex(index).setEpoch(epoch);
+    if (last.getLineage() == 0 || clockId != trail.getClockId()) {
+      runs.put(last, Long.toHexString(last.getLineage()));
+      String ancestry = last.getLineage() + " " + last.getIndex() + " " + clockId + " " + index;
+      next.setLineage(TokenTable.hash(ancestry).asReadOnlyByteBuffer().getLong() | 1);
+    }
+    save(trail.toBuilder().setLast(next).setClockId(clockId));
+  }
+
+  /** A restored catalog has a new log, in which the old indexes mean nothing. */
+  void forgetPosition() {
+    save(trail.toBuilder().clearLast());
+  }
+
+  boolean contains(Mark mark) {
+    long lineage = mark.getLineage();
+    Optional<Mark> end =
+        lineage == last().getLineage() ? Optional.of(last()) : runs.get(Long.toHexString(lineage));
+    return lineage == 0 || end.filter(found -> mark.getIndex() <= found.getIndex()).isPresent();
+  }
+
+  /** Safe from any thread. */
+  Optional<Testimony> lost() {
+    return Optional.of(trail).filter(Trail::hasLost).map(Trail::getLost);
+  }
+
+  void stop(Testimony lost) {
+    if (!trail.hasLost()) {
+      save(trail.toBuilder().setLost(lost));
+    }
+  }
+
+  void resume() {
+    save(trail.toBuilder().clearLost());
+  }
+
+  static SpinecutException rolledBack(Testimony lost) {
+    return SpinecutException.unavailable(
+        "CATALOG_ROLLED_BACK",
+        "The catalog has stopped, because it has gone back in time: node '"
+            + lost.getWitness()
+            + "' has seen its entry "
+            + lost.getMark().getIndex()
+            + ", which the voters no longer have. Acknowledged versions and answers may be missing."
+            + " Restore a backup, or go on without them:"
+            + " 'spinecut catalog resume --accept-loss --config FILE'.");
+  }
+
+  private void save(Trail.Builder changed) {
+    trail = saved.put(changed.build());
+  }
+}

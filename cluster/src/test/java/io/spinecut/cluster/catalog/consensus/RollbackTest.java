@@ -1,0 +1,140 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.query;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static io.spinecut.cluster.catalog.Samples.worker;
+import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.Witness;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.rpc.FreePorts;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.TestIdentity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Five real voters, more of which go back in time than the others can outvote. */
+class RollbackTest {
+  private static final String STOPPED = "CATALOG_ROLLED_BACK";
+
+  @TempDir Path dir;
+
+  private final int workerPort = FreePorts.next();
+
+  @Test
+  void aWorkerThatMadeNoCallStopsTheCatalogUntilAnOperatorGivesTheLossUp() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      Version lost;
+      try (RpcServer server = startWorker()) {
+        catalog.register(worker(4).toBuilder().setAddress(server.address()).build());
+        lost = commitOnThreeAndRollTwoBack(voters, catalog);
+      }
+      try (var _ = startWorker()) {
+        voters.start(0, 1, 2, 3);
+        assertRefused(STOPPED, () -> catalog.pin(query("q", "doc"), LEASE));
+        assertRefused(STOPPED, () -> catalog.uploadStates(List.of(lost.getUploadId())));
+        assertThat(rollback(voters)).get().asString().contains("'w4'", "--accept-loss");
+      }
+
+      voters.stopAll();
+      voters.start(0, 1, 2, 3);
+      assertRefused(STOPPED, () -> ingest(catalog, "doc"));
+
+      voters.admin().acceptLoss();
+      assertRefused("ID_PREDATES_RESTORE", () -> catalog.pin(query("q", "doc"), LEASE));
+      assertThat(ingest(voters.catalog(witness()), "doc").getNumber())
+          .isGreaterThan(lost.getNumber());
+      assertRefused("NOT_ROLLED_BACK", () -> voters.admin().acceptLoss());
+    }
+  }
+
+  @Test
+  void aCallerThatComesLateStopsACatalogThatHasOvertakenItAndARestoreClearsThat()
+      throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog knowing = voters.catalog(witness());
+      commitOnThreeAndRollTwoBack(voters, knowing);
+      voters.start(0, 1, 2, 3);
+      IntStream.range(0, 30).forEach(_ -> voters.catalog().members());
+
+      assertRefused(STOPPED, () -> knowing.changes(0, 0));
+      assertRefused(STOPPED, () -> voters.catalog().members());
+
+      Path backup = dir.resolve("backup");
+      voters.admin().backup(backup);
+      voters.stopAll();
+      voters.wipe(ALL);
+      IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
+      voters.start(ALL);
+      assertThat(knowing.versions("doc")).hasSize(1);
+      voters.awaitAdmitted(ALL);
+    }
+  }
+
+  @Test
+  void aVoterThatReturnsKnowingMoreIsReportedAndLaterStartsAfresh() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      Version lost = commitOnThreeAndRollTwoBack(voters, catalog);
+      voters.start(0, 1, 2, 3);
+      IntStream.range(0, 30).forEach(_ -> catalog.members());
+
+      voters.start(4);
+      Voters.await("the stop", () -> rollback(voters).isPresent());
+      assertThat(rollback(voters)).get().asString().contains("'c4'");
+      assertRefused(STOPPED, catalog::members);
+      assertThat(voters.id(4)).as("it keeps its log").isEqualTo("c4");
+
+      voters.admin().acceptLoss();
+      Voters.await("a new ID", () -> voters.id(4).startsWith("c4~"));
+      voters.awaitAdmitted(4);
+      voters.awaitCaughtUp(4);
+      assertThat(VoterTest.localState(voters, 4, lost)).isEqualTo(Upload.State.UNKNOWN);
+      assertThat(rollback(voters)).isEmpty();
+    }
+  }
+
+  /** Leaves all stopped. Only voter 4 has the version that this returns. */
+  private static Version commitOnThreeAndRollTwoBack(Voters voters, Catalog catalog)
+      throws IOException {
+    voters.awaitFormat();
+    registerWorkers(catalog, 3);
+    ingest(catalog, "doc");
+    voters.awaitCaughtUp(ALL);
+    voters.saveDisk(2);
+    voters.saveDisk(3);
+    voters.stop(0, 1);
+    Version lost = ingest(catalog, "doc");
+    // These carry the note of that commit, by which voter 4 applies it again after its restart.
+    IntStream.range(0, 3).forEach(_ -> catalog.members());
+    voters.stopAll();
+    voters.rollBack(2);
+    voters.rollBack(3);
+    return lost;
+  }
+
+  private static Optional<String> rollback(Voters voters) {
+    return CatalogAdmin.rollback(voters.admin().status());
+  }
+
+  private RpcServer startWorker() {
+    return RpcServer.start("127.0.0.1", workerPort, TestIdentity.NODE, List.of(witness()));
+  }
+
+  private Witness witness() {
+    return new Witness("w4", dir.resolve("witness"));
+  }
+}
