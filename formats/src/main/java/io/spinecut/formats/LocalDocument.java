@@ -1,7 +1,7 @@
 package io.spinecut.formats;
 
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.util.List;
 
 /** A document ingested in this process. One held in memory need not be closed. */

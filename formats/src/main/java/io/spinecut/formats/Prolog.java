@@ -16,7 +16,7 @@ import io.spinecut.formats.xml.XmlHeader;
 import io.spinecut.formats.xml.XmlSkimmer;
 import io.spinecut.formats.xml.XmlTokenizer;
 import io.spinecut.tree.TileLimits;
-import io.spinecut.tree.TokenSink;
+import io.spinecut.tree.write.TokenSink;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;

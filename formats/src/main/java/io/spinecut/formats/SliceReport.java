@@ -3,7 +3,7 @@ package io.spinecut.formats;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.SourceError;
 import io.spinecut.formats.source.Wire;
-import io.spinecut.tree.DraftReport;
+import io.spinecut.tree.spine.DraftReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

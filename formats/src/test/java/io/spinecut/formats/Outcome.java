@@ -2,12 +2,12 @@ package io.spinecut.formats;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.DocumentWalk;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.format.v3.DocumentWalk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,6 +3,7 @@ package io.spinecut.query;
 import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
+import io.spinecut.query.model.Page;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;

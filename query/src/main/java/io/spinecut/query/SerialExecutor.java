@@ -1,5 +1,7 @@
 package io.spinecut.query;
 
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Chunk;
 import java.util.List;
 

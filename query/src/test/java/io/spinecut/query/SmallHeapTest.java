@@ -6,6 +6,8 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Exporter;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.ChunkFile;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

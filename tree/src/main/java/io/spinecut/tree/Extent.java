@@ -1,5 +1,8 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+
 /**
  * The size of a piece or a tile, counted in nodes of the data model.
  *
@@ -8,13 +11,13 @@ package io.spinecut.tree;
  * @param levels nodes that are ancestors of the hole
  */
 public record Extent(long before, long after, long levels) {
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeVarint(before);
     out.writeVarint(after);
     out.writeVarint(levels);
   }
 
-  static Extent read(ByteReader in) {
+  public static Extent read(ByteReader in) {
     return new Extent(in.readVarint(), in.readVarint(), in.readVarint());
   }
 }

@@ -1,5 +1,7 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Planes;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ public final class Numeral {
   static final int MAX_DIGITS = 18;
 
   /** The longest text that {@link #format} writes: a sign, "0." and the digits. */
-  static final int MAX_PLAIN_BYTES = MAX_DIGITS + 3;
+  public static final int MAX_PLAIN_BYTES = MAX_DIGITS + 3;
 
   private static final long[] POWERS_OF_TEN = new long[MAX_DIGITS + 1];
 
@@ -93,7 +95,7 @@ public final class Numeral {
   }
 
   /** The number whose digits are a word's bytes, the highest digit in the lowest byte. */
-  static long eightDigits(long digits) {
+  public static long eightDigits(long digits) {
     // Neighbouring digits, then pairs, then fours are joined by one multiplication each.
     long pairs = (digits * (10 * 256 + 1)) >>> 8 & 0x00FF00FF00FF00FFL;
     long fours = (pairs * (100 * 65536 + 1)) >>> 16 & 0x0000FFFF0000FFFFL;
@@ -142,16 +144,16 @@ public final class Numeral {
   }
 
   /** Whether {@link #format} gives back the very bytes of the last narrow number. */
-  boolean isPlain() {
+  public boolean isPlain() {
     return plain;
   }
 
-  static long powerOfTen(int exponent) {
+  public static long powerOfTen(int exponent) {
     return POWERS_OF_TEN[exponent];
   }
 
   /** How many bytes {@link #format} writes. */
-  static int formattedLength(long unscaled, int scale) {
+  public static int formattedLength(long unscaled, int scale) {
     long magnitude = Math.abs(unscaled);
     // 1233 / 4096 is just under the logarithm of 2.
     int digits = Planes.bitsFor(magnitude) * 1233 >>> 12;
@@ -160,7 +162,7 @@ public final class Numeral {
   }
 
   /** Writes a narrow number so that it ends at {@code end}, and returns where it starts. */
-  static int format(long unscaled, int scale, byte[] into, int end) {
+  public static int format(long unscaled, int scale, byte[] into, int end) {
     int at = end;
     long rest = Math.abs(unscaled);
     for (int written = 0; rest != 0 || written <= scale; written++) {

@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.spine.Manifest;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;

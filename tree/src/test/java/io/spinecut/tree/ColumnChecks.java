@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,17 +14,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that every operation of a column agrees with its strings. */
-final class ColumnChecks {
+public final class ColumnChecks {
   private ColumnChecks() {}
 
   /** A mask of exactly the promised size, full of rubbish. */
-  static long[] dirtyMask(int rows) {
+  public static long[] dirtyMask(int rows) {
     long[] mask = new long[(rows + 128 + 63) / 64];
     Arrays.fill(mask, 0x5A5A_F00D_1234_FFFFL);
     return mask;
   }
 
-  static long[] mask(int rows, IntPredicate member) {
+  public static long[] mask(int rows, IntPredicate member) {
     long[] mask = new long[(rows + 128 + 63) / 64];
     for (int row = 0; row < rows; row++) {
       mask[row / 64] |= member.test(row) ? 1L << row : 0;
@@ -31,7 +32,7 @@ final class ColumnChecks {
     return mask;
   }
 
-  static void assertMask(long[] actual, int rows, IntPredicate expected) {
+  public static void assertMask(long[] actual, int rows, IntPredicate expected) {
     int words = (rows + 63) / 64;
     assertThat(Arrays.copyOf(actual, words)).isEqualTo(Arrays.copyOf(mask(rows, expected), words));
   }

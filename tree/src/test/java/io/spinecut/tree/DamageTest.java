@@ -3,6 +3,13 @@ package io.spinecut.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.spine.ChunkPlan;
+import io.spinecut.tree.spine.ChunkReport;
+import io.spinecut.tree.spine.DraftReport;
+import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.write.Draft;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;

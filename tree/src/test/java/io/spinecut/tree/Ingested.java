@@ -1,5 +1,16 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.format.v3.DocumentWalk;
+import io.spinecut.tree.spine.ChunkPlan;
+import io.spinecut.tree.spine.ChunkReport;
+import io.spinecut.tree.spine.DraftReport;
+import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.spine.Mismatch;
+import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.write.Draft;
+import io.spinecut.tree.write.TokenSink;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;

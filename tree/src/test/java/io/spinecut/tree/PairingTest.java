@@ -3,6 +3,11 @@ package io.spinecut.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.tree.spine.DraftReport;
+import io.spinecut.tree.spine.Mismatch;
+import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.write.TokenSink;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,6 +4,8 @@ import static io.spinecut.tree.ColumnChecks.assertMask;
 import static io.spinecut.tree.ColumnChecks.dirtyMask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

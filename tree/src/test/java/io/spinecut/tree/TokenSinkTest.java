@@ -3,6 +3,8 @@ package io.spinecut.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.write.TokenSink;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;

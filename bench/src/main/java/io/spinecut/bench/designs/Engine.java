@@ -2,11 +2,11 @@ package io.spinecut.bench.designs;
 
 import io.spinecut.bench.engine.Answers;
 import io.spinecut.bench.engine.Cpu;
-import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
-import io.spinecut.query.Superstep;
-import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Layout;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 
 /** Q1, as a template for {@link Generator}. */
 final class FusedChildren implements FusedQuery {

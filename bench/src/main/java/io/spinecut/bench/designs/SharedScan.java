@@ -1,8 +1,8 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.bench.engine.Cpu;
-import io.spinecut.query.Superstep;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Piece;

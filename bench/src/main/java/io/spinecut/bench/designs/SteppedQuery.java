@@ -1,6 +1,6 @@
 package io.spinecut.bench.designs;
 
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.tree.Layout;
 import java.util.List;

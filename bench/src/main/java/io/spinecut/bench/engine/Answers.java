@@ -1,6 +1,6 @@
 package io.spinecut.bench.engine;
 
-import io.spinecut.query.Answer;
+import io.spinecut.query.model.Answer;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.workload.CheckedQuery;
 import java.util.List;

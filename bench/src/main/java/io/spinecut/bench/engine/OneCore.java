@@ -1,10 +1,10 @@
 package io.spinecut.bench.engine;
 
 import io.spinecut.formats.LocalDocument;
-import io.spinecut.query.Page;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.reference.workload.CheckedQuery;
 import java.util.List;
 

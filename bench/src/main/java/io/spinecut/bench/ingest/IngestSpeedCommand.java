@@ -13,7 +13,7 @@ import io.spinecut.formats.Splitter;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,7 +13,7 @@ import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionInfo;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -11,7 +11,7 @@ import io.spinecut.cli.output.TextTable;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.synthetic.Shape;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,15 +1,15 @@
 package io.spinecut.bench.tree;
 
-import io.spinecut.tree.Bits;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.ChunkFile;
-import io.spinecut.tree.Draft;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.SpinePlan;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.TileLimits;
-import io.spinecut.tree.TokenSink;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.write.Draft;
+import io.spinecut.tree.write.TokenSink;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -1,18 +1,18 @@
 package io.spinecut.cli.command;
 
 import io.spinecut.client.Answer;
-import io.spinecut.query.Answer.Atom;
-import io.spinecut.query.Answer.Cell;
-import io.spinecut.query.Answer.Node;
-import io.spinecut.query.Answer.Scalar;
-import io.spinecut.query.Answer.Table;
+import io.spinecut.query.model.Answer.Atom;
+import io.spinecut.query.model.Answer.Cell;
+import io.spinecut.query.model.Answer.Node;
+import io.spinecut.query.model.Answer.Scalar;
+import io.spinecut.query.model.Answer.Table;
 import java.util.List;
 
 /** Gives the engine's answers the form that a client gets, so that both are printed alike. */
 final class LocalAnswers {
   private LocalAnswers() {}
 
-  static Answer convert(io.spinecut.query.Answer answer) {
+  static Answer convert(io.spinecut.query.model.Answer answer) {
     return switch (answer) {
       case Scalar scalar -> atom(scalar.value());
       case Table table ->

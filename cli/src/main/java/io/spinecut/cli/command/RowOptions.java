@@ -5,7 +5,7 @@ import io.spinecut.cli.UsageException;
 import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.OutputFormat;
 import io.spinecut.client.Answer;
-import io.spinecut.query.Page;
+import io.spinecut.query.model.Page;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 

@@ -5,7 +5,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.scheduler.Locations;
 import io.spinecut.cluster.storage.Groups;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.rpc.RpcErrors;
-import io.spinecut.query.Page;
+import io.spinecut.query.model.Page;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

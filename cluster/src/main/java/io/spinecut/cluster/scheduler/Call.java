@@ -1,6 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.query.Superstep;
-import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;

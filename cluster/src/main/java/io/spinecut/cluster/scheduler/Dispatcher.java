@@ -5,7 +5,7 @@ import io.grpc.Context;
 import io.spinecut.cluster.scheduler.proto.CallName;
 import io.spinecut.cluster.scheduler.proto.Deferral;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.security.SecureRandom;
 import java.time.Duration;

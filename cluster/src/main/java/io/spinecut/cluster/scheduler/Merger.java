@@ -2,7 +2,7 @@ package io.spinecut.cluster.scheduler;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.spinecut.cluster.scheduler.proto.TaskResults.Result;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import java.util.List;
 
 /**

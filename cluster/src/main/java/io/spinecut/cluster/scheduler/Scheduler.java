@@ -2,7 +2,7 @@ package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.scheduler.Call.Lateness;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import io.spinecut.tree.memory.Heap;

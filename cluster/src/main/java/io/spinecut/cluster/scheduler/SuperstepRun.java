@@ -1,7 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;

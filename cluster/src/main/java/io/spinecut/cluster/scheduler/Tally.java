@@ -3,7 +3,7 @@ package io.spinecut.cluster.scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
-import io.spinecut.query.SuperstepExecutor.Receiver;
+import io.spinecut.query.model.SuperstepExecutor.Receiver;
 import io.spinecut.tree.memory.Heap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

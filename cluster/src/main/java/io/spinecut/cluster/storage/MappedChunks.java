@@ -1,8 +1,8 @@
 package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.storage.proto.Holding;
-import io.spinecut.tree.ChunkFile;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.format.v3.ChunkFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -3,7 +3,7 @@ package io.spinecut.cluster.storage;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.proto.VersionSummary;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.util.OptionalInt;
 
 /** What the catalog knows of a version, without its manifest. */

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.spinecut.query.Answer;
+import io.spinecut.query.model.Answer;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;

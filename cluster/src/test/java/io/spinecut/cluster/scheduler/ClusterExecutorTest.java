@@ -14,7 +14,7 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.security.TestIdentity;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.scheduler.SimulatedCluster.Document;
 import io.spinecut.cluster.scheduler.SimulatedCluster.SimulatedQuery;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;

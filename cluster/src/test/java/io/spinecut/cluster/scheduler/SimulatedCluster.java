@@ -2,7 +2,7 @@ package io.spinecut.cluster.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.spinecut.formats.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.tree.RowCursor;
+import io.spinecut.tree.write.RowCursor;
 import java.nio.charset.Charset;
 
 /**

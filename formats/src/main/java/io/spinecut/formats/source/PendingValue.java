@@ -3,7 +3,7 @@ package io.spinecut.formats.source;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.TokenSink;
+import io.spinecut.tree.write.TokenSink;
 
 /**
  * Gathers the parts of one text, comment or processing instruction. A value in one part is never

@@ -2,8 +2,8 @@ package io.spinecut.formats.source;
 
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.RowCursor;
-import io.spinecut.tree.TokenSink;
+import io.spinecut.tree.write.RowCursor;
+import io.spinecut.tree.write.TokenSink;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 

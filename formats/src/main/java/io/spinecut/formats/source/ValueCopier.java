@@ -1,6 +1,6 @@
 package io.spinecut.formats.source;
 
-import io.spinecut.tree.RowCursor;
+import io.spinecut.tree.write.RowCursor;
 
 /**
  * Checks, decodes and copies a value in one pass, straight into a cursor's room. A copy stops at

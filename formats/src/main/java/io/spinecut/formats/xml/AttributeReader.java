@@ -8,7 +8,7 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.ValueBuffer;
-import io.spinecut.tree.TokenSink;
+import io.spinecut.tree.write.TokenSink;
 import java.util.List;
 
 /** Reads a start tag's attributes, normalizes their values and adds the DTD's defaults. */

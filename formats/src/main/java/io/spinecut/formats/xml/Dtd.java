@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Wire;
-import io.spinecut.tree.ByteTable;
+import io.spinecut.tree.bits.ByteTable;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -15,10 +15,10 @@ import io.spinecut.formats.source.SourceError;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Tokenizer;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Mismatch;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.RowCursor;
-import io.spinecut.tree.TokenSink;
+import io.spinecut.tree.spine.Mismatch;
+import io.spinecut.tree.write.RowCursor;
+import io.spinecut.tree.write.TokenSink;
 import java.nio.charset.Charset;
 
 /**

@@ -1,8 +1,8 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bits;
 import java.util.function.Predicate;
 
 /** One column's strings on the rows of a mask, and another's elsewhere. */

@@ -7,7 +7,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.SoleChildren;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.util.Optional;
 
 /**

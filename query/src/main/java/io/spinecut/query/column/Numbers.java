@@ -1,7 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
 

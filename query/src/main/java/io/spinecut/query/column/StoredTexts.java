@@ -1,9 +1,9 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.function.Predicate;

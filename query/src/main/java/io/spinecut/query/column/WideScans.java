@@ -5,7 +5,7 @@ import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.LongScans;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;

@@ -2,9 +2,9 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.operator.Arithmetic;
-import io.spinecut.query.operator.Nodes;
-import io.spinecut.query.operator.RowFunctions;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.compile.Value.Parted;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Datum;
-import io.spinecut.query.operator.ItemSet;
-import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import java.util.List;

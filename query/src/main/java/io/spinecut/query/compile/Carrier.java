@@ -1,7 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.operator.Combiner;
+import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.plan.Operator;
 
 /**

@@ -1,14 +1,14 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Grouping;
-import io.spinecut.query.operator.Nodes;
-import io.spinecut.query.operator.NumberCombiner;
-import io.spinecut.query.operator.PartColumns;
-import io.spinecut.query.operator.RowFunctions;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.scan.PartColumns;
+import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;

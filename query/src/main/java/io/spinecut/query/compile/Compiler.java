@@ -1,6 +1,6 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.operator.Grouping;
+import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Output;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Exprs;

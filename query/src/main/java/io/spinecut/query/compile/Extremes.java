@@ -4,7 +4,7 @@ import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
-import io.spinecut.query.operator.Rankings;
+import io.spinecut.query.operator.sink.Rankings;
 import java.util.List;
 
 /** The least or greatest of values of any type. */

@@ -1,14 +1,14 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Datum;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;

@@ -2,14 +2,14 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.operator.Arithmetic;
-import io.spinecut.query.operator.BarrierSum;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Flanks;
-import io.spinecut.query.operator.NearestAncestor;
-import io.spinecut.query.operator.NumberCombiner;
-import io.spinecut.query.operator.Scans;
-import io.spinecut.query.operator.Totals;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scan.BarrierSum;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.scan.Flanks;
+import io.spinecut.query.operator.scan.NearestAncestor;
+import io.spinecut.query.operator.scan.Scans;
+import io.spinecut.query.operator.scan.Totals;
 import java.math.BigDecimal;
 
 /** The ways to total masks and numbers. */

@@ -1,12 +1,12 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
-import io.spinecut.query.operator.Grouping;
-import io.spinecut.query.operator.NumberCombiner;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Field;
 import java.util.ArrayList;
 import java.util.List;

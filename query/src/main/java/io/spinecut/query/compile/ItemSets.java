@@ -1,11 +1,11 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Combiner;
-import io.spinecut.query.operator.Datum;
-import io.spinecut.query.operator.ItemSet;
-import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import java.util.List;

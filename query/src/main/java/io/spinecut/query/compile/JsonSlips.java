@@ -1,6 +1,6 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.operator.Vocabulary;
+import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.syntax.Axis;
 import io.spinecut.query.syntax.Clause;
 import io.spinecut.query.syntax.Expr;

@@ -1,7 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.operator.Nodes;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;

@@ -13,7 +13,7 @@ import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.kernel.PlainNumerals;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;

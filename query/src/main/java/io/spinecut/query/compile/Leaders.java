@@ -1,7 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Value.Nodes;
-import io.spinecut.query.operator.ItemSet;
+import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.plan.Field;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -4,7 +4,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.compile.Term.Kind;
 import io.spinecut.query.fold.LinearFold;
 import io.spinecut.query.fold.Semiring;
-import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.plan.Operator;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,13 +1,13 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Claims;
-import io.spinecut.query.operator.Combiner;
-import io.spinecut.query.operator.NumberCombiner;
-import io.spinecut.query.operator.Ordering;
-import io.spinecut.query.operator.PartColumns;
-import io.spinecut.query.operator.Ranks;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.order.Claims;
+import io.spinecut.query.operator.order.Ranks;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.walk.WalkTotal;

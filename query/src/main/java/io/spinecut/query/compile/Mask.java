@@ -1,10 +1,10 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.operator.Logic;
-import io.spinecut.query.operator.Nodes;
-import io.spinecut.query.operator.Scans;
-import io.spinecut.query.operator.Totals;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scan.Scans;
+import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;

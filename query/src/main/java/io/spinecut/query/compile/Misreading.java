@@ -1,9 +1,9 @@
 package io.spinecut.query.compile;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.operator.Strings;
-import io.spinecut.query.operator.Vocabulary;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;

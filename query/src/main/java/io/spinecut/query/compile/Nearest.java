@@ -5,14 +5,14 @@ import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.operator.Arithmetic;
-import io.spinecut.query.operator.Logic;
-import io.spinecut.query.operator.PickChoice;
-import io.spinecut.query.operator.PickCombiner;
-import io.spinecut.query.operator.Picking;
-import io.spinecut.query.operator.Scans;
-import io.spinecut.query.operator.Strings;
-import io.spinecut.query.operator.Totals;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.PickChoice;
+import io.spinecut.query.operator.scan.PickCombiner;
+import io.spinecut.query.operator.scan.Picking;
+import io.spinecut.query.operator.scan.Scans;
+import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.plan.Operator;
 
 /** Carries one node's string or number to other rows, by gathering nodes in document order. */

@@ -55,7 +55,9 @@ final class NodeFunctions {
   private static Text jsonType(Nodes self) {
     return self.attribute() != null
         ? Text.of("")
-        : Text.of(io.spinecut.query.operator.Nodes.labelText("json-type", NodeFunctions::jsonType));
+        : Text.of(
+            io.spinecut.query.operator.scalar.Nodes.labelText(
+                "json-type", NodeFunctions::jsonType));
   }
 
   private static String jsonType(Label label) {

@@ -5,7 +5,7 @@ import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Parser;
 import java.math.BigDecimal;

@@ -2,10 +2,10 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.compile.Atom.Numeric;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Combiner;
-import io.spinecut.query.operator.Datum;
-import io.spinecut.query.operator.PartColumns;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Parts;

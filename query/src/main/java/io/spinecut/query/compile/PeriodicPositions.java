@@ -1,7 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Link.Move;
-import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.syntax.Expr;
 import java.util.ArrayList;
 import java.util.List;

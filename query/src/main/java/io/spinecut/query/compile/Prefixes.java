@@ -3,8 +3,8 @@ package io.spinecut.query.compile;
 import static java.util.stream.Collectors.toSet;
 
 import io.spinecut.query.compile.Labels.Alternative;
-import io.spinecut.query.operator.Vocabulary;
-import io.spinecut.query.operator.Vocabulary.Declaration;
+import io.spinecut.query.operator.sink.Vocabulary;
+import io.spinecut.query.operator.sink.Vocabulary.Declaration;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.NodeTest;
 import io.spinecut.query.syntax.Program;

@@ -3,7 +3,7 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
-import io.spinecut.query.operator.Arithmetic;
+import io.spinecut.query.operator.scalar.Arithmetic;
 import java.util.List;
 
 /** The aggregates, and the other functions of whole sequences. */

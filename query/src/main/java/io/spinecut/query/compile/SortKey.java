@@ -1,7 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Atom.Numeric;
-import io.spinecut.query.operator.Ordering;
+import io.spinecut.query.operator.item.Ordering;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,10 +2,10 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Value.Arranged;
 import io.spinecut.query.compile.Value.Table;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.Listing;
-import io.spinecut.query.operator.Ordering;
-import io.spinecut.query.operator.Rankings;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Output;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.compile.Atom.Textual;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.tree.JsonType;
 import java.util.List;
 

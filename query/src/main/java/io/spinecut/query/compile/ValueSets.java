@@ -1,8 +1,8 @@
 package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.query.operator.Carrying;
-import io.spinecut.query.operator.ValueSet;
+import io.spinecut.query.operator.order.ValueSet;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.plan.Operator;
 
 /** The distinct values of each row's own sequence, where their order doesn't matter. */

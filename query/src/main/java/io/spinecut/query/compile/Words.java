@@ -1,16 +1,16 @@
 package io.spinecut.query.compile;
 
 import com.google.re2j.Pattern;
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.operator.Datum;
-import io.spinecut.query.operator.PartColumns;
-import io.spinecut.query.operator.RowFunctions;
-import io.spinecut.query.operator.Strings;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;

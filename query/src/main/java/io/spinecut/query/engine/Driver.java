@@ -2,9 +2,9 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.Answer;
-import io.spinecut.query.Superstep;
-import io.spinecut.query.SuperstepExecutor;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Wire;

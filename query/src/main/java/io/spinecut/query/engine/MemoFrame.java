@@ -5,7 +5,7 @@ import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Parts;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.spinecut.query.engine;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.spinecut.query.Superstep;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Layout;

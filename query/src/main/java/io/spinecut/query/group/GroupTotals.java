@@ -6,7 +6,7 @@ import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -1,6 +1,6 @@
 package io.spinecut.query.group;
 
-import io.spinecut.tree.ByteTable;
+import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.memory.Heap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,13 +1,13 @@
 package io.spinecut.query.group;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.ByteTable;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -1,7 +1,7 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
-import io.spinecut.tree.Processor;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Processor;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;

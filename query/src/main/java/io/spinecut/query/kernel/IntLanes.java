@@ -6,7 +6,7 @@ import static io.spinecut.query.kernel.IntVectors.count;
 import static io.spinecut.query.kernel.IntVectors.lanes;
 import static io.spinecut.query.kernel.IntVectors.load;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 

@@ -2,7 +2,7 @@ package io.spinecut.query.kernel;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import static io.spinecut.query.kernel.LongVectors.STEP;
 import static io.spinecut.query.kernel.LongVectors.lanes;
 import static io.spinecut.query.kernel.LongVectors.load;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;

@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 
 /**
  * The rows with nothing but leaves between them and their parent, as most fields of a record have.

@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import static io.spinecut.query.kernel.LongVectors.mirrored;
 import static io.spinecut.query.kernel.LongVectors.overflowed;
 import static io.spinecut.query.kernel.LongVectors.reached;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 

@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 
 /**
  * Some rows of a tile, for which a column is <i>packed</i>: its n-th value is that of the n-th

@@ -1,7 +1,7 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
 import io.spinecut.tree.Tile;
+import io.spinecut.tree.bits.Bits;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,7 +7,7 @@ import static io.spinecut.query.kernel.LongVectors.load;
 import static io.spinecut.query.kernel.LongVectors.marked;
 import static io.spinecut.query.kernel.LongVectors.smearBack;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;

@@ -1,6 +1,6 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 
 /**
  * Boolean scans on masks of tokens, in which a node is its open. {@link Spans} does the nodes

@@ -1,9 +1,9 @@
 package io.spinecut.query.plan;
 
-import io.spinecut.query.Answer;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.model.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -1,6 +1,6 @@
 package io.spinecut.query.plan;
 
-import io.spinecut.query.Answer;
+import io.spinecut.query.model.Answer;
 import java.util.List;
 import java.util.function.Function;
 

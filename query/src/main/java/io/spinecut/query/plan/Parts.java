@@ -1,7 +1,7 @@
 package io.spinecut.query.plan;
 
 import io.spinecut.query.column.Cells;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.spinecut.query.walk;
 
-import io.spinecut.query.operator.Ledger;
+import io.spinecut.query.operator.item.Ledger;
 import io.spinecut.query.walk.Circuit.Share;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

@@ -3,10 +3,10 @@ package io.spinecut.query.compile;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.formats.LocalDocument;
-import io.spinecut.query.Answer;
 import io.spinecut.query.LocalExecutor;
-import io.spinecut.query.Page;
 import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
 import io.spinecut.tree.SpinecutException;
 
 /** Runs queries and writes what comes of them on one line. */

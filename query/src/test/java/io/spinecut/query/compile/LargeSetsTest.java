@@ -6,7 +6,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
-import io.spinecut.query.operator.ItemSet;
+import io.spinecut.query.operator.order.ItemSet;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.spinecut.query.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.tree.Bits;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.Bits;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
-import io.spinecut.tree.Bits;
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -2,8 +2,8 @@ package io.spinecut.reference.evaluator;
 
 import static java.util.stream.Collectors.joining;
 
-import io.spinecut.query.Answer;
-import io.spinecut.query.Answer.Cell;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Answer.Cell;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;

@@ -2,10 +2,10 @@ package io.spinecut.reference.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.query.Answer;
-import io.spinecut.query.Answer.Cell;
-import io.spinecut.query.Page;
 import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Answer.Cell;
+import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Axis;
 import io.spinecut.reference.evaluator.Evaluator;
 import io.spinecut.reference.evaluator.Outcome;

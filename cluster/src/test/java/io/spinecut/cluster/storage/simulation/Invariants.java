@@ -12,7 +12,7 @@ import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.formats.Format;
-import io.spinecut.tree.Manifest;
+import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,0 +1,60 @@
+package io.spinecut.query.operator.item;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Codec;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commutative and associative way to make one value of two, for totals that have no kernel.
+ * Values are immutable, null stands for none, and equal combiners mean the same.
+ */
+public interface Combiner<V> extends Codec<V> {
+  V combine(V left, V right);
+
+  /** What {@code explain} calls the total. */
+  String title();
+
+  /** The same value, holding on to nothing of the tile in hand. */
+  default V detach(V value) {
+    return value;
+  }
+
+  /** Whether a value that comes twice counts once. */
+  default boolean isIdempotent() {
+    return false;
+  }
+
+  /** A ledger for a tile's cells, and for some values from beyond the tile. */
+  default Ledger<V> ledger(Scratch scratch, Cells<V> cells, List<V> visitors) {
+    return new Ledger.Listed<>(this, cells);
+  }
+
+  /** The total of some valid rows. */
+  default @Nullable V total(Scratch scratch, Cells<V> cells, long[] rows) {
+    V total = null;
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      total = merge(total, cells.get(row));
+    }
+    return total;
+  }
+
+  default @Nullable V merge(@Nullable V left, @Nullable V right) {
+    return left == null ? right : right == null ? left : combine(left, right);
+  }
+
+  default void writeOptional(@Nullable V value, DataOutput out) throws IOException {
+    out.writeBoolean(value != null);
+    if (value != null) {
+      write(value, out);
+    }
+  }
+
+  default @Nullable V readOptional(DataInput in) throws IOException {
+    return in.readBoolean() ? read(in) : null;
+  }
+}

@@ -1,0 +1,159 @@
+package io.spinecut.query.operator.item;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.tree.memory.Heap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Stands in for a {@link Combiner}'s values with longs while one tile is in hand, so that they can
+ * be moved about in primitive arrays.
+ */
+public sealed interface Ledger<V> {
+  /** What leaves any other entry unchanged. */
+  long nothing();
+
+  /** Whether an entry stands for a value. For a sum, nothing does too: it is 0. */
+  boolean isValue(long entry);
+
+  /** Whether every value and every total is that of any row, so that none need be worked out. */
+  boolean isUniform();
+
+  /** The value of a row that has one. */
+  long ofRow(int row);
+
+  /** One of the values from beyond the tile that the ledger was made for. */
+  long enter(V value);
+
+  long combine(long left, long right);
+
+  V value(long entry);
+
+  /** The values of the entries on the valid rows. */
+  Cells<V> cells(long[] valid, long[] entries);
+
+  /** Serves any combiner, by keeping its values in a list. */
+  final class Listed<V> implements Ledger<V> {
+    private static final long NOTHING = -1;
+
+    private final Combiner<V> combiner;
+    private final Cells<V> rows;
+    private final List<V> values = new ArrayList<>();
+
+    public Listed(Combiner<V> combiner, Cells<V> rows) {
+      this.combiner = combiner;
+      this.rows = rows;
+    }
+
+    @Override
+    public long nothing() {
+      return NOTHING;
+    }
+
+    @Override
+    public boolean isValue(long entry) {
+      return entry != NOTHING;
+    }
+
+    @Override
+    public boolean isUniform() {
+      return false;
+    }
+
+    @Override
+    public long ofRow(int row) {
+      return enter(rows.values().apply(row));
+    }
+
+    @Override
+    public long enter(V value) {
+      if (values.size() % 1024 == 1023) {
+        Heap.expect(1024 * Datum.OVERHEAD_BYTES);
+      }
+      values.add(value);
+      return values.size() - 1L;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // It only saves a place in the list.
+    public long combine(long left, long right) {
+      if (left == NOTHING || right == NOTHING) {
+        return Math.max(left, right);
+      }
+      V both = combiner.combine(value(left), value(right));
+      return both == value(left) ? left : both == value(right) ? right : enter(both);
+    }
+
+    @Override
+    public V value(long entry) {
+      return values.get((int) entry);
+    }
+
+    @Override
+    public Cells<V> cells(long[] valid, long[] entries) {
+      return new Cells<>(valid, row -> value(entries[row]));
+    }
+  }
+
+  /** How values that are in effect integers are turned into them, and back. */
+  interface Coding<V> {
+    long encode(V value);
+
+    V decode(long number);
+
+    Cells<V> decode(long[] valid, long[] numbers);
+  }
+
+  /**
+   * Serves values that are in effect integers, whose totals are known to fit.
+   *
+   * @param sign 0 for sums, 1 for maxima and -1 for minima
+   */
+  record Integers<V>(int sign, boolean isUniform, IntToLongFunction rows, Coding<V> coding)
+      implements Ledger<V> {
+    public static <V> Ledger<V> of(int sign, long[] rows, Coding<V> coding) {
+      return new Integers<>(sign, false, row -> rows[row], coding);
+    }
+
+    /** The maximum or minimum of numbers that are all the same. */
+    static <V> Ledger<V> uniform(long only, Coding<V> coding) {
+      return new Integers<>(1, true, _ -> only, coding);
+    }
+
+    @Override
+    public long nothing() {
+      return -sign * Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isValue(long entry) {
+      return sign == 0 || entry != nothing();
+    }
+
+    @Override
+    public long ofRow(int row) {
+      return rows.applyAsLong(row);
+    }
+
+    @Override
+    public long enter(V value) {
+      return coding.encode(value);
+    }
+
+    @Override
+    public long combine(long left, long right) {
+      return sign == 0 ? left + right : sign > 0 ? Math.max(left, right) : Math.min(left, right);
+    }
+
+    @Override
+    public V value(long entry) {
+      return coding.decode(entry);
+    }
+
+    @Override
+    public Cells<V> cells(long[] valid, long[] entries) {
+      return coding.decode(valid, entries);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.spinecut.query.operator.item;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Searches;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.Tile;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.memory.Heap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Makes references to the nodes of a tile. */
+final class NodeReader {
+  private final Frame frame;
+  private final Texts texts;
+  private final Field.Whole whole;
+  private final long[] ranks;
+  private final long[] expandedRanks;
+  private final int expandedRows;
+  private final int[] codes;
+  private final List<Label> labels;
+  private final @Nullable ValueColumn attributeValues;
+
+  NodeReader(Frame frame, Texts texts, Field.Whole whole) {
+    this.frame = frame;
+    this.texts = texts;
+    this.whole = whole;
+    ranks = frame.scratch().longs();
+    frame.tile().ranks(ranks);
+    Tile expanded = frame.tile().expanded();
+    expandedRows = expanded.rows();
+    Heap.expect((long) (Long.BYTES + Integer.BYTES) * expandedRows);
+    expandedRanks = new long[expandedRows + 128];
+    expanded.ranks(expandedRanks);
+    codes = new int[expandedRows + 128];
+    labels = expanded.labels(codes);
+    attributeValues = expanded.value(LabelTest.of(NodeKind.ATTRIBUTE));
+  }
+
+  Datum read(int row) {
+    int at = Searches.lastAtMost(expandedRanks, expandedRows, ranks[row]);
+    Label label = labels.get(codes[at]);
+    var attributes = new LinkedHashMap<String, String>();
+    Slice value = new Slice();
+    boolean cut = false;
+    if (label.kind() == NodeKind.ELEMENT && attributeValues != null) {
+      for (at++; at < expandedRows && labels.get(codes[at]).kind() == NodeKind.ATTRIBUTE; at++) {
+        attributeValues.read(at, value);
+        boolean isCut = whole == Field.Whole.NOTHING && shorten(value);
+        attributes.put(labels.get(codes[at]).name(), marked(value, isCut));
+        cut |= isCut;
+      }
+    }
+    texts.read(row, value);
+    boolean leaf = whole == Field.Whole.EVERYTHING;
+    boolean textIsCut = !leaf && shorten(value);
+    return new Datum.Reference(
+        new Answer.Node(
+            Nodes.positionOf(frame, row),
+            frame.origin().depth() + frame.shape().depths()[row],
+            label.kind().name().toLowerCase(Locale.ROOT).replace('_', '-'),
+            label.name(),
+            attributes,
+            marked(value, textIsCut),
+            label.type() == JsonType.NONE ? "" : label.type().name().toLowerCase(Locale.ROOT),
+            cut || textIsCut,
+            leaf));
+  }
+
+  /** Narrows a text to the part that is shown, and says whether there was more. */
+  private static boolean shorten(Slice text) {
+    int characters = 0;
+    for (int at = text.start(); at < text.end(); at++) {
+      boolean startsCharacter = (text.bytes()[at] & 0xC0) != 0x80;
+      if (startsCharacter && ++characters > Field.NodeCase.TEXT_CODE_POINTS) {
+        text.set(text.bytes(), text.start(), at);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String marked(Slice text, boolean isCut) {
+    return isCut ? text + "…" : text.toString();
+  }
+}

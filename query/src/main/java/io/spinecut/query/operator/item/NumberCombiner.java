@@ -1,0 +1,55 @@
+package io.spinecut.query.operator.item;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** The totals of numbers. */
+public enum NumberCombiner implements Combiner<BigDecimal> {
+  MIN,
+  SUM,
+  MAX;
+
+  /** As {@link NumberTotals#combine} takes it. */
+  public int sign() {
+    return ordinal() - 1;
+  }
+
+  @Override
+  public BigDecimal combine(BigDecimal left, BigDecimal right) {
+    return Objects.requireNonNull(NumberTotals.combine(sign(), left, right));
+  }
+
+  @Override
+  public Ledger<BigDecimal> ledger(
+      Scratch scratch, Cells<BigDecimal> cells, List<BigDecimal> visitors) {
+    Ledger<BigDecimal> ledger =
+        cells.values() instanceof NumberCells numbers
+            ? numbers.ledger(scratch, sign(), cells.valid(), visitors)
+            : null;
+    return ledger != null ? ledger : Combiner.super.ledger(scratch, cells, visitors);
+  }
+
+  @Override
+  public String title() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public void write(BigDecimal number, DataOutput out) throws IOException {
+    Wire.writeNumber(out, number);
+  }
+
+  @Override
+  public BigDecimal read(DataInput in) throws IOException {
+    return Wire.readNumber(in);
+  }
+}

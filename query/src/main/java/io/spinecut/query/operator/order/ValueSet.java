@@ -1,0 +1,204 @@
+package io.spinecut.query.operator.order;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.memory.Heap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of values in no order, with the limits of an {@link ItemSet}. Rows have it as a
+ * trie. One that came in a message stays packed until a row needs it.
+ */
+public final class ValueSet {
+  private static final int MAX_SHARED_CHARACTERS = ItemSet.MAX_CHARACTERS / ItemSet.MAX_ITEMS;
+
+  /** A set that went past the limits, and has let go of its values. */
+  private static final ValueSet TOO_LARGE = new ValueSet(0, null, null);
+
+  private final int size;
+  private final @Nullable PackedValues packed;
+
+  /** Threads that race to unpack it make equal tries, whose fields are final. */
+  private @Nullable ValueTrie trie;
+
+  /** The last large set that added nothing to this one. Along a spine it comes again and again. */
+  private @Nullable ValueTrie knownSubset;
+
+  private ValueSet(int size, @Nullable PackedValues packed, @Nullable ValueTrie trie) {
+    this.size = size;
+    this.packed = packed;
+    this.trie = trie;
+  }
+
+  private static ValueSet of(ValueTrie trie) {
+    return fits(trie.size(), trie.characters()) ? new ValueSet(trie.size(), null, trie) : TOO_LARGE;
+  }
+
+  private static ValueSet of(PackedValues packed) {
+    return fits(packed.size(), packed.characters())
+        ? new ValueSet(packed.size(), packed, null)
+        : TOO_LARGE;
+  }
+
+  private static ValueSet of(Datum value) {
+    Heap.expect(value.footprint());
+    return fits(1, value.characters()) ? of(new ValueTrie(value)) : TOO_LARGE;
+  }
+
+  private static boolean fits(int size, long characters) {
+    return size <= ItemSet.MAX_ITEMS && characters <= ItemSet.MAX_CHARACTERS;
+  }
+
+  /** It isn't too large. */
+  private ValueTrie trie() {
+    ValueTrie known = trie;
+    if (known == null) {
+      known = Objects.requireNonNull(packed).unpack();
+      trie = known;
+    }
+    return known;
+  }
+
+  /** 0 if it is too large. */
+  public int size() {
+    return size;
+  }
+
+  public boolean tooLarge() {
+    return size == 0;
+  }
+
+  /** On each row of the mask, the set of the field's value. */
+  public static Operator<Cells<ValueSet>> singletons(Operator<long[]> mask, Field field) {
+    // Tiles share their leaves, or each tile's summary would be about as large as the tile.
+    Map<Datum, ValueSet> shared = new ConcurrentHashMap<>();
+    return Carrying.fromFields(
+        "item",
+        "unordered",
+        mask,
+        List.of(field),
+        item -> {
+          Datum value = item.getFirst();
+          ValueSet leaf = shared.get(value);
+          if (leaf == null) {
+            leaf = of(value);
+            if (shared.size() < ItemSet.MAX_ITEMS && value.characters() <= MAX_SHARED_CHARACTERS) {
+              shared.put(value, leaf);
+            }
+          }
+          return leaf;
+        });
+  }
+
+  /** The rows on which two sets have a value in common. */
+  public static Operator<long[]> meet(
+      Operator<Cells<ValueSet>> left, Operator<Cells<ValueSet>> right) {
+    return Carrying.test("meet", List.of(), left, right, ValueSet::meets);
+  }
+
+  private boolean meets(ValueSet other) {
+    return !tooLarge() && !other.tooLarge() && trie().meets(other.trie());
+  }
+
+  /** It doesn't matter in how many ways a path reaches a node. */
+  public enum Union implements Combiner<ValueSet> {
+    UNION;
+
+    /** About what a set has to copy to take one more value. */
+    private static final int BYTES_PER_ADDITION = 400;
+
+    private static final int LARGE = 32;
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // It only saves work.
+    public ValueSet combine(ValueSet left, ValueSet right) {
+      if (left.tooLarge() || right.tooLarge()) {
+        return TOO_LARGE;
+      }
+      if (left.size < right.size) {
+        return combine(right, left);
+      }
+      if (left.packed != null && right.packed != null) {
+        PackedValues both = left.packed.union(right.packed);
+        return both.size() == left.size ? left : of(both);
+      }
+      if (left.knownSubset == right.trie()) {
+        return left;
+      }
+      ValueTrie both = left.trie().union(right.trie());
+      if (both.size() == left.size) {
+        if (right.size >= LARGE) {
+          left.knownSubset = right.trie();
+        }
+        return left;
+      }
+      Heap.expect((long) BYTES_PER_ADDITION * (both.size() - left.size));
+      return of(both);
+    }
+
+    @Override
+    public @Nullable ValueSet total(Scratch scratch, Cells<ValueSet> cells, long[] rows) {
+      ValueSet total = null;
+      List<ValueTrie> leaves = new ArrayList<>();
+      int characters = 0;
+      for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+        ValueSet set = cells.values().apply(row);
+        if (set.size == 1) {
+          leaves.add(set.trie());
+          characters += set.trie().characters();
+        } else {
+          total = merge(total, set);
+        }
+        if (!fits(leaves.size(), characters)) {
+          total = withLeaves(total, leaves);
+          leaves.clear();
+          characters = 0;
+        }
+        if (total != null && total.tooLarge()) {
+          return total;
+        }
+      }
+      return withLeaves(total, leaves);
+    }
+
+    private @Nullable ValueSet withLeaves(@Nullable ValueSet set, List<ValueTrie> leaves) {
+      return leaves.isEmpty() ? set : merge(set, of(ValueTrie.ofLeaves(leaves)));
+    }
+
+    @Override
+    public boolean isIdempotent() {
+      return true;
+    }
+
+    @Override
+    public String title() {
+      return "set";
+    }
+
+    @Override
+    public void write(ValueSet set, DataOutput out) throws IOException {
+      out.writeBoolean(set.tooLarge());
+      if (!set.tooLarge()) {
+        (set.packed != null ? set.packed : PackedValues.of(set.trie())).write(out);
+      }
+    }
+
+    @Override
+    public ValueSet read(DataInput in) throws IOException {
+      return in.readBoolean() ? TOO_LARGE : of(PackedValues.read(in));
+    }
+  }
+}

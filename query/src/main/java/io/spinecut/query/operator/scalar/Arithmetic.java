@@ -1,0 +1,170 @@
+package io.spinecut.query.operator.scalar;
+
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.BinaryOperator;
+
+/**
+ * Exact arithmetic. A result is valid where its operands are, and a comparison is false elsewhere.
+ */
+public final class Arithmetic {
+  public static final Operator<Numbers> ZERO = constant(BigDecimal.ZERO);
+  public static final Operator<Numbers> ONE = constant(BigDecimal.ONE);
+
+  /** Valid on no row. */
+  public static final Operator<Numbers> NONE =
+      Operator.local("none", List.of(), List.of(), frame -> Numbers.none(frame.scratch()));
+
+  private Arithmetic() {}
+
+  public static Operator<Numbers> constant(BigDecimal value) {
+    return Operator.local(
+        "number", List.of(value), List.of(), frame -> Numbers.constant(frame.scratch(), value));
+  }
+
+  /** The numbers, valid only within the mask. {@code where(mask, ONE)} is what a count adds up. */
+  public static Operator<Numbers> where(Operator<long[]> mask, Operator<Numbers> numbers) {
+    if (mask == Logic.TRUE || mask == Logic.FALSE || numbers == NONE) {
+      return mask == Logic.TRUE ? numbers : NONE;
+    }
+    return new Where(mask, numbers);
+  }
+
+  /** An operator's numbers on some rows, which aren't computed if a mask leaves none of those. */
+  public static Numbers among(Frame frame, long[] rows, Operator<Numbers> numbers) {
+    if (!(numbers instanceof Where where)) {
+      return frame.get(numbers).where(rows);
+    }
+    long[] kept = frame.among(rows, where.mask);
+    return frame.scratch().isEmpty(kept)
+        ? Numbers.none(frame.scratch())
+        : among(frame, kept, where.numbers);
+  }
+
+  private static final class Where extends Operator<Numbers> {
+    private final Operator<long[]> mask;
+    private final Operator<Numbers> numbers;
+
+    Where(Operator<long[]> mask, Operator<Numbers> numbers) {
+      super(Scope.CONSTANT, "where", List.of(), List.of(mask, numbers));
+      this.mask = mask;
+      this.numbers = numbers;
+    }
+
+    @Override
+    public Numbers evaluate(Frame frame) {
+      return among(frame, frame.scratch().all(), this);
+    }
+
+    @Override
+    public boolean shiftsWith(int input) {
+      return input == 1;
+    }
+  }
+
+  /** The rows that have a number. */
+  public static Operator<long[]> valid(Operator<Numbers> numbers) {
+    if (numbers == NONE) {
+      return Logic.FALSE;
+    }
+    return Operator.local(
+        "valid", List.of(), List.of(numbers), frame -> frame.get(numbers).valid());
+  }
+
+  public static Operator<Numbers> choose(
+      Operator<long[]> condition, Operator<Numbers> chosen, Operator<Numbers> others) {
+    if (condition == Logic.TRUE || condition == Logic.FALSE) {
+      return condition == Logic.TRUE ? chosen : others;
+    }
+    return Operator.local(
+        "choose number",
+        List.of(),
+        List.of(condition, chosen, others),
+        frame -> NumberMath.choose(frame.get(condition), frame.get(chosen), frame.get(others)));
+  }
+
+  /** The first where it is valid, and the second elsewhere. */
+  public static Operator<Numbers> orElse(Operator<Numbers> first, Operator<Numbers> second) {
+    return choose(valid(first), first, second);
+  }
+
+  /** The larger of the two, or the one that is valid. */
+  public static Operator<Numbers> larger(Operator<Numbers> left, Operator<Numbers> right) {
+    return choose(compare(left, Relation.LESS, right), right, orElse(left, right));
+  }
+
+  /** The smaller of the two, or the one that is valid. */
+  public static Operator<Numbers> smaller(Operator<Numbers> left, Operator<Numbers> right) {
+    return choose(compare(left, Relation.GREATER, right), right, orElse(left, right));
+  }
+
+  public static Operator<Numbers> add(Operator<Numbers> left, Operator<Numbers> right) {
+    return left == ZERO ? right : signedSum("+", left, 1, right);
+  }
+
+  public static Operator<Numbers> subtract(Operator<Numbers> left, Operator<Numbers> right) {
+    return signedSum("-", left, -1, right);
+  }
+
+  private static Operator<Numbers> signedSum(
+      String name, Operator<Numbers> left, int sign, Operator<Numbers> right) {
+    if (right == ZERO) {
+      return left;
+    }
+    return new Operator<>(Operator.Scope.CONSTANT, name, List.of(), List.of(left, right)) {
+      @Override
+      public Numbers evaluate(Frame frame) {
+        return NumberMath.add(frame.get(left), sign, frame.get(right));
+      }
+
+      @Override
+      public boolean shiftsWith(int input) {
+        return input == 0 || sign > 0;
+      }
+    };
+  }
+
+  public static Operator<Numbers> multiply(Operator<Numbers> left, Operator<Numbers> right) {
+    return binary("*", left, right, NumberMath::multiply);
+  }
+
+  /** The rounded quotient. Like the next two, it isn't valid where the divisor is 0. */
+  public static Operator<Numbers> divide(Operator<Numbers> left, Operator<Numbers> right) {
+    return binary("div", left, right, NumberMath::divide);
+  }
+
+  public static Operator<Numbers> quotient(Operator<Numbers> left, Operator<Numbers> right) {
+    return binary("idiv", left, right, (a, b) -> NumberMath.divideWhole(a, b, true));
+  }
+
+  public static Operator<Numbers> remainder(Operator<Numbers> left, Operator<Numbers> right) {
+    return binary("mod", left, right, (a, b) -> NumberMath.divideWhole(a, b, false));
+  }
+
+  private static Operator<Numbers> binary(
+      String name, Operator<Numbers> left, Operator<Numbers> right, BinaryOperator<Numbers> body) {
+    return Operator.local(
+        name,
+        List.of(),
+        List.of(left, right),
+        frame -> body.apply(frame.get(left), frame.get(right)));
+  }
+
+  public static Operator<long[]> compare(
+      Operator<Numbers> left, Relation relation, Operator<Numbers> right) {
+    if (left == NONE || right == NONE) {
+      return Logic.FALSE;
+    }
+    return new Filter(
+        "compare numbers",
+        List.of(relation),
+        List.of(left, right),
+        (frame, rows) -> NumberMath.retain(frame.get(left), relation, frame.get(right), rows));
+  }
+}

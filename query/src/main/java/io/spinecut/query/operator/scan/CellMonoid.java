@@ -1,0 +1,132 @@
+package io.spinecut.query.operator.scan;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Representatives;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.operator.item.CodedCells;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.bits.Bits;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Totals objects over an axis with a stack indexed by depth, one row at a time. */
+record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<V>> {
+  @Override
+  public String name() {
+    return combiner.title();
+  }
+
+  @Override
+  public Optional<V> identity() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<V> combine(Optional<V> left, Optional<V> right) {
+    return Optional.ofNullable(combiner.merge(left.orElse(null), right.orElse(null)));
+  }
+
+  @Override
+  public Optional<V> reduce(Frame frame, Operator<Cells<V>> input, long[] rows) {
+    Scratch scratch = frame.scratch();
+    Cells<V> cells = frame.get(input);
+    long[] valid = scratch.and(rows, cells.valid());
+    if (combiner.isIdempotent()
+        && CodedCells.representatives(scratch, cells, valid) instanceof Representatives few) {
+      valid = few.mask();
+    }
+    return Optional.ofNullable(combiner.total(scratch, cells, valid)).map(combiner::detach);
+  }
+
+  @Override
+  public Cells<V> scan(
+      Frame frame, Axis axis, Operator<Cells<V>> input, Optional<V> outside, Optional<V> inside) {
+    Cells<V> cells = frame.get(input);
+    Cells.Builder<V> totals = new Cells.Builder<>(frame.scratch());
+    if (frame.scratch().isEmpty(cells.valid()) && outside.isEmpty() && inside.isEmpty()) {
+      return totals.build();
+    }
+    Shape shape = frame.shape();
+    if (axis == Axis.CHILD
+        && cells.values() instanceof CodedCells<V> coded
+        && frame.scratch().and(cells.valid(), shape.real()) instanceof long[] fields
+        && SoleFields.byParent(shape, fields) instanceof int[] children) {
+      return ofSoleChildren(shape, coded, fields, children, inside.orElse(null));
+    }
+    char[] depths = shape.depths();
+    List<@Nullable V> stack = Cells.slots(shape.height() + 2);
+    stack.set(0, axis.looksOutside() ? outside.orElse(null) : null);
+    boolean backward =
+        switch (axis) {
+          case PARENT, ANCESTOR, PRECEDING_SIBLING, BEFORE -> false;
+          case CHILD, DESCENDANT, FOLLOWING_SIBLING, AFTER -> true;
+        };
+    CodedCells.Pairing<V, V> adding =
+        CodedCells.pairing(cells, (own, others) -> combiner.combine(others, own));
+    for (int step = 0; step < shape.rows(); step++) {
+      int row = backward ? shape.rows() - 1 - step : step;
+      int depth = axis == Axis.BEFORE || axis == Axis.AFTER ? 0 : depths[row];
+      V level = stack.get(depth);
+      V seen = axis.looksOutside() ? level : stack.get(depth + 1);
+      totals.set(row, seen);
+      // A leaf has nobody to hand anything down to.
+      if (!axis.looksInside() && depths[row + 1] <= depth) {
+        continue;
+      }
+      V total = axis == Axis.PARENT ? null : axis == Axis.DESCENDANT ? seen : level;
+      if (row == shape.hole()) {
+        total = combiner.merge(total, inside.orElse(null));
+      } else if (Bits.get(cells.valid(), row)) {
+        total = total == null ? cells.values().apply(row) : adding.apply(row, total);
+      }
+      if (axis.looksInside()) {
+        stack.set(depth, axis == Axis.DESCENDANT ? combiner.merge(level, total) : total);
+      }
+      stack.set(depth + 1, axis.looksInside() ? null : total);
+    }
+    return totals.build();
+  }
+
+  /** A parent takes its child's code as well. That of the hole has a code to itself. */
+  private Cells<V> ofSoleChildren(
+      Shape shape, CodedCells<V> coded, long[] fields, int[] children, @Nullable V inside) {
+    Scratch scratch = shape.scratch();
+    long[] parents = shape.seeing(Axis.CHILD, fields);
+    long[] aboveHole = shape.seeingBeyond(Axis.CHILD, false, inside != null);
+    int special = scratch.next(aboveHole, 0);
+    int[] codes = scratch.ints();
+    for (int row = scratch.next(parents, 0); row >= 0; row = scratch.next(parents, row + 1)) {
+      codes[row] = coded.code(children[row]);
+    }
+    if (special >= 0) {
+      codes[special] = coded.bound();
+    }
+    IntFunction<V> maker =
+        row -> {
+          V own = Bits.get(parents, row) ? coded.apply(children[row]) : null;
+          return Objects.requireNonNull(combiner.merge(own, row == special ? inside : null));
+        };
+    return new Cells<>(
+        scratch.or(parents, aboveHole), new CodedCells<>(codes, coded.bound() + 1, maker));
+  }
+
+  @Override
+  public void write(Optional<V> value, DataOutput out) throws IOException {
+    combiner.writeOptional(value.orElse(null), out);
+  }
+
+  @Override
+  public Optional<V> read(DataInput in) throws IOException {
+    return Optional.ofNullable(combiner.readOptional(in));
+  }
+}

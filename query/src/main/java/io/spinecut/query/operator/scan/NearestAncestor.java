@@ -1,0 +1,151 @@
+package io.spinecut.query.operator.scan;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Forest;
+import io.spinecut.query.kernel.Lanes;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.bits.Bits;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The rows whose nearest ancestor among some candidates is marked. All that a tile needs from above
+ * is one bit, so it takes no pass of its own. The column has only the rows that depend on that bit.
+ */
+public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, long[]>
+    implements Homomorphism.TwoValued<NearestAncestor.Above> {
+  /** The nearest candidate above a forest's hole. */
+  public enum Above {
+    NO_HOLE,
+    NO_CANDIDATE,
+    UNMARKED,
+    MARKED
+  }
+
+  private final Operator<long[]> candidates;
+  private final Operator<long[]> marks;
+
+  private NearestAncestor(Operator<long[]> candidates, Operator<long[]> marks) {
+    super(Looks.OUTSIDE, "nearest ancestor", List.of(), List.of(candidates, marks));
+    this.candidates = candidates;
+    this.marks = marks;
+  }
+
+  public static Operator<long[]> isMarked(Operator<long[]> candidates, Operator<long[]> marks) {
+    return Logic.or(
+        new NearestAncestor(candidates, marks),
+        Filter.barred(
+            Scope.DOCUMENT,
+            "within tile",
+            List.of("nearest ancestor"),
+            List.of(candidates, marks),
+            isEmpty -> isEmpty.test(candidates) || isEmpty.test(marks),
+            (frame, rows) -> {
+              long[] own = frame.among(frame.real(), candidates);
+              retainWithinTile(frame.shape(), own, frame.among(own, marks), rows);
+            }));
+  }
+
+  private static void retainWithinTile(Shape shape, long[] candidates, long[] marks, long[] rows) {
+    Scratch scratch = shape.scratch();
+    Selection needed = scratch.atLeast(shape.needed(Axis.ANCESTOR, scratch.or(candidates, rows)));
+    Forest forest = shape.forest(needed);
+    char[] depths = forest.depths();
+    byte[] stops = Lanes.toBytes(needed.pack(candidates), scratch.bytes(), forest.rows());
+    byte[] flags = Lanes.toBytes(needed.pack(marks), scratch.bytes(), forest.rows());
+    byte[] stack = scratch.bytes();
+    stack[0] = 0;
+    for (int row = 0; row < forest.rows(); row++) {
+      byte above = stack[depths[row]];
+      stack[depths[row] + 1] = (byte) (above & ~stops[row] | flags[row]);
+      flags[row] = above;
+    }
+    long[] found = needed.unpack(Lanes.havingBit(flags, 0, scratch.mask(), forest.rows()));
+    Bits.and(rows, found, rows, scratch.rows());
+  }
+
+  @Override
+  public long[] evaluate(Frame frame) {
+    Scratch scratch = frame.scratch();
+    return isRuledOut(frame)
+        ? scratch.none()
+        : scratch.andNot(
+            scratch.all(),
+            frame.shape().seeing(Axis.ANCESTOR, frame.among(frame.real(), candidates)));
+  }
+
+  @Override
+  public boolean isRuledOut(Frame frame) {
+    return !outsideBit(frame.boundary(this).outside());
+  }
+
+  @Override
+  public Above summarize(Frame frame) {
+    Shape shape = frame.shape();
+    if (shape.hole() < 0) {
+      return Above.NO_HOLE;
+    }
+    int nearest = Bits.last(frame.among(shape.spine(), candidates), shape.rows());
+    if (nearest < 0) {
+      return Above.NO_CANDIDATE;
+    }
+    return Bits.get(frame.among(frame.scratch().only(nearest), marks), nearest)
+        ? Above.MARKED
+        : Above.UNMARKED;
+  }
+
+  @Override
+  public Above empty() {
+    return Above.NO_HOLE;
+  }
+
+  @Override
+  public Above hole() {
+    return Above.NO_CANDIDATE;
+  }
+
+  @Override
+  public Above beside(Above left, Above right) {
+    return left == Above.NO_HOLE ? right : left;
+  }
+
+  @Override
+  public Above nest(Above outer, Above inner) {
+    return outer == Above.NO_HOLE || inner == Above.NO_CANDIDATE ? outer : inner;
+  }
+
+  @Override
+  public boolean outsideBit(Above outside) {
+    return outside == Above.MARKED;
+  }
+
+  @Override
+  public boolean insideBit(Above inside) {
+    return false;
+  }
+
+  @Override
+  public Boundary<Above> boundary(boolean outside, boolean inside) {
+    return new Boundary<>(outside ? Above.MARKED : Above.UNMARKED, Above.NO_HOLE);
+  }
+
+  @Override
+  public void write(Above above, DataOutput out) throws IOException {
+    out.writeByte(above.ordinal());
+  }
+
+  @Override
+  public Above read(DataInput in) throws IOException {
+    return Above.values()[in.readByte()];
+  }
+}

@@ -1,0 +1,184 @@
+package io.spinecut.query.operator.scan;
+
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Picks;
+import io.spinecut.query.column.Picks.Picked;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Lazy;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.bits.Bits;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The first or last node in document order, with what it carries. */
+enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
+  FIRST(-1),
+  LAST(1);
+
+  private final int sign;
+
+  PickMonoid(int sign) {
+    this.sign = sign;
+  }
+
+  @Override
+  public Optional<Picked> identity() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<Picked> combine(Optional<Picked> left, Optional<Picked> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.isEmpty() ? right : left;
+    }
+    return sign * (left.get().position() - right.get().position()) > 0 ? left : right;
+  }
+
+  @Override
+  public Optional<Picked> reduce(Frame frame, Operator<Picks> input, long[] rows) {
+    Picks picks = frame.get(input);
+    long[] valid = frame.scratch().and(picks.valid(), rows);
+    if (frame.scratch().isEmpty(valid)) {
+      return Optional.empty();
+    }
+    IntFunction<Picked> own = picks.provenance() == null ? null : picks.provenance().own();
+    if (own != null) {
+      Scratch scratch = frame.scratch();
+      return Optional.of(
+          copy(own.apply(sign < 0 ? scratch.next(valid, 0) : Bits.last(valid, scratch.rows()))));
+    }
+    return NumberTotals.extreme(picks.positions().get().where(valid), sign)
+        .map(position -> picks.lookup().apply(position.longValue()))
+        .map(PickMonoid::copy);
+  }
+
+  /** The same node with a text that outlasts the tile. */
+  static Picked copy(Picked picked) {
+    return new Picked(picked.position(), Utf8.view(Utf8.copy(picked.text())), picked.number());
+  }
+
+  @Override
+  public Picks scan(
+      Frame frame,
+      Axis axis,
+      Operator<Picks> input,
+      Optional<Picked> outside,
+      Optional<Picked> inside) {
+    Picks picks = frame.get(input);
+    LongFunction<Picked> lookup =
+        position -> {
+          if (outside.isPresent() && outside.get().position() == position) {
+            return outside.get();
+          }
+          return inside.isPresent() && inside.get().position() == position
+              ? inside.get()
+              : picks.lookup().apply(position);
+        };
+    Supplier<Numbers> positions =
+        new Lazy<>(() ->
+            NumberTotals.extremes(
+                frame.shape(),
+                axis,
+                sign,
+                picks.positionsOn(frame.scratch(), picks.valid()),
+                position(outside),
+                position(inside)));
+    Picks.Provenance provenance = picks.provenance();
+    LongStream visitors =
+        Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position);
+    if (provenance == null || provenance.own() == null) {
+      return new Picks(
+          positions.get().valid(),
+          positions,
+          lookup,
+          provenance == null ? null : provenance.with(visitors, null));
+    }
+    if (axis == Axis.CHILD
+        && SoleFields.byParent(frame.shape(), picks.valid()) instanceof int[] children) {
+      long[] valid = withHoleParent(frame.shape(), picks.valid(), inside.isPresent(), children);
+      return new Picks(valid, positions, lookup, provenance.with(visitors, row -> children[row]));
+    }
+    // Rows are in document order too, and cost nothing to find.
+    int rows = frame.scratch().rows();
+    int hole = frame.shape().hole();
+    Optional<BigDecimal> around =
+        outside.map(it -> it.position() < frame.origin().start() ? -1 : rows).map(this::signed);
+    Numbers picked =
+        NumberTotals.extremes(
+            frame.shape(),
+            axis,
+            1,
+            signedRows(frame.scratch(), picks.valid()),
+            around,
+            inside.map(_ -> signed(hole)));
+    long[] signed = ((Narrow) picked).values();
+    int insideIndex = outside.isPresent() ? 1 : 0;
+    IntUnaryOperator sources =
+        row -> {
+          int source = sign * (int) signed[row];
+          return source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source;
+        };
+    return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
+  }
+
+  /** Gives the rows that pick a child, and lets the hole's parent choose the only visitor. */
+  private long[] withHoleParent(Shape shape, long[] marks, boolean visited, int[] children) {
+    long[] parents = shape.seeing(Axis.CHILD, marks);
+    long[] aboveHole = shape.seeingBeyond(Axis.CHILD, false, visited);
+    int row = shape.scratch().next(aboveHole, 0);
+    if (row >= 0 && (!Bits.get(parents, row) || sign * (shape.hole() - children[row]) > 0)) {
+      children[row] = ~0;
+    }
+    return shape.scratch().or(parents, aboveHole);
+  }
+
+  private BigDecimal signed(int row) {
+    return BigDecimal.valueOf((long) sign * row);
+  }
+
+  private Numbers signedRows(Scratch scratch, long[] valid) {
+    long[] values = scratch.longs();
+    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+      values[row] = (long) sign * row;
+    }
+    return Narrow.of(scratch, valid, values, 0, scratch.rows());
+  }
+
+  private static Optional<BigDecimal> position(Optional<Picked> picked) {
+    return picked.map(it -> BigDecimal.valueOf(it.position()));
+  }
+
+  @Override
+  public void write(Optional<Picked> value, DataOutput out) throws IOException {
+    Wire.writeLong(out, value.map(Picked::position).orElse(-1L));
+    if (value.isPresent()) {
+      Wire.writeBytes(out, Utf8.copy(value.get().text()));
+      Wire.writeOptionalNumber(out, value.get().number());
+    }
+  }
+
+  @Override
+  public Optional<Picked> read(DataInput in) throws IOException {
+    long position = Wire.readLong(in);
+    return position < 0
+        ? Optional.empty()
+        : Optional.of(
+            new Picked(position, Utf8.view(Wire.readBytes(in)), Wire.readOptionalNumber(in)));
+  }
+}

@@ -1,0 +1,95 @@
+package io.spinecut.query.operator.scan;
+
+import io.spinecut.query.column.Picks;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bits;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The strings that picked nodes carry. They keep the dictionary of the column that they come from.
+ */
+final class PickedTexts extends Texts {
+  private final Frame frame;
+  private final Picks picks;
+  private final boolean constant;
+  private @Nullable Sources sources;
+
+  PickedTexts(Frame frame, Picks picks, boolean constant) {
+    super(frame.scratch());
+    this.frame = frame;
+    this.picks = picks;
+    this.constant = constant;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    if (!Bits.get(picks.valid(), row)) {
+      into.clear();
+      return;
+    }
+    Sources known = sources();
+    int source = known == null ? -1 : known.rows.applyAsInt(row);
+    if (known != null && source >= 0) {
+      known.texts.read(source, into);
+    } else {
+      Slice text =
+          (known == null ? picks.get(row) : picks.lookup().apply(known.visitors[~source])).text();
+      into.set(text.bytes(), text.start(), text.end());
+    }
+  }
+
+  @Override
+  public boolean isConstant() {
+    return constant;
+  }
+
+  @Override
+  public int codes(long[] rows, int[] into) {
+    long[] valid = scratch.and(rows, picks.valid());
+    Sources known = scratch.isEmpty(valid) ? null : sources();
+    if (known == null) {
+      return -1;
+    }
+    int[] listed = scratch.ints();
+    int count = Bits.list(valid, scratch.rows(), listed);
+    long[] local = scratch.emptyMask();
+    for (int at = 0; at < count; at++) {
+      int source = known.rows.applyAsInt(listed[at]);
+      into[listed[at]] = source;
+      if (source >= 0) {
+        Bits.set(local, source);
+      }
+    }
+    int[] codes = scratch.ints();
+    int bound = known.texts.codes(local, codes);
+    if (bound < 0) {
+      return -1;
+    }
+    for (int at = 0; at < count; at++) {
+      int source = into[listed[at]];
+      into[listed[at]] = source < 0 ? bound - source : codes[source];
+    }
+    count = Bits.list(scratch.andNot(rows, valid), scratch.rows(), listed);
+    for (int at = 0; at < count; at++) {
+      into[listed[at]] = bound;
+    }
+    return bound + 1 + known.visitors.length;
+  }
+
+  /** Null unless the strings are known to be in one column. Some row is valid. */
+  private @Nullable Sources sources() {
+    Picks.Provenance provenance = picks.provenance();
+    if (sources == null && !constant && provenance != null) {
+      IntUnaryOperator rows = Picking.sources(frame, picks, provenance);
+      sources =
+          rows == null ? null : new Sources(provenance.texts().get(), rows, provenance.visitors());
+    }
+    return sources;
+  }
+
+  /** As in {@link Picks.Provenance}. */
+  private record Sources(Texts texts, IntUnaryOperator rows, long[] visitors) {}
+}

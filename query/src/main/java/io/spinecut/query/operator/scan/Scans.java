@@ -1,0 +1,129 @@
+package io.spinecut.query.operator.scan;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Picks;
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * For each row, a total over the rows that it sees on an axis. A scan of a scan costs another pass,
+ * but for the last three Boolean scans of a plan and a sum over ancestors that goes, through {@code
+ * where} and addition only, into a document-wide maximum or minimum.
+ */
+public final class Scans {
+  private Scans() {}
+
+  /** The rows that see a marked row: on {@code PARENT}, the children of the marked rows. */
+  public static Operator<long[]> any(Axis axis, Operator<long[]> marks) {
+    if (axis == Axis.PARENT && marks == Nodes.DOCUMENT) {
+      return Nodes.TOP_LEVEL;
+    }
+    return marks == Logic.FALSE
+        ? marks
+        : Logic.or(new AnyMonoid.Scan(axis, marks), AnyMonoid.withinTile(axis, marks));
+  }
+
+  /** Valid on every row, and 0 where no number is seen. */
+  public static Operator<Numbers> sum(Axis axis, Operator<Numbers> numbers) {
+    if (numbers == Arithmetic.NONE) {
+      return Arithmetic.ZERO;
+    }
+    return axis == Axis.ANCESTOR
+        ? new SumMonoid.AncestorScan(numbers)
+        : new AxisScan<>(axis, SumMonoid.SUM, numbers);
+  }
+
+  public static Operator<Numbers> count(Axis axis, Operator<long[]> marks) {
+    return sum(axis, Arithmetic.where(marks, Arithmetic.ONE));
+  }
+
+  /** Valid where a number is seen. On {@code PARENT} it is simply the parent's number. */
+  public static Operator<Numbers> max(Axis axis, Operator<Numbers> numbers) {
+    return numbers == Arithmetic.NONE ? numbers : new AxisScan<>(axis, ExtremeMonoid.MAX, numbers);
+  }
+
+  public static Operator<Numbers> min(Axis axis, Operator<Numbers> numbers) {
+    return numbers == Arithmetic.NONE ? numbers : new AxisScan<>(axis, ExtremeMonoid.MIN, numbers);
+  }
+
+  /** Of the nodes picked by the rows seen, the first in document order. */
+  public static Operator<Picks> first(Axis axis, Operator<Picks> picks) {
+    return new AxisScan<>(axis, PickMonoid.FIRST, picks);
+  }
+
+  /** The last in document order: of candidates on {@code ANCESTOR}, the nearest. */
+  public static Operator<Picks> last(Axis axis, Operator<Picks> picks) {
+    return new AxisScan<>(axis, PickMonoid.LAST, picks);
+  }
+
+  /**
+   * The marked rows that have from {@code from} up to but not including {@code to} marked rows
+   * before them. Tiles outside that window aren't read a second time.
+   */
+  public static Operator<long[]> window(Operator<long[]> marks, long from, long to) {
+    var ranks = new AxisScan<>(Axis.BEFORE, SumMonoid.SUM, Arithmetic.where(marks, Arithmetic.ONE));
+    Operator<long[]> near =
+        Operator.cheap(
+            Operator.Scope.DOCUMENT,
+            "near window",
+            List.of(from, to),
+            List.of(ranks),
+            frame -> {
+              Boundary<AxisScan.Summary<BigDecimal>> boundary = frame.boundary(ranks);
+              long before = boundary.outside().inward().longValue();
+              long inside = boundary.inside().outward().longValue();
+              Scratch scratch = frame.scratch();
+              // The rows before the hole are in one range of ranks, and those after it in another.
+              int hole = frame.shape().hole();
+              boolean overlaps =
+                  (before < to && before + hole > from)
+                      || (before + inside < to && before + inside + scratch.rows() > from);
+              return overlaps ? scratch.all() : scratch.none();
+            });
+    return Logic.and(
+        near,
+        marks,
+        Arithmetic.compare(
+            ranks, Relation.GREATER_OR_EQUAL, Arithmetic.constant(BigDecimal.valueOf(from))),
+        Arithmetic.compare(ranks, Relation.LESS, Arithmetic.constant(BigDecimal.valueOf(to))));
+  }
+
+  /**
+   * Whole tiles, among them every row that has fewer than {@code distance} counted rows between
+   * itself and a marked row before it. Other tiles are ruled out by their boundaries alone.
+   */
+  public static Operator<long[]> shortlyAfter(
+      Operator<long[]> marks, Operator<long[]> counted, int distance) {
+    var ranks =
+        new AxisScan<>(Axis.BEFORE, SumMonoid.SUM, Arithmetic.where(counted, Arithmetic.ONE));
+    var latest = new AxisScan<>(Axis.BEFORE, ExtremeMonoid.MAX, Arithmetic.where(marks, ranks));
+    return Operator.cheap(
+        Operator.Scope.DOCUMENT,
+        "shortly after",
+        List.of(distance),
+        List.of(marks, ranks, latest),
+        frame -> {
+          long before = frame.boundary(ranks).outside().inward().longValue();
+          long inside = frame.boundary(ranks).inside().outward().longValue();
+          Boundary<AxisScan.Summary<Optional<BigDecimal>>> marked = frame.boundary(latest);
+          boolean near =
+              isWithin(marked.outside().inward(), distance, before)
+                  || isWithin(marked.inside().outward(), distance, before + inside)
+                  || !frame.scratch().isEmpty(frame.among(frame.real(), marks));
+          return near ? frame.scratch().all() : frame.scratch().none();
+        });
+  }
+
+  private static boolean isWithin(Optional<BigDecimal> earlier, int distance, long rank) {
+    return earlier.isPresent() && rank - earlier.get().longValue() < distance;
+  }
+}

@@ -1,0 +1,174 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.KeyValues;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.FieldReader;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Sink;
+import io.spinecut.tree.bits.Bits;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Groups the rows of a mask by keys and totals numbers for each group. The groups then act as rows
+ * of their own, in the order of their keys, for the operators that this class hands out and
+ * anything local that is built on them.
+ */
+public final class Grouping extends Sink<GroupTable> {
+  /** How the valid numbers of a group are totalled. */
+  public record Aggregate(NumberCombiner kind, Operator<Numbers> numbers) {}
+
+  private final Operator<long[]> mask;
+  private final List<Field> keys;
+  private final List<Aggregate> aggregates;
+
+  public Grouping(Operator<long[]> mask, List<Field> keys, List<Aggregate> aggregates) {
+    super(
+        "group",
+        List.of(FieldReader.forms(keys), aggregates.stream().map(Aggregate::kind).toList()),
+        inputs(mask, keys, aggregates));
+    this.mask = mask;
+    this.keys = keys;
+    this.aggregates = aggregates;
+  }
+
+  private static List<Operator<?>> inputs(
+      Operator<long[]> mask, List<Field> keys, List<Aggregate> aggregates) {
+    List<Operator<?>> inputs = FieldReader.inputs(keys, mask);
+    aggregates.forEach(aggregate -> inputs.add(aggregate.numbers));
+    return inputs;
+  }
+
+  /** Every group. */
+  public Operator<long[]> groups() {
+    return perGroup("groups", List.of(), (frame, _) -> frame.scratch().all());
+  }
+
+  /** The groups whose key has a type. NaN is a number that isn't valid. */
+  public Operator<long[]> keyIs(int key, Answer.Type type) {
+    return perGroup(
+        "key is",
+        List.of(key, type),
+        (frame, groups) -> {
+          long[] rows = frame.scratch().copy(frame.scratch().all());
+          frame
+              .scratch()
+              .retain(rows, row -> groups.values(key).type(value(groups, key, row)) == type);
+          return rows;
+        });
+  }
+
+  /** The key as it prints. */
+  public Operator<Texts> keyText(int key) {
+    return perGroup(
+        "key text",
+        List.of(key),
+        (frame, groups) ->
+            Texts.of(
+                frame.scratch(),
+                (row, into) -> groups.values(key).text(value(groups, key, row), into),
+                false));
+  }
+
+  /** Valid where the key is a number. */
+  public Operator<Numbers> keyNumber(int key) {
+    return perGroup(
+        "key number",
+        List.of(key),
+        (frame, groups) ->
+            NumberMath.compute(
+                frame.scratch(),
+                frame.scratch().all(),
+                row -> groups.values(key).number(value(groups, key, row))));
+  }
+
+  private static int value(GroupTable groups, int key, int row) {
+    return groups.value(key, groups.sorted()[row]);
+  }
+
+  /** Valid where the group has a valid number, for sums too. */
+  public Operator<Numbers> total(int aggregate) {
+    return perGroup(
+        "group total",
+        List.of(aggregate),
+        (frame, groups) -> groups.totals(aggregate).column(frame.scratch(), groups.sorted()));
+  }
+
+  /** On the rows of any scope, whether some group has these keys. */
+  public Operator<long[]> contains(List<Field> values) {
+    List<Operator<?>> inputs = FieldReader.inputs(values);
+    inputs.add(this);
+    return new Filter(
+        "is a key",
+        FieldReader.forms(values),
+        inputs,
+        (frame, rows) -> {
+          RowKeys found = new RowKeys(frame, values, rows);
+          int[] groups = frame.get(this).find(found.count(), found);
+          for (int at = 0; at < found.count(); at++) {
+            if (groups[at] == KeyValues.ABSENT) {
+              Bits.clear(rows, found.rows()[at]);
+            }
+          }
+        });
+  }
+
+  private <C> Operator<C> perGroup(
+      String name, List<?> parameters, BiFunction<Frame, GroupTable, C> body) {
+    return Operator.of(
+        Scope.GROUPS, name, parameters, List.of(this), frame -> body.apply(frame, frame.get(this)));
+  }
+
+  @Override
+  public int rowCount(GroupTable groups) {
+    return groups.size();
+  }
+
+  @Override
+  public GroupTable start() {
+    return new GroupTable(
+        keys.size(), aggregates.stream().mapToInt(it -> it.kind.sign()).toArray());
+  }
+
+  @Override
+  public GroupTable collect(GroupTable groups, Frame frame) {
+    long[] rows = frame.among(frame.real(), mask);
+    if (frame.scratch().isEmpty(rows)) {
+      return groups;
+    }
+    RowKeys members = new RowKeys(frame, keys, rows);
+    int[] groupOf = groups.add(members.count(), members);
+    for (int at = 0; at < aggregates.size(); at++) {
+      Numbers numbers = frame.get(aggregates.get(at).numbers).where(rows);
+      groups.totals(at).add(numbers, members.rows(), groupOf, members.count());
+    }
+    return groups;
+  }
+
+  @Override
+  public GroupTable absorb(GroupTable groups, DataInput in) throws IOException {
+    groups.addAll(in);
+    return groups;
+  }
+
+  @Override
+  public void write(GroupTable groups, DataOutput out) throws IOException {
+    groups.write(out);
+  }
+
+  @Override
+  public GroupTable read(DataInput in) throws IOException {
+    return absorb(start(), in);
+  }
+}

@@ -1,0 +1,222 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FieldReader;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.sink.Shortlist.Entry;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.SpinecutException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The first few rows of a part in its order: a page, a top ten, or the node that a check is about.
+ */
+public final class Listing extends Sink<Shortlist> {
+  /** The most rows that a listing keeps. */
+  public static final int MAX_ROWS = 100_000;
+
+  /** The most characters that a listing of the document's rows keeps, give or take one row. */
+  public static final int MAX_CHARACTERS = 4_000_000;
+
+  private final Output.Part part;
+  private final List<Field> keys;
+  private final Ordering order;
+  private final int keep;
+
+  public Listing(Output.Part part, int keep) {
+    super("list", parameters(part, keep), inputs(part));
+    this.part = part;
+    this.keys = keys(part);
+    this.order = Ordering.of(part.order());
+    this.keep = keep;
+  }
+
+  /** The strings of some parts' one field in their order, joined by a separator, as a constant. */
+  public static Operator<Texts> joined(List<Output.Part> parts, Operator<Texts> separator) {
+    Sink<Shortlist> listing = Interleaving.of(parts, MAX_ROWS + 1);
+    return Operator.local(
+        "string-join",
+        List.of(),
+        List.of(listing, separator),
+        frame -> {
+          var entries = frame.get(listing).whole();
+          String between = frame.get(separator).get(0);
+          if (entries.size() > MAX_ROWS
+              || (long) entries.size() * between.length() > MAX_CHARACTERS) {
+            throw SpinecutException.invalid(
+                "TOO_MANY_ITEMS",
+                "string-join takes at most "
+                    + MAX_ROWS
+                    + " items and "
+                    + MAX_CHARACTERS
+                    + " characters");
+          }
+          String text =
+              entries.stream()
+                  .map(entry -> entry.values().getFirst().text())
+                  .collect(Collectors.joining(between));
+          return Texts.constant(frame.scratch(), text.getBytes(StandardCharsets.UTF_8));
+        });
+  }
+
+  /** Each row's position in a part's order. The query fails if the part has too many rows. */
+  public static Operator<Numbers> positions(Output.Part part) {
+    Listing listing = new Listing(part, MAX_ROWS + 1);
+    boolean inDocument = listing.scope() == Scope.DOCUMENT;
+    return Operator.local(
+        "position in order",
+        List.of(),
+        inDocument ? List.of(listing, part.rows(), Nodes.POSITION) : List.of(listing, part.rows()),
+        frame -> {
+          var entries = frame.get(listing).whole();
+          if (entries.size() > MAX_ROWS) {
+            throw SpinecutException.invalid(
+                "TOO_MANY_ITEMS",
+                "a sorted sequence can be numbered if it has at most "
+                    + MAX_ROWS
+                    + " items: take the first ones, as in (...)[position() <= 100]");
+          }
+          long[] rows = frame.among(frame.real(), part.rows());
+          Map<Long, BigDecimal> places = new HashMap<>();
+          if (!frame.scratch().isEmpty(rows)) {
+            entries.forEach(
+                it -> places.put(it.position(), BigDecimal.valueOf(places.size() + 1L)));
+          }
+          return NumberMath.compute(
+              frame.scratch(),
+              rows,
+              row -> places.get(inDocument ? Nodes.positionOf(frame, row) : row));
+        });
+  }
+
+  private static List<Field> keys(Output.Part part) {
+    return part.order().stream().map(Output.Order::key).toList();
+  }
+
+  private static List<Object> parameters(Output.Part part, int keep) {
+    return List.of(
+        keep,
+        FieldReader.forms(part.fields()),
+        FieldReader.forms(keys(part)),
+        Ordering.of(part.order()));
+  }
+
+  private static List<Operator<?>> inputs(Output.Part part) {
+    List<Operator<?>> inputs = new ArrayList<>(List.of(part.rows()));
+    if (part.rows() != Logic.FALSE) {
+      inputs.addAll(FieldReader.inputs(part.fields()));
+      inputs.addAll(FieldReader.inputs(keys(part)));
+    }
+    if (inputs.stream().anyMatch(input -> input.scope() == Scope.DOCUMENT)) {
+      inputs.add(Nodes.POSITION);
+    }
+    return inputs;
+  }
+
+  @Override
+  public Shortlist start() {
+    return new Shortlist(
+        this::compare, keep, scope().isSpread() ? MAX_CHARACTERS : GroupTable.MAX_KEY_BYTES);
+  }
+
+  private int compare(Entry left, Entry right) {
+    int sign = order.compare(left.keys(), right.keys());
+    return sign != 0 ? sign : Long.compare(left.position(), right.position());
+  }
+
+  @Override
+  public Shortlist collect(Shortlist partial, Frame frame) {
+    Scratch scratch = frame.scratch();
+    boolean inDocument = scope() == Scope.DOCUMENT;
+    Entry last = partial.isFull() && keep > 0 ? partial.entries().getLast() : null;
+    boolean allLater = last != null && inDocument && frame.origin().start() > last.position();
+    if (keep == 0 || (allLater && keys.isEmpty())) {
+      return partial;
+    }
+    long[] rows = frame.among(frame.real(), part.rows());
+    Contenders contenders = new Contenders(frame, part.order());
+    if (last != null) {
+      contenders.dropAfter(last, allLater, rows);
+    }
+    contenders.keepBest(keep, rows);
+    if (scratch.isEmpty(rows)) {
+      return partial;
+    }
+    List<FieldReader> keyReaders = FieldReader.all(frame, keys, rows);
+    // Values are read only for the rows whose keys are among the best of the whole tile.
+    Shortlist best = start();
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      long position = inDocument ? Nodes.positionOf(frame, row) : row;
+      Entry entry = new Entry(FieldReader.readAll(keyReaders, row), position, List.of());
+      if (partial.admits(entry) && best.admits(entry)) {
+        best.add(entry);
+      } else if (keys.isEmpty()) {
+        break;
+      }
+    }
+    List<FieldReader> readers =
+        best.entries().isEmpty() ? List.of() : FieldReader.all(frame, part.fields(), rows);
+    for (Entry entry : best.entries()) {
+      if (partial.admits(entry)) {
+        int row = inDocument ? Nodes.rowAt(frame, entry.position()) : (int) entry.position();
+        partial.add(new Entry(entry.keys(), entry.position(), FieldReader.readAll(readers, row)));
+      }
+    }
+    return partial;
+  }
+
+  @Override
+  public Shortlist merge(Shortlist partial, Shortlist other) {
+    other.entries().forEach(partial::add);
+    return partial;
+  }
+
+  @Override
+  public boolean isSmall() {
+    return keep == 1;
+  }
+
+  @Override
+  public void write(Shortlist shortlist, DataOutput out) throws IOException {
+    Wire.writeLong(out, shortlist.entries().size());
+    for (Entry entry : shortlist.entries()) {
+      Datum.writeAll(entry.keys(), out);
+      Wire.writeLong(out, entry.position());
+      Datum.writeAll(entry.values(), out);
+    }
+  }
+
+  @Override
+  public Shortlist read(DataInput in) throws IOException {
+    Shortlist entries = start();
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      entries.add(
+          new Entry(
+              Datum.readAll(keys.size(), in),
+              Wire.readLong(in),
+              Datum.readAll(part.fields().size(), in)));
+    }
+    return entries;
+  }
+}

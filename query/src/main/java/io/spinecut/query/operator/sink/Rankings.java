@@ -1,0 +1,99 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Output;
+import io.spinecut.tree.bits.Bits;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/** The first rows of a sorted part, for use in the rest of a query. */
+public final class Rankings {
+  private Rankings() {}
+
+  /** The first row's first field as a constant string, or "" if there is no row. */
+  public static Operator<Texts> first(Output.Part part) {
+    Listing listing = new Listing(part, 1);
+    return Operator.local(
+        "first string",
+        List.of(),
+        List.of(listing),
+        frame -> {
+          var entries = frame.get(listing).entries();
+          String text = entries.isEmpty() ? "" : entries.getFirst().values().getFirst().text();
+          return Texts.constant(frame.scratch(), text.getBytes(StandardCharsets.UTF_8));
+        });
+  }
+
+  /** The mask of the part's first {@code count} rows, at most {@link Listing#MAX_ROWS}. */
+  public static Operator<long[]> leading(Output.Part part, int count) {
+    return leading(part, count, true);
+  }
+
+  /**
+   * The rows that a listing of the part would keep, found by their keys alone. A listing of these
+   * takes one more pass, but reads no other row's fields.
+   */
+  public static Operator<long[]> kept(Output.Part part, int count) {
+    return leading(new Output.Part(part.rows(), List.of(), part.order()), count, false);
+  }
+
+  /** With {@code all}, the query fails if the rows are too large to keep so many. */
+  private static Operator<long[]> leading(Output.Part part, int count, boolean all) {
+    Listing listing = new Listing(part, count);
+    Function<Frame, long[]> positions =
+        frame -> {
+          Shortlist first = frame.get(listing);
+          var _ = all ? first.whole() : first.entries();
+          return first.positions();
+        };
+    boolean inDocument = part.rows().scope() == Operator.Scope.DOCUMENT;
+    List<Operator<?>> inputs = new ArrayList<>(List.of(listing, part.rows()));
+    if (inDocument) {
+      inputs.add(Nodes.POSITION);
+    }
+    return new Filter(
+        Operator.Scope.CONSTANT,
+        "among the first",
+        List.of(all),
+        inputs,
+        frame -> within(frame, positions.apply(frame), inDocument).length == 0,
+        (frame, rows) -> {
+          long[] first = frame.scratch().emptyMask();
+          for (long position : within(frame, positions.apply(frame), inDocument)) {
+            Bits.set(first, inDocument ? Nodes.rowAt(frame, position) : (int) position);
+          }
+          Bits.and(rows, first, rows, frame.scratch().rows());
+          frame.retain(part.rows(), rows);
+        });
+  }
+
+  /** Of some ascending positions, those of the frame's own rows. */
+  private static long[] within(Frame frame, long[] positions, boolean inDocument) {
+    if (!inDocument) {
+      return positions;
+    }
+    long hole = frame.origin().start() + frame.extent().before();
+    long resumed = hole + frame.origin().skipped();
+    return LongStream.concat(
+            between(positions, frame.origin().start(), hole),
+            between(positions, resumed, resumed + frame.extent().after()))
+        .toArray();
+  }
+
+  private static LongStream between(long[] positions, long from, long to) {
+    return Arrays.stream(positions, countBelow(positions, from), countBelow(positions, to));
+  }
+
+  private static int countBelow(long[] positions, long limit) {
+    int found = Arrays.binarySearch(positions, limit);
+    return found < 0 ? ~found : found;
+  }
+}

@@ -1,0 +1,99 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SequencedCollection;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first entries in some order, up to a number and a total size. The entry that crosses the size
+ * is the last one kept, so what remains doesn't depend on the order in which entries were added.
+ */
+public final class Shortlist {
+  /** One row: its sort keys, its position in the document or among the groups, and its values. */
+  public record Entry(List<Datum> keys, long position, List<Datum> values) {
+    long characters() {
+      long characters = 0;
+      for (Datum datum : keys) {
+        characters += datum.characters();
+      }
+      for (Datum datum : values) {
+        characters += datum.characters();
+      }
+      return characters;
+    }
+  }
+
+  private final Comparator<Entry> order;
+  private final NavigableSet<Entry> entries;
+  private final int maxEntries;
+  private final long maxCharacters;
+  private long characters;
+  private volatile long @Nullable [] positions;
+
+  Shortlist(Comparator<Entry> order, int maxEntries, long maxCharacters) {
+    this.order = order;
+    this.entries = new TreeSet<>(order);
+    this.maxEntries = maxEntries;
+    this.maxCharacters = maxCharacters;
+  }
+
+  /**
+   * The entries kept, which are fewer than were asked for if they are {@linkplain #isTooLarge
+   * large}.
+   */
+  public SequencedCollection<Entry> entries() {
+    return entries;
+  }
+
+  /** All the entries that were asked for, or an error if they are too large. */
+  public SequencedCollection<Entry> whole() {
+    if (isTooLarge()) {
+      throw SpinecutException.invalid(
+          "RESULT_TOO_LARGE",
+          "the rows to be sorted, joined or skipped over hold more than "
+              + maxCharacters
+              + " characters; return shorter values, with substring, or fewer rows");
+    }
+    return entries;
+  }
+
+  /** The positions of a finished list's entries, ascending. Threads may share it. */
+  long[] positions() {
+    long[] known = positions;
+    if (known == null) {
+      known = entries.stream().mapToLong(Entry::position).sorted().toArray();
+      positions = known;
+    }
+    return known;
+  }
+
+  public boolean isTooLarge() {
+    return characters > maxCharacters;
+  }
+
+  boolean isFull() {
+    return entries.size() == maxEntries || isTooLarge();
+  }
+
+  boolean admits(Entry entry) {
+    return !isFull() || !entries.isEmpty() && order.compare(entry, entries.last()) < 0;
+  }
+
+  void add(Entry entry) {
+    if (entries.add(entry)) {
+      long added = entry.characters();
+      characters += added;
+      Heap.expect(2 * added + Datum.OVERHEAD_BYTES * (entry.keys().size() + entry.values().size()));
+    }
+    while (entries.size() > maxEntries
+        || isTooLarge() && characters - entries.last().characters() > maxCharacters) {
+      characters -= entries.removeLast().characters();
+    }
+  }
+}

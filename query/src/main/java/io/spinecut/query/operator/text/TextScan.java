@@ -1,0 +1,121 @@
+package io.spinecut.query.operator.text;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.bits.Bits;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A scan of the text below each wanted row, in document order. A summary stands for the text on
+ * each side of the hole by a {@code T} of constant size. Text with no wanted ancestor is never
+ * read.
+ */
+abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
+  record Summary<T>(boolean hasHole, T before, T after) {}
+
+  /**
+   * Where the text is.
+   *
+   * @param holders the rows that have own values, of which it is made
+   * @param values those values, or a function of each
+   * @param covered the rows below a wanted one
+   */
+  record Source(
+      Operator<long[]> holders,
+      Operator<Texts> values,
+      Operator<long[]> wanted,
+      Operator<long[]> covered) {}
+
+  final Source source;
+  private final T nothing;
+
+  TextScan(String name, Object parameter, Source source, T nothing) {
+    super(
+        Looks.INSIDE,
+        name,
+        List.of(parameter),
+        List.of(source.holders, source.values, source.wanted, source.covered));
+    this.source = source;
+    this.nothing = nothing;
+  }
+
+  /** What stands for the values of some rows, none of which is the hole. */
+  abstract T summarizeText(Frame frame, long[] rows);
+
+  abstract T append(T left, T right);
+
+  abstract void writeText(T text, DataOutput out) throws IOException;
+
+  abstract T readText(DataInput in) throws IOException;
+
+  /** The covered rows that have a value, as a new array. */
+  final long[] textRows(Frame frame) {
+    return frame.among(frame.get(source.covered), source.holders);
+  }
+
+  @Override
+  public final Summary<T> summarize(Frame frame) {
+    Scratch scratch = frame.scratch();
+    int hole = frame.shape().hole();
+    if (frame.isRuledOut(source.holders)) {
+      return hole < 0 ? empty() : hole();
+    }
+    // The first real row is a root, so it is covered exactly when a wanted row lies above the tile.
+    int root = scratch.next(frame.real(), 0);
+    if (root < 0 || !Bits.get(frame.get(source.covered), root)) {
+      return hole < 0 ? empty() : hole();
+    }
+    long[] rows = textRows(frame);
+    long[] before = hole < 0 ? rows : scratch.and(rows, scratch.range(0, hole));
+    return new Summary<>(
+        hole >= 0,
+        summarizeText(frame, before),
+        hole < 0 ? nothing : summarizeText(frame, scratch.andNot(rows, before)));
+  }
+
+  @Override
+  public final Summary<T> empty() {
+    return new Summary<>(false, nothing, nothing);
+  }
+
+  @Override
+  public final Summary<T> hole() {
+    return new Summary<>(true, nothing, nothing);
+  }
+
+  @Override
+  public final Summary<T> beside(Summary<T> left, Summary<T> right) {
+    return left.hasHole
+        ? new Summary<>(true, left.before, append(left.after, right.before))
+        : new Summary<>(right.hasHole, append(left.before, right.before), right.after);
+  }
+
+  @Override
+  public final Summary<T> nest(Summary<T> outer, Summary<T> inner) {
+    if (!outer.hasHole) {
+      return outer;
+    }
+    T before = append(outer.before, inner.before);
+    return inner.hasHole
+        ? new Summary<>(true, before, append(inner.after, outer.after))
+        : new Summary<>(false, append(before, outer.after), nothing);
+  }
+
+  @Override
+  public final void write(Summary<T> summary, DataOutput out) throws IOException {
+    out.writeBoolean(summary.hasHole);
+    writeText(summary.before, out);
+    writeText(summary.after, out);
+  }
+
+  @Override
+  public final Summary<T> read(DataInput in) throws IOException {
+    return new Summary<>(in.readBoolean(), readText(in), readText(in));
+  }
+}

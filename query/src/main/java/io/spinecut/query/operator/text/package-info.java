@@ -1,0 +1,2 @@
+/** String values, which may span any number of pieces. */
+package io.spinecut.query.operator.text;

@@ -1,0 +1,196 @@
+package io.spinecut.tree.census;
+
+import io.spinecut.tree.Description;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts nodes by kind and name, in bounded space. The first names seen are listed, and the rest
+ * share one tally for each kind, which then answers for every name that isn't completely listed.
+ */
+public final class Census implements Profile {
+  private static final int MAX_NAMES = 1024;
+  private static final int MAX_NAME_LENGTH = 128;
+
+  private final Map<Key, Tally> listed = new LinkedHashMap<>();
+  private final Map<NodeKind, Tally> unlisted = new EnumMap<>(NodeKind.class);
+
+  private record Key(NodeKind kind, String name) {}
+
+  /** The tally that counts this label, which is marked as seen. */
+  public Tally tally(Label label) {
+    Tally tally = tally(new Key(label.kind(), label.name()));
+    tally.types |= 1 << label.type().ordinal();
+    return tally;
+  }
+
+  public void merge(Census other) {
+    if (!other.unlisted.isEmpty()) {
+      listed.forEach((key, tally) -> tally.incomplete |= other.mayHide(key));
+    }
+    other.listed.forEach((key, tally) -> tally(key).merge(tally));
+    other.unlisted.forEach((kind, tally) -> unlistedTally(kind).merge(tally));
+  }
+
+  public long count(NodeKind kind) {
+    long count = unlisted.containsKey(kind) ? unlistedTally(kind).count : 0;
+    for (Map.Entry<Key, Tally> entry : listed.entrySet()) {
+      count += entry.getKey().kind() == kind ? entry.getValue().count : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public boolean mayOccur(LabelTest test) {
+    return any(test, tally -> true);
+  }
+
+  @Override
+  public boolean mayHaveChildRows(LabelTest test) {
+    return any(test, tally -> tally.hasChildRows);
+  }
+
+  @Override
+  public boolean mayBeNonNumeric(LabelTest test) {
+    return any(test, tally -> tally.hasChildRows || tally.hasOtherText);
+  }
+
+  @Override
+  public boolean mayHaveType(LabelTest test, JsonType type) {
+    return any(test, tally -> (tally.types >> type.ordinal() & 1) != 0);
+  }
+
+  public Description describe(List<Description.DepthBand> depths) {
+    List<Description.Name> names = new ArrayList<>();
+    listed.forEach((key, tally) -> {
+      if (key.kind().isNode()) {
+        names.add(
+            new Description.Name(
+                key.kind(),
+                key.name(),
+                types(tally),
+                !tally.incomplete,
+                tally.count,
+                tally.values,
+                tally.numbers,
+                normalize(tally.minimum()),
+                normalize(tally.maximum())));
+      }
+    });
+    names.sort(
+        Comparator.comparingLong(Description.Name::count)
+            .reversed()
+            .thenComparing(Description.Name::kind)
+            .thenComparing(Description.Name::name));
+    long others = unlisted.values().stream().mapToLong(tally -> tally.count).sum();
+    return new Description(Collections.unmodifiableList(names), others, depths);
+  }
+
+  public void write(ByteWriter out) {
+    out.writeVarint(listed.size());
+    listed.forEach((key, tally) -> {
+      out.writeVarint(key.kind().ordinal());
+      out.writeString(key.name());
+      tally.write(out);
+    });
+    out.writeVarint(unlisted.size());
+    unlisted.forEach((kind, tally) -> {
+      out.writeVarint(kind.ordinal());
+      tally.write(out);
+    });
+  }
+
+  public static Census read(ByteReader in) {
+    NodeKind[] kinds = NodeKind.values();
+    Census census = new Census();
+    for (int left = in.readCount(); left > 0; left--) {
+      census.listed.put(new Key(kinds[in.readCount()], in.readString()), Tally.read(in));
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      census.unlisted.put(kinds[in.readCount()], Tally.read(in));
+    }
+    return census;
+  }
+
+  private Tally tally(Key key) {
+    Tally tally = listed.get(key);
+    if (tally != null) {
+      return tally;
+    }
+    if (!key.name().isEmpty()
+        && (listed.size() >= MAX_NAMES || key.name().length() > MAX_NAME_LENGTH)) {
+      return unlistedTally(key.kind());
+    }
+    tally = new Tally();
+    tally.incomplete = mayHide(key);
+    listed.put(key, tally);
+    return tally;
+  }
+
+  private Tally unlistedTally(NodeKind kind) {
+    return unlisted.computeIfAbsent(kind, _ -> new Tally());
+  }
+
+  /** Whether a name isn't listed here, and so may be among the unlisted. */
+  private boolean mayHide(Key key) {
+    return unlisted.containsKey(key.kind()) && !listed.containsKey(key);
+  }
+
+  private boolean any(LabelTest test, Predicate<Tally> fact) {
+    String name = test.name();
+    for (NodeKind kind : test.kinds()) {
+      Tally named = name == null ? null : listed.get(new Key(kind, name));
+      if (name != null
+          && named != null
+          && fact.test(named)
+          && passes(test, new Key(kind, name), named)) {
+        return true;
+      }
+      Tally others = unlisted.get(kind);
+      if (others != null && (named == null || named.incomplete) && fact.test(others)) {
+        return true;
+      }
+    }
+    return name == null
+        && listed.entrySet().stream()
+            .anyMatch(entry ->
+                fact.test(entry.getValue()) && passes(test, entry.getKey(), entry.getValue()));
+  }
+
+  private static boolean passes(LabelTest test, Key key, Tally tally) {
+    return types(tally).stream()
+        .anyMatch(type -> test.matches(new Label(key.kind(), key.name(), type)));
+  }
+
+  private static Set<JsonType> types(Tally tally) {
+    Set<JsonType> types = EnumSet.allOf(JsonType.class);
+    types.removeIf(type -> (tally.types >> type.ordinal() & 1) == 0);
+    return Collections.unmodifiableSet(types);
+  }
+
+  /** One spelling for each number, so that a description doesn't depend on the cut. */
+  private static @Nullable BigDecimal normalize(@Nullable BigDecimal number) {
+    if (number == null) {
+      return null;
+    }
+    BigDecimal stripped = number.stripTrailingZeros();
+    return stripped.setScale(Math.max(stripped.scale(), 0));
+  }
+}

@@ -1,0 +1,112 @@
+package io.spinecut.tree.census;
+
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Census} knows of the nodes of one kind and name, or of a kind's unlisted nodes. */
+public final class Tally {
+  /** A bit for each {@link JsonType} seen. */
+  int types;
+
+  public long count;
+  public long values;
+  public long numbers;
+  public boolean hasChildRows;
+
+  /** Whether a value is neither blank nor a number. */
+  public boolean hasOtherText;
+
+  /** Whether some nodes of this name may have been counted among the unlisted. */
+  boolean incomplete;
+
+  private @Nullable BigDecimal minimum;
+  private @Nullable BigDecimal maximum;
+
+  /** The range of the latest numbers that had one scale, which the two above still leave out. */
+  private long low = Long.MAX_VALUE;
+
+  private long high = Long.MIN_VALUE;
+  private int scale;
+
+  @Nullable BigDecimal minimum() {
+    settle();
+    return minimum;
+  }
+
+  @Nullable BigDecimal maximum() {
+    settle();
+    return maximum;
+  }
+
+  public void include(long unscaled, int itsScale) {
+    if (itsScale != scale) {
+      settle();
+      scale = itsScale;
+    }
+    low = Math.min(low, unscaled);
+    high = Math.max(high, unscaled);
+  }
+
+  /** Changes nothing in a tally that was merged or read, so threads may share one of those. */
+  private void settle() {
+    if (low <= high) {
+      include(BigDecimal.valueOf(low, scale));
+      include(BigDecimal.valueOf(high, scale));
+      low = Long.MAX_VALUE;
+      high = Long.MIN_VALUE;
+    }
+  }
+
+  public void include(@Nullable BigDecimal number) {
+    if (number != null) {
+      minimum = minimum == null ? number : minimum.min(number);
+      maximum = maximum == null ? number : maximum.max(number);
+    }
+  }
+
+  void merge(Tally other) {
+    types |= other.types;
+    count += other.count;
+    values += other.values;
+    numbers += other.numbers;
+    hasChildRows |= other.hasChildRows;
+    hasOtherText |= other.hasOtherText;
+    incomplete |= other.incomplete;
+    include(other.minimum());
+    include(other.maximum());
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(types);
+    out.writeVarint(count);
+    out.writeVarint(values);
+    out.writeVarint(numbers);
+    out.writeBoolean(hasChildRows);
+    out.writeBoolean(hasOtherText);
+    out.writeBoolean(incomplete);
+    settle();
+    out.writeString(minimum == null ? "" : minimum.toString());
+    out.writeString(maximum == null ? "" : maximum.toString());
+  }
+
+  static Tally read(ByteReader in) {
+    Tally tally = new Tally();
+    tally.types = in.readCount();
+    tally.count = in.readVarint();
+    tally.values = in.readVarint();
+    tally.numbers = in.readVarint();
+    tally.hasChildRows = in.readBoolean();
+    tally.hasOtherText = in.readBoolean();
+    tally.incomplete = in.readBoolean();
+    tally.minimum = readNumber(in);
+    tally.maximum = readNumber(in);
+    return tally;
+  }
+
+  private static @Nullable BigDecimal readNumber(ByteReader in) {
+    String text = in.readString();
+    return text.isEmpty() ? null : new BigDecimal(text);
+  }
+}

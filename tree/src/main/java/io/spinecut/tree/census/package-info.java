@@ -1,0 +1,2 @@
+/** What is counted of a version as it is written. */
+package io.spinecut.tree.census;

@@ -1,0 +1,116 @@
+package io.spinecut.tree.file;
+
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Bytes;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
+
+/** Reads what a {@link BlobWriter} wrote. */
+public record BlobFile(MemorySegment bytes, StoredFormat format) {
+  /** Stands for the file that is being written, whose blobs can be listed but not read. */
+  public static final BlobFile UNFINISHED = new BlobFile(MemorySegment.NULL, StoredFormat.DRAFT);
+
+  private static final int HEADER_BYTES = 8;
+  private static final int TRAILER_BYTES = 4;
+  private static final int CHECKSUM_STEP = 1 << 16;
+
+  /** Checks the header and the index, and returns a reader of the index. */
+  public ByteReader index() {
+    ByteReader index = message();
+    index.readInt();
+    return index;
+  }
+
+  /** Checks every byte, and returns the CRC32C of the whole file. */
+  public int verify() {
+    return verify((_, _) -> {});
+  }
+
+  /** The same, showing each block's bytes and length to the reader. */
+  int verify(ObjIntConsumer<byte[]> reader) {
+    int expected = message().readInt();
+    CRC32C crc = new CRC32C();
+    update(crc, 0, indexStart(), reader);
+    if ((int) crc.getValue() != expected) {
+      throw format.corrupt("its checksum doesn't match");
+    }
+    update(crc, indexStart(), bytes.byteSize(), reader);
+    return (int) crc.getValue();
+  }
+
+  /** Replaces the writer's content with a checked blob. */
+  public void read(Blob blob, ByteWriter into) {
+
+    into.clear();
+    into.reserve(blob.length());
+    into.resize(blob.length());
+    copy(blob.offset(), into.array(), blob.length());
+    if (Bytes.checksum(into.array(), 0, into.size()) != blob.checksum()) {
+      throw format.corrupt("the checksum at byte " + blob.offset() + " doesn't match");
+    }
+  }
+
+  /**
+   * All reading goes through here. A copy from a mapping whose file has shrunk or whose disk has
+   * failed throws, where a checksum taken in place would bring the process down. Once compiled, it
+   * returns instead, and an {@link InternalError} follows a little later.
+   */
+  public void copy(long offset, byte[] into, int length) {
+    if (offset + length > bytes.byteSize()) {
+      throw format.corrupt("it is cut short");
+    }
+    try {
+      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, into, 0, length);
+    } catch (InternalError e) {
+      throw format.corrupt("byte " + offset + " can't be read (" + e.getMessage() + ")");
+    }
+  }
+
+  public int readInt(long offset) {
+    byte[] four = new byte[4];
+    copy(offset, four, 4);
+    return Bytes.getInt(four, 0);
+  }
+
+  private void update(CRC32C crc, long start, long end, ObjIntConsumer<byte[]> reader) {
+    byte[] buffer = new byte[(int) Math.min(CHECKSUM_STEP, bytes.byteSize())];
+    for (long at = start; at < end; at += CHECKSUM_STEP) {
+      int length = (int) Math.min(CHECKSUM_STEP, end - at);
+      copy(at, buffer, length);
+      crc.update(buffer, 0, length);
+      reader.accept(buffer, length);
+    }
+  }
+
+  private ByteReader message() {
+    long start = indexStart();
+    long end = bytes.byteSize() - TRAILER_BYTES;
+    // Checked in steps first, so that a damaged length is refused before it is allocated.
+    CRC32C crc = new CRC32C();
+    update(crc, start + 4, end, (_, _) -> {});
+    if (readInt(start) != (int) crc.getValue()) {
+      throw format.corrupt("the checksum of its index doesn't match");
+    }
+    byte[] message = new byte[(int) (end - start)];
+    copy(start, message, message.length);
+    ByteReader index = format.read(message);
+    long header =
+        format == StoredFormat.DRAFT ? format.outwardly().header() : Bytes.getLong(message, 4);
+    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0))) != header) {
+      throw format.corrupt("its header is wrong");
+    }
+    return index;
+  }
+
+  private long indexStart() {
+    long end = bytes.byteSize() - TRAILER_BYTES;
+    int length = end < HEADER_BYTES ? -1 : readInt(end);
+    if (length < 0 || length > end - HEADER_BYTES) {
+      throw format.corrupt("it is cut short");
+    }
+    return end - length;
+  }
+}

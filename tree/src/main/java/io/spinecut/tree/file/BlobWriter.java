@@ -1,0 +1,93 @@
+package io.spinecut.tree.file;
+
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Bytes;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a draft, a run or a chunk front to back: the format's header, blobs, an index, and the
+ * index's 32-bit length. The index is a message that starts with the CRC32C of all that precedes
+ * it.
+ */
+public final class BlobWriter {
+  private final OutputStream out;
+  private final StoredFormat format;
+  private final CRC32C crc = new CRC32C();
+  private final ByteWriter buffer = new ByteWriter();
+  private final @Nullable BlobFile draft;
+  private long size;
+
+  public BlobWriter(OutputStream out, StoredFormat format) {
+    this.out = out;
+    this.format = format;
+    this.draft = null;
+    buffer.writeLong(format.outwardly().header());
+    write(buffer.array(), buffer.size());
+  }
+
+  /** Starts a chunk with all of a draft, checked. Its blobs then need no copying. */
+  public BlobWriter(OutputStream out, BlobFile draft) {
+    this.out = out;
+    this.format = StoredFormat.CHUNK;
+    this.draft = draft;
+    draft.verify(this::write);
+  }
+
+  public Blob append(ByteWriter bytes) {
+    Blob blob = new Blob(size, bytes.size(), Bytes.checksum(bytes.array(), 0, bytes.size()));
+    write(bytes.array(), bytes.size());
+    return blob;
+  }
+
+  /** Appends a blob of another file, after checking it. */
+  public Blob copy(BlobFile source, Blob blob) {
+    if (source.equals(draft)) {
+      return blob;
+    }
+    source.read(blob, buffer);
+    Blob copy = new Blob(size, blob.length(), blob.checksum());
+    write(buffer.array(), buffer.size());
+    return copy;
+  }
+
+  public void finish(Consumer<ByteWriter> index) {
+    byte[] message =
+        format.write(body -> {
+          body.writeInt(checksum());
+          index.accept(body);
+        });
+    write(message, message.length);
+    buffer.clear();
+    buffer.writeInt(message.length);
+    write(buffer.array(), buffer.size());
+    try {
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public long size() {
+    return size;
+  }
+
+  /** The CRC32C of everything written so far. */
+  public int checksum() {
+    return (int) crc.getValue();
+  }
+
+  private void write(byte[] bytes, int length) {
+    try {
+      out.write(bytes, 0, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    crc.update(bytes, 0, length);
+    size += length;
+  }
+}

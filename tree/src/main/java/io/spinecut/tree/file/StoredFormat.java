@@ -1,0 +1,92 @@
+package io.spinecut.tree.file;
+
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * Every kind of bytes that this module stores or ships. A <i>message</i> of any kind is a CRC32C of
+ * the rest, four magic letters, a 32-bit version and a body.
+ */
+public enum StoredFormat {
+  DRAFT("SPdr", 3),
+  RUN("SPru", 2),
+  CHUNK("SPch", 2),
+  DRAFT_REPORT("SPdp"),
+  CHUNK_PLAN("SPpl"),
+  CHUNK_REPORT("SPcp"),
+  MANIFEST("SPma");
+
+  private static final int BODY = 12;
+
+  private final int magic;
+  private final int version;
+
+  StoredFormat(String letters) {
+    this(letters, 1);
+  }
+
+  StoredFormat(String letters, int version) {
+    this.version = version;
+    magic = Bytes.getInt(letters.getBytes(StandardCharsets.US_ASCII), 0);
+  }
+
+  /** The magic letters and the version. */
+  long header() {
+    return (long) version << 32 | magic;
+  }
+
+  /** The kind whose header a file starts with. A draft has a chunk's, since it may become one. */
+  StoredFormat outwardly() {
+    return this == DRAFT ? CHUNK : this;
+  }
+
+  public byte[] write(Consumer<ByteWriter> body) {
+    ByteWriter out = new ByteWriter();
+    out.writeInt(0);
+    out.writeLong(header());
+    body.accept(out);
+    Bytes.setInt(out.array(), 0, Bytes.checksum(out.array(), 4, out.size()));
+    return out.toArray();
+  }
+
+  /** Checks a message, and returns a reader of its body. Chunks of version 1 only lack a codec. */
+  public ByteReader read(byte[] message) {
+    if (message.length < BODY
+        || Bytes.getInt(message, 0) != Bytes.checksum(message, 4, message.length)) {
+      throw corrupt("its checksum doesn't match");
+    }
+    if (Bytes.getInt(message, 4) != magic) {
+      throw corrupt("it is something else");
+    }
+    int found = Bytes.getInt(message, 8);
+    if (found != version && !(this == CHUNK && found == 1)) {
+      throw new SpinecutException(
+          SpinecutException.Kind.INTERNAL,
+          "UNSUPPORTED_FORMAT_VERSION",
+          "A "
+              + noun()
+              + " has format version "
+              + found
+              + ", and this release reads version "
+              + version
+              + ".");
+    }
+    return new ByteReader(message, BODY);
+  }
+
+  public SpinecutException corrupt(String cause) {
+    return new SpinecutException(
+        SpinecutException.Kind.CORRUPT,
+        "CORRUPT_" + name(),
+        "A " + noun() + " is damaged: " + cause + ".");
+  }
+
+  private String noun() {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

@@ -1,0 +1,55 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Piece;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.file.BlobFile;
+import io.spinecut.tree.file.StoredFormat;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A sealed chunk, mapped or in memory. Nothing is decoded from the mapping itself: each section of
+ * a tile is copied out and checked whenever it is read, so damage at any time is a {@link
+ * SpinecutException} of kind CORRUPT and never a wrong value.
+ */
+public final class ChunkFile implements Chunk {
+  private final List<Piece> pieces = new ArrayList<>();
+
+  private final MemorySegment bytes;
+
+  private ChunkFile(MemorySegment bytes) {
+    this.bytes = bytes;
+    BlobFile file = new BlobFile(bytes, StoredFormat.CHUNK);
+    ByteReader index = file.index();
+    for (int left = index.readCount(); left > 0; left--) {
+      pieces.add(new StoredPiece(file, index));
+    }
+  }
+
+  /** Reads only the index. The bytes must stay mapped while the chunk is in use. */
+  public static ChunkFile open(MemorySegment bytes) {
+    return new ChunkFile(bytes);
+  }
+
+  /** Checks every byte, and returns the CRC32C of the whole file. */
+  public static int verify(MemorySegment bytes) {
+    return new BlobFile(bytes, StoredFormat.CHUNK).verify();
+  }
+
+  /** The whole file. */
+  public MemorySegment bytes() {
+    return bytes;
+  }
+
+  @Override
+  public int pieceCount() {
+    return pieces.size();
+  }
+
+  @Override
+  public Piece piece(int slot) {
+    return pieces.get(slot);
+  }
+}

@@ -1,0 +1,146 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Layout;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Piece;
+import io.spinecut.tree.Skeleton;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.Tile;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Bits;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Streams a whole version in document order, holding one tile at a time. A part with something in
+ * its hole is visited twice, up to the hole and from it on, so nothing is kept on any stack.
+ */
+public final class DocumentWalk {
+  private static final LabelTest ANY = LabelTest.of(NodeKind.values());
+
+  private final DocumentVisitor visitor;
+  private final Slice value = new Slice();
+  private int[] codes = {};
+  private int[] openCodes = {};
+  private long[] parentheses = {};
+  private long[] valued = {};
+
+  /** How much of a part to go through. */
+  private enum Span {
+    WHOLE,
+    BEFORE_HOLE,
+    AFTER_HOLE
+  }
+
+  private interface PartVisitor {
+    void visit(int part, Span span);
+  }
+
+  private DocumentWalk(DocumentVisitor visitor) {
+    this.visitor = visitor;
+  }
+
+  /**
+   * The supplier is asked again on each return to a chunk, and only the latest chunk need stay
+   * valid. The visitor must not open a tile.
+   */
+  public static void walk(
+      Layout layout, IntFunction<? extends Chunk> chunks, DocumentVisitor visitor) {
+    DocumentWalk walk = new DocumentWalk(visitor);
+    traverse(
+        layout.skeleton(),
+        Span.WHOLE,
+        (number, pieceSpan) -> {
+          Piece piece = chunks.apply(layout.chunkOf(number)).piece(layout.slotOf(number));
+          traverse(piece.skeleton(), pieceSpan, (part, span) -> walk.emit(piece.tile(part), span));
+        });
+  }
+
+  private static void traverse(Skeleton skeleton, Span span, PartVisitor visitor) {
+    int hole = skeleton.hole();
+    int enclosing = span == Span.AFTER_HOLE ? skeleton.parent(hole) : -1;
+    for (int part = span == Span.AFTER_HOLE ? hole + 1 : 0; part <= skeleton.size(); part++) {
+      int parent = part < skeleton.size() ? skeleton.parent(part) : -1;
+      for (; enclosing != parent; enclosing = skeleton.parent(enclosing)) {
+        visitor.visit(enclosing, Span.AFTER_HOLE);
+      }
+      if (part == hole && span == Span.BEFORE_HOLE) {
+        return;
+      }
+      if (part + 1 < skeleton.size() && skeleton.parent(part + 1) == part) {
+        visitor.visit(part, Span.BEFORE_HOLE);
+        enclosing = part;
+      } else if (part < skeleton.size() && part != hole) {
+        visitor.visit(part, Span.WHOLE);
+      }
+    }
+  }
+
+  private void emit(Tile stored, Span span) {
+    Namespaces namespaces =
+        stored instanceof StoredTile file ? file.namespaces() : Namespaces.none();
+    Tile tile = stored.expanded();
+    int rows = tile.rows();
+    if (codes.length < rows + 128) {
+      codes = new int[2 * rows + 128];
+      openCodes = new int[codes.length];
+      parentheses = new long[Bits.words(2 * codes.length)];
+      valued = new long[Bits.words(codes.length)];
+    }
+    List<Label> labels = tile.labels(codes);
+    tile.parentheses(parentheses);
+    ValueColumn values = tile.value(ANY);
+    if (values != null) {
+      values.present(valued);
+    }
+    boolean emitting = span != Span.AFTER_HOLE;
+    for (int position = 0, row = 0, depth = 0, element = 0; position < 2 * rows; position++) {
+      if (!Bits.get(parentheses, position)) {
+        Label label = labels.get(openCodes[--depth]);
+        if (emitting && label.kind().isNode() && label.kind() != NodeKind.ATTRIBUTE) {
+          visitor.close(label);
+        }
+        continue;
+      }
+      Label label = labels.get(codes[row]);
+      if (label.kind() == NodeKind.HOLE) {
+        if (span == Span.BEFORE_HOLE) {
+          return;
+        }
+        emitting = true;
+      } else if (emitting) {
+        value.clear();
+        if (values != null && Bits.get(valued, row)) {
+          values.read(row, value);
+        }
+        open(label);
+      }
+      if (label.kind() == NodeKind.ELEMENT) {
+        while (namespaces.nextOf(element)) {
+          if (emitting) {
+            visitor.namespace(namespaces.name(), namespaces.value());
+          }
+        }
+        element++;
+      }
+      openCodes[depth++] = codes[row++];
+    }
+  }
+
+  private void open(Label label) {
+    if (label.kind() == NodeKind.ATTRIBUTE) {
+      visitor.attribute(label.name(), value);
+      return;
+    }
+    if (label.kind().isNode()) {
+      visitor.open(label);
+    }
+    if (value.length() > 0) {
+      visitor.content(value);
+    }
+  }
+}

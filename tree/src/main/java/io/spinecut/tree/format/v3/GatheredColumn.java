@@ -1,0 +1,282 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Scratch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values of one or more stored columns, moved to other rows: a union of columns, an attribute out
+ * of the pool, or any column of an expanded tile. It costs about a step for each value.
+ */
+final class GatheredColumn implements ValueColumn {
+  private final int rows;
+  private final List<Part> parts;
+  private final Scratch.Pool kept;
+  private final Scratch.Pool temporary;
+  private boolean narrow = true;
+  private int scale;
+  private long minimum;
+  private long maximum;
+
+  /** For each present row, its part and its row there. */
+  private long @Nullable [] origins;
+
+  /** Row {@code rows[i]} has the value of the column's row {@code sources[i]}. */
+  sealed interface Part {
+    StoredColumn column();
+
+    int[] rows();
+
+    int[] sources();
+
+    int count();
+  }
+
+  record Moved(StoredColumn column, int[] rows, int[] sources, int count) implements Part {}
+
+  /** Every value, on its own row. Masks then move a word at a time. */
+  record InPlace(StoredColumn column) implements Part {
+    @Override
+    public int[] rows() {
+      return column.valueRows();
+    }
+
+    @Override
+    public int[] sources() {
+      return column.valueRows();
+    }
+
+    @Override
+    public int count() {
+      return column.valueCount();
+    }
+  }
+
+  GatheredColumn(int rows, List<Part> parts, Scratch scratch) {
+    this.rows = rows;
+    this.parts = parts;
+    kept = scratch.kept;
+    temporary = scratch.temporary;
+    for (Part part : parts) {
+      narrow &= part.column().isNarrow();
+      scale = Math.max(scale, part.column().scale());
+    }
+    boolean first = true;
+    for (Part part : parts) {
+      StoredColumn column = part.column();
+      if (column.hasNumbers()) {
+        long factor = factor(column);
+        narrow &=
+            ColumnHeader.staysNarrow(column.minimum(), factor)
+                && ColumnHeader.staysNarrow(column.maximum(), factor);
+        minimum = Math.min(first ? Long.MAX_VALUE : minimum, column.minimum() * factor);
+        maximum = Math.max(first ? Long.MIN_VALUE : maximum, column.maximum() * factor);
+        first = false;
+      }
+    }
+  }
+
+  @Override
+  public void present(long[] into) {
+    gather(StoredColumn::present, into);
+  }
+
+  @Override
+  public void numeric(long[] into) {
+    gather(StoredColumn::numeric, into);
+  }
+
+  @Override
+  public boolean isNarrow() {
+    return narrow;
+  }
+
+  @Override
+  public int scale() {
+    return scale;
+  }
+
+  @Override
+  public long minimum() {
+    return minimum;
+  }
+
+  @Override
+  public long maximum() {
+    return maximum;
+  }
+
+  @Override
+  public void between(long low, long high, long[] into) {
+    gather(
+        (column, mask) ->
+            column.between(
+                Math.ceilDiv(low, factor(column)), Math.floorDiv(high, factor(column)), mask),
+        into);
+  }
+
+  @Override
+  public void unscaled(long[] into) {
+    Arrays.fill(into, 0, rows, 0);
+    for (Part part : parts) {
+      if (part.column().hasNumbers()) {
+        int mark = temporary.mark();
+        long[] numbers = temporary.longs(part.column().rows());
+        part.column().unscaled(numbers);
+        long factor = factor(part.column());
+        for (int i = 0; i < part.count(); i++) {
+          into[part.rows()[i]] = numbers[part.sources()[i]] * factor;
+        }
+        temporary.release(mark);
+      }
+    }
+  }
+
+  @Override
+  public long sum(long[] chosen) {
+    long sum = 0;
+    for (Part part : parts) {
+      int mark = temporary.mark();
+      sum += part.column().sum(atSource(part, chosen)) * factor(part.column());
+      temporary.release(mark);
+    }
+    return sum;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    if (origins == null) {
+      origins = kept.longs(rows);
+      for (int number = 0; number < parts.size(); number++) {
+        Part part = parts.get(number);
+        for (int i = 0; i < part.count(); i++) {
+          origins[part.rows()[i]] = (long) number << 32 | part.sources()[i];
+        }
+      }
+    }
+    parts.get((int) (origins[row] >>> 32)).column().read((int) origins[row], into);
+  }
+
+  @Override
+  public void lengths(long[] chosen, int[] into) {
+    forEach(
+        chosen, column -> column.lengths(chosen, into), (value, row) -> into[row] = value.length());
+  }
+
+  @Override
+  public void copy(long[] chosen, int[] starts, byte[] into) {
+    forEach(
+        chosen,
+        column -> column.copy(chosen, starts, into),
+        (value, row) ->
+            System.arraycopy(
+                value.bytes(),
+                value.start(),
+                into,
+                starts[row + 1] - value.length(),
+                value.length()));
+  }
+
+  /** Visits the columns that are in place whole, and the chosen values of the rest one by one. */
+  private void forEach(long[] chosen, Consumer<StoredColumn> whole, ObjIntConsumer<Slice> single) {
+    Slice value = new Slice();
+    for (Part part : parts) {
+      if (part instanceof InPlace) {
+        whole.accept(part.column());
+        continue;
+      }
+      for (int i = 0; i < part.count(); i++) {
+        if (Bits.get(chosen, part.rows()[i])) {
+          part.column().read(part.sources()[i], value);
+          single.accept(value, part.rows()[i]);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] chosen) {
+    int mark = temporary.mark();
+    long[] passing = temporary.mask(rows);
+    Bits.clearAll(passing, rows);
+    for (Part part : parts) {
+      int partMark = temporary.mark();
+      long[] source = atSource(part, chosen);
+      part.column().retain(test, source);
+      fromSource(part, source, passing);
+      temporary.release(partMark);
+    }
+    Bits.copy(passing, chosen, rows);
+    temporary.release(mark);
+  }
+
+  @Override
+  public int codes(int[] into) {
+    if (!parts.stream().allMatch(part -> part.column().hasCodes())) {
+      return -1;
+    }
+    int bound = 0;
+    for (Part part : parts) {
+      int mark = temporary.mark();
+      int[] codes = temporary.ints(part.column().rows());
+      int partBound = part.column().codes(codes);
+      for (int i = 0; i < part.count(); i++) {
+        into[part.rows()[i]] = bound + codes[part.sources()[i]];
+      }
+      bound += partBound;
+      temporary.release(mark);
+    }
+    return bound;
+  }
+
+  private long factor(StoredColumn column) {
+    return Numeral.powerOfTen(scale - column.scale());
+  }
+
+  private void gather(BiConsumer<StoredColumn, long[]> operation, long[] into) {
+    Bits.clearAll(into, rows);
+    for (Part part : parts) {
+      int mark = temporary.mark();
+      long[] source = temporary.mask(part.column().rows());
+      operation.accept(part.column(), source);
+      fromSource(part, source, into);
+      temporary.release(mark);
+    }
+  }
+
+  /** A temporary mask of the part's source rows that are chosen here. */
+  private long[] atSource(Part part, long[] chosen) {
+    long[] source = temporary.mask(part.column().rows());
+    if (part instanceof InPlace) {
+      part.column().present(source);
+      return Bits.and(source, chosen, source, rows);
+    }
+    Bits.clearAll(source, part.column().rows());
+    transfer(chosen, part.rows(), source, part.sources(), part.count());
+    return source;
+  }
+
+  /** Adds to a mask here the rows of a mask of the part's values. */
+  private void fromSource(Part part, long[] source, long[] into) {
+    if (part instanceof InPlace) {
+      Bits.or(source, into, rows);
+    } else {
+      transfer(source, part.sources(), into, part.rows(), part.count());
+    }
+  }
+
+  private static void transfer(long[] from, int[] fromRows, long[] to, int[] toRows, int count) {
+    for (int i = 0; i < count; i++) {
+      to[toRows[i] >>> 6] |= (from[fromRows[i] >>> 6] >>> fromRows[i] & 1) << toRows[i];
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.WordTest;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.PlaneKernels;
+import io.spinecut.tree.bits.Planes;
+import io.spinecut.tree.bits.Scratch;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A column of a {@link StoredTile}, laid out as {@link ColumnHeader} says. */
+final class StoredColumn implements ValueColumn {
+  /** With one value in this many wanted, one search of all the text is quicker than one of each. */
+  private static final int SEARCH_ALL_ABOVE = 4;
+
+  private final TileSections sections;
+  private final int number;
+  private final int rows;
+  private final Scratch.Pool kept;
+  private final Scratch.Pool temporary;
+  private final ColumnHeader header;
+  private final int slots;
+  private final long[] presentRows;
+  private final long[] numericRows;
+  private final Planes numbers;
+  private @Nullable ColumnStrings strings;
+  private int @Nullable [] slotsBeforeWord;
+  private int @Nullable [] valueRows;
+
+  StoredColumn(TileSections sections, int number, int rows) {
+    this.sections = sections;
+    this.number = number;
+    this.rows = rows;
+    kept = sections.scratch.kept;
+    temporary = sections.scratch.temporary;
+    byte[] bytes = sections.read(TileHeader.numbersSection(number), kept);
+    header = ColumnHeader.read(bytes);
+    slots = header.padded() ? rows : header.values();
+    presentRows = kept.mask(rows);
+    RowSets.read(bytes, ColumnHeader.BYTES, header.values(), rows, presentRows);
+    int at = ColumnHeader.BYTES + RowSets.bytes(header.values(), rows);
+    if (header.numbers() == header.values()) {
+      numericRows = presentRows;
+    } else {
+      numericRows = kept.mask(rows);
+      int mark = temporary.mark();
+      long[] numericSlots = temporary.mask(slots);
+      RowSets.read(bytes, at, header.numbers(), slots, numericSlots);
+      Bits.deposit(numericSlots, presentRows, rows, numericRows);
+      temporary.release(mark);
+      at += RowSets.bytes(header.numbers(), slots);
+    }
+    numbers = new Planes(bytes, at, slots, header.numberBits());
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  int valueCount() {
+    return header.values();
+  }
+
+  boolean hasNumbers() {
+    return header.numbers() > 0;
+  }
+
+  /** Numbers in a small range that are all spelled alike are their own codes. */
+  boolean hasCodes() {
+    return header.dictionary()
+        || (header.texts() == 0 && header.spellingBits() == 0 && maximum() - minimum() < rows);
+  }
+
+  GatheredColumn.Part asPart() {
+    return new GatheredColumn.InPlace(this);
+  }
+
+  /** The row of each value. */
+  int[] valueRows() {
+    if (valueRows == null) {
+      valueRows = kept.ints(header.values());
+      var _ = Bits.list(presentRows, rows, valueRows);
+    }
+    return valueRows;
+  }
+
+  @Override
+  public void present(long[] into) {
+    Bits.copy(presentRows, into, rows);
+  }
+
+  @Override
+  public void numeric(long[] into) {
+    Bits.copy(numericRows, into, rows);
+  }
+
+  @Override
+  public boolean isNarrow() {
+    return header.narrow();
+  }
+
+  @Override
+  public int scale() {
+    return header.scale();
+  }
+
+  @Override
+  public long minimum() {
+    return header.minimum();
+  }
+
+  @Override
+  public long maximum() {
+    return header.maximum();
+  }
+
+  @Override
+  public void between(long low, long high, long[] into) {
+    long from = Math.max(low, minimum());
+    long to = Math.min(high, maximum());
+    if (from > to) {
+      Bits.clearAll(into, rows);
+    } else if (from == minimum() && to == maximum()) {
+      numeric(into);
+    } else {
+      int mark = temporary.mark();
+      long[] bySlot = slots == rows ? into : temporary.mask(slots);
+      numbers.between(from - minimum(), to - minimum(), bySlot);
+      if (slots < rows) {
+        Bits.deposit(bySlot, presentRows, rows, into);
+      }
+      Bits.and(numericRows, into, rows);
+      temporary.release(mark);
+    }
+  }
+
+  @Override
+  public void unscaled(long[] into) {
+    if (slots == rows) {
+      numbers.unpack(minimum(), into);
+    } else {
+      int mark = temporary.mark();
+      long[] bySlot = temporary.longs(slots);
+      numbers.unpack(minimum(), bySlot);
+      PlaneKernels.BEST.spread(bySlot, presentRows, Bits.words(rows), into);
+      temporary.release(mark);
+    }
+    if (header.numbers() < slots) {
+      PlaneKernels.BEST.keep(numericRows, Bits.words(rows), into);
+    }
+  }
+
+  @Override
+  public boolean unscaledPacked(long[] into, long[] present) {
+    if (slots == rows || header.numbers() < slots) {
+      return ValueColumn.super.unscaledPacked(into, present);
+    }
+    numbers.unpack(minimum(), into);
+    present(present);
+    return true;
+  }
+
+  @Override
+  public boolean unscaledPacked(int[] into, long[] present) {
+    if (slots < rows && header.numbers() < slots) {
+      return false;
+    }
+    numbers.unpack((int) minimum(), into, temporary);
+    if (slots < rows) {
+      present(present);
+    } else {
+      Bits.fill(present, rows);
+      PlaneKernels.BEST.keep(numericRows, Bits.words(rows), into);
+    }
+    return true;
+  }
+
+  @Override
+  public long sum(long[] chosen) {
+    int mark = temporary.mark();
+    long[] byRow = temporary.mask(rows);
+    numeric(byRow);
+    Bits.and(chosen, byRow, rows);
+    long[] bySlot = byRow;
+    if (slots < rows) {
+      bySlot = temporary.mask(slots);
+      Bits.extract(byRow, presentRows, rows, bySlot);
+    }
+    long sum = PlaneKernels.BEST.sum(numbers, bySlot) + minimum() * Bits.count(bySlot, slots);
+    temporary.release(mark);
+    return sum;
+  }
+
+  @Override
+  public void read(int row, Slice into) {
+    strings().read(slotOf(row), into);
+  }
+
+  @Override
+  public void lengths(long[] chosen, int[] into) {
+    int[] listed = valueRows();
+    for (int value = 0; value < header.values(); value++) {
+      int row = listed[value];
+      if (Bits.get(chosen, row)) {
+        into[row] = strings().length(slots == rows ? row : value);
+      }
+    }
+  }
+
+  @Override
+  public void copy(long[] chosen, int[] starts, byte[] into) {
+    int[] listed = valueRows();
+    for (int value = 0; value < header.values(); value++) {
+      int row = listed[value];
+      if (Bits.get(chosen, row)) {
+        strings().copy(slots == rows ? row : value, into, starts[row + 1]);
+      }
+    }
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] chosen) {
+    Bits.and(presentRows, chosen, rows);
+    int candidates = Bits.count(chosen, rows);
+    if (header.dictionary() && candidates >= header.texts()) {
+      retainSlots(bySlot -> strings().select(test, bySlot), chosen);
+      return;
+    }
+    if (test instanceof WordTest sought
+        && !sought.words().isEmpty()
+        && !header.dictionary()
+        && header.texts() > 0
+        && candidates >= slots / SEARCH_ALL_ABOVE) {
+      retainSlots(bySlot -> strings().selectWith(sought.words(), bySlot), chosen);
+    }
+    Slice value = new Slice();
+    for (int word = 0; word < Bits.words(rows); word++) {
+      for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+        int row = word << 6 | Long.numberOfTrailingZeros(bits);
+        read(row, value);
+        chosen[word] ^= test.test(value) ? 0 : 1L << row;
+      }
+    }
+  }
+
+  @Override
+  public int codes(int[] into) {
+    if (!hasCodes()) {
+      return -1;
+    }
+    int[] codes;
+    if (header.dictionary()) {
+      codes = strings().codes();
+    } else {
+      codes = kept.ints(slots);
+      numbers.unpack(codes, temporary);
+    }
+    if (slots == rows) {
+      System.arraycopy(codes, 0, into, 0, rows);
+    } else {
+      int[] slotRows = valueRows();
+      for (int slot = 0; slot < slots; slot++) {
+        into[slotRows[slot]] = codes[slot];
+      }
+    }
+    return header.dictionary() ? header.texts() : (int) (maximum() - minimum()) + 1;
+  }
+
+  private void retainSlots(Consumer<long[]> selection, long[] chosen) {
+    int mark = temporary.mark();
+    long[] bySlot = temporary.mask(slots);
+    long[] byRow = temporary.mask(rows);
+    selection.accept(bySlot);
+    Bits.deposit(bySlot, presentRows, rows, byRow);
+    Bits.and(byRow, chosen, rows);
+    temporary.release(mark);
+  }
+
+  private ColumnStrings strings() {
+    if (strings == null) {
+      strings = new ColumnStrings(sections, number, header, numbers);
+    }
+    return strings;
+  }
+
+  private int slotOf(int row) {
+    if (slots == rows) {
+      return row;
+    }
+    if (slotsBeforeWord == null) {
+      slotsBeforeWord = kept.ints(Bits.words(rows));
+      for (int word = 0, before = 0; word < Bits.words(rows); word++) {
+        slotsBeforeWord[word] = before;
+        before += Long.bitCount(presentRows[word]);
+      }
+    }
+    return slotsBeforeWord[row >>> 6] + Long.bitCount(presentRows[row >>> 6] & ((1L << row) - 1));
+  }
+}

@@ -1,0 +1,100 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.file.Packing;
+import java.util.Arrays;
+
+/**
+ * Every attribute of a stored tile, in document order. The order section is their count and,
+ * packed, each one's distance in rows from the one before and its label. It is empty if that is the
+ * order of their columns.
+ */
+final class TileAttributes {
+  final int count;
+  final int[] rows;
+  final int[] labels;
+
+  /** Each one's row in its column: its element's, or its place in the pool. */
+  final int[] sources;
+
+  private final StoredTile tile;
+
+  TileAttributes(StoredTile tile) {
+    this.tile = tile;
+    TileHeader header = tile.header;
+    Scratch.Pool kept = tile.sections.scratch.kept;
+    boolean listed = tile.sections.length(TileHeader.ATTRIBUTE_ORDER) > 0;
+    byte[] order = tile.sections.read(TileHeader.ATTRIBUTE_ORDER, kept);
+    int total = listed ? Bytes.getInt(order, 0) : 0;
+    for (int column = header.valueColumns(); !listed && column < header.columns(); column++) {
+      total += tile.column(column).valueCount();
+    }
+    count = total;
+    rows = kept.ints(count);
+    labels = kept.ints(count);
+    sources = header.pooled() > 0 ? kept.ints(count) : rows;
+    if (listed) {
+      readOrder(Packing.unpack(order, 4, kept::bytes));
+    } else if (count > 0) {
+      mergeColumns();
+    }
+  }
+
+  /** The values of one label, on the rows of their elements. */
+  GatheredColumn.Part withLabel(int label) {
+    int matches = 0;
+    for (int i = 0; i < count; i++) {
+      matches += labels[i] == label ? 1 : 0;
+    }
+    int[] matchRows = new int[matches];
+    int[] matchSources = new int[matches];
+    for (int i = 0, next = 0; next < matches; i++) {
+      if (labels[i] == label) {
+        matchRows[next] = rows[i];
+        matchSources[next++] = sources[i];
+      }
+    }
+    return new GatheredColumn.Moved(
+        tile.column(tile.labelList().column(label)), matchRows, matchSources, matches);
+  }
+
+  private void readOrder(ByteReader in) {
+    int row = 0;
+    int pooled = 0;
+    for (int i = 0; i < count; i++) {
+      row += in.readCount();
+      rows[i] = row;
+      labels[i] = tile.header.rowLabels() + in.readCount();
+      sources[i] = tile.header.isPool(tile.labelList().column(labels[i])) ? pooled++ : row;
+    }
+  }
+
+  /** A counting sort by row, which keeps the order of the columns. */
+  private void mergeColumns() {
+    TileHeader header = tile.header;
+    Scratch.Pool temporary = tile.sections.scratch.temporary;
+    int mark = temporary.mark();
+    int[] next = temporary.ints(header.rows() + 1);
+    Arrays.fill(next, 0, header.rows() + 1, 0);
+    for (int column = header.valueColumns(); column < header.columns(); column++) {
+      GatheredColumn.Part part = tile.column(column).asPart();
+      for (int i = 0; i < part.count(); i++) {
+        next[part.rows()[i] + 1]++;
+      }
+    }
+    for (int row = 0; row < header.rows(); row++) {
+      next[row + 1] += next[row];
+    }
+    for (int label = header.rowLabels(); label < header.labels(); label++) {
+      GatheredColumn.Part part = tile.column(tile.labelList().column(label)).asPart();
+      for (int i = 0; i < part.count(); i++) {
+        int place = next[part.rows()[i]]++;
+        rows[place] = part.rows()[i];
+        labels[place] = label;
+      }
+    }
+    temporary.release(mark);
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads chunks. */
+package io.spinecut.tree.format.v3;

@@ -1,0 +1,106 @@
+package io.spinecut.tree.spine;
+
+import io.spinecut.tree.Extent;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.census.Census;
+import io.spinecut.tree.census.DepthProfile;
+import io.spinecut.tree.file.StoredFormat;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What sealing says of a chunk. */
+public final class ChunkReport {
+  final long cost;
+  final List<Extent> extents;
+  private final long bytes;
+  private final int checksum;
+  private final @Nullable Mismatch mismatch;
+
+  /** The census and the depth profile, packed, since a coordinator holds every chunk's report. */
+  private final byte[] statistics;
+
+  public ChunkReport(
+      long bytes,
+      int checksum,
+      long cost,
+      List<Extent> extents,
+      Census census,
+      DepthProfile depths,
+      @Nullable Mismatch mismatch) {
+    this(bytes, checksum, cost, extents, pack(census, depths), mismatch);
+  }
+
+  private ChunkReport(
+      long bytes,
+      int checksum,
+      long cost,
+      List<Extent> extents,
+      byte[] statistics,
+      @Nullable Mismatch mismatch) {
+    this.bytes = bytes;
+    this.checksum = checksum;
+    this.cost = cost;
+    this.extents = extents;
+    this.statistics = statistics;
+    this.mismatch = mismatch;
+  }
+
+  /** The earliest close that didn't fit, in which case the chunk is of no use. */
+  public @Nullable Mismatch mismatch() {
+    return mismatch;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** The CRC32C of the whole file. */
+  public int checksum() {
+    return checksum;
+  }
+
+  void addTo(Census census, DepthProfile depths) {
+    ByteReader in = new ByteReader(statistics, 0);
+    census.merge(Census.read(in));
+    depths.merge(DepthProfile.read(in));
+  }
+
+  public byte[] toBytes() {
+    return StoredFormat.CHUNK_REPORT.write(out -> {
+      out.writeVarint(extents.size());
+      extents.forEach(extent -> extent.write(out));
+      out.writeVarint(bytes);
+      out.writeInt(checksum);
+      out.writeVarint(cost);
+      out.writeSized(statistics, 0, statistics.length);
+      out.writeBoolean(mismatch != null);
+      if (mismatch != null) {
+        mismatch.write(out);
+      }
+    });
+  }
+
+  public static ChunkReport fromBytes(byte[] bytes) {
+    ByteReader in = StoredFormat.CHUNK_REPORT.read(bytes);
+    List<Extent> extents = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      extents.add(Extent.read(in));
+    }
+    return new ChunkReport(
+        in.readVarint(),
+        in.readInt(),
+        in.readVarint(),
+        extents,
+        in.readSized(),
+        in.readBoolean() ? Mismatch.read(in) : null);
+  }
+
+  private static byte[] pack(Census census, DepthProfile depths) {
+    ByteWriter out = new ByteWriter();
+    census.write(out);
+    depths.write(out);
+    return out.toArray();
+  }
+}

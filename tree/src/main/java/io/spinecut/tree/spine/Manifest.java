@@ -1,0 +1,196 @@
+package io.spinecut.tree.spine;
+
+import io.spinecut.tree.Description;
+import io.spinecut.tree.Extent;
+import io.spinecut.tree.Layout;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.Skeleton;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.census.Census;
+import io.spinecut.tree.census.DepthProfile;
+import io.spinecut.tree.file.StoredFormat;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All that is known of a version without reading a chunk. It is immutable. */
+public final class Manifest implements Layout {
+  private final String format;
+  private final long sourceBytes;
+  private final List<StoredChunk> chunks;
+  private final Skeleton skeleton;
+  private final int[] pieceChunks;
+  private final int[] pieceSlots;
+  private final Census census;
+  private final DepthProfile depths;
+  private final long nodes;
+
+  private record StoredChunk(long bytes, long cost, int checksum) {}
+
+  private record PieceEntry(int parent, int chunk, int slot, Extent extent) {}
+
+  private Manifest(
+      String format,
+      long sourceBytes,
+      List<StoredChunk> chunks,
+      List<PieceEntry> pieces,
+      Census census,
+      DepthProfile depths) {
+    this.format = format;
+    this.sourceBytes = sourceBytes;
+    this.chunks = chunks;
+    this.census = census;
+    this.depths = depths;
+    int[] parents = pieces.stream().mapToInt(PieceEntry::parent).toArray();
+    skeleton =
+        new Skeleton(parents, pieces.stream().map(PieceEntry::extent).toArray(Extent[]::new), -1);
+    pieceChunks = pieces.stream().mapToInt(PieceEntry::chunk).toArray();
+    pieceSlots = pieces.stream().mapToInt(PieceEntry::slot).toArray();
+    nodes =
+        pieces.stream().mapToLong(piece -> piece.extent().before() + piece.extent().after()).sum();
+  }
+
+  /** The plan must be of a whole document, and no report may hold a mismatch. */
+  public static Manifest of(
+      SpinePlan plan, List<ChunkReport> reports, String format, long sourceBytes) {
+    if (plan.unclosed() != 0 || plan.extraCloses() != 0 || plan.chunkCount() != reports.size()) {
+      throw new IllegalArgumentException("the plan and the reports aren't of one whole document");
+    }
+    List<StoredChunk> chunks = new ArrayList<>();
+    Census census = new Census();
+    DepthProfile depths = new DepthProfile();
+    for (ChunkReport report : reports) {
+      if (report.mismatch() != null) {
+        throw new IllegalArgumentException("the document is malformed: " + report.mismatch());
+      }
+      chunks.add(new StoredChunk(report.bytes(), report.cost, report.checksum()));
+      report.addTo(census, depths);
+    }
+    List<SpinePlan.PlacedPiece> placed = plan.pieces();
+    List<PieceEntry> pieces = new ArrayList<>();
+    for (SpinePlan.PlacedPiece piece : placed) {
+      int parent = pieces.size() - 1;
+      while (parent >= 0 && placed.get(parent).depth() >= piece.depth()) {
+        parent = pieces.get(parent).parent();
+      }
+      pieces.add(
+          new PieceEntry(
+              parent,
+              piece.chunk(),
+              piece.slot(),
+              reports.get(piece.chunk()).extents.get(piece.slot())));
+    }
+    return new Manifest(format, sourceBytes, chunks, pieces, census, depths);
+  }
+
+  public static Manifest fromBytes(byte[] bytes) {
+    ByteReader in = StoredFormat.MANIFEST.read(bytes);
+    String format = in.readString();
+    long sourceBytes = in.readVarint();
+    List<StoredChunk> chunks = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      chunks.add(new StoredChunk(in.readVarint(), in.readVarint(), in.readInt()));
+    }
+    List<PieceEntry> pieces = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      pieces.add(
+          new PieceEntry(
+              pieces.size() - in.readCount(), in.readCount(), in.readCount(), Extent.read(in)));
+    }
+    return new Manifest(
+        format, sourceBytes, chunks, pieces, Census.read(in), DepthProfile.read(in));
+  }
+
+  public byte[] toBytes() {
+    return StoredFormat.MANIFEST.write(out -> {
+      out.writeString(format);
+      out.writeVarint(sourceBytes);
+      out.writeVarint(chunks.size());
+      for (StoredChunk chunk : chunks) {
+        out.writeVarint(chunk.bytes());
+        out.writeVarint(chunk.cost());
+        out.writeInt(chunk.checksum());
+      }
+      out.writeVarint(skeleton.size());
+      for (int piece = 0; piece < skeleton.size(); piece++) {
+        out.writeVarint(piece - skeleton.parent(piece));
+        out.writeVarint(pieceChunks[piece]);
+        out.writeVarint(pieceSlots[piece]);
+        skeleton.extent(piece).write(out);
+      }
+      census.write(out);
+      depths.write(out);
+    });
+  }
+
+  /** The source's format, as ingest named it. */
+  public String format() {
+    return format;
+  }
+
+  public long sourceBytes() {
+    return sourceBytes;
+  }
+
+  /** The size of one copy of every chunk. */
+  public long storedBytes() {
+    return chunks.stream().mapToLong(StoredChunk::bytes).sum();
+  }
+
+  /** Every node of the data model, with the document node, attributes and texts. */
+  public long nodes() {
+    return nodes;
+  }
+
+  public long elements() {
+    return census.count(NodeKind.ELEMENT);
+  }
+
+  /** The depth of the deepest element. The root element is at depth 1. */
+  public long depth() {
+    return depths.deepest();
+  }
+
+  public long chunkBytes(int chunk) {
+    return chunks.get(chunk).bytes();
+  }
+
+  /** The work in a chunk, in rows, with 4 values or 32 bytes of text counted as one more row. */
+  public long chunkCost(int chunk) {
+    return chunks.get(chunk).cost();
+  }
+
+  /** What {@link ChunkFile#verify} returns for a good copy. */
+  public int chunkChecksum(int chunk) {
+    return chunks.get(chunk).checksum();
+  }
+
+  public Description description() {
+    return census.describe(depths.bands());
+  }
+
+  @Override
+  public Skeleton skeleton() {
+    return skeleton;
+  }
+
+  @Override
+  public int chunkCount() {
+    return chunks.size();
+  }
+
+  @Override
+  public int chunkOf(int piece) {
+    return pieceChunks[piece];
+  }
+
+  @Override
+  public int slotOf(int piece) {
+    return pieceSlots[piece];
+  }
+
+  @Override
+  public Profile profile() {
+    return census;
+  }
+}

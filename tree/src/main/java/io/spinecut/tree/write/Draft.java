@@ -1,0 +1,140 @@
+package io.spinecut.tree.write;
+
+import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.census.Census;
+import io.spinecut.tree.file.BlobFile;
+import io.spinecut.tree.file.BlobWriter;
+import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.spine.ChunkPlan;
+import io.spinecut.tree.spine.ChunkReport;
+import io.spinecut.tree.spine.Run;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/**
+ * What a {@link TokenSink} wrote: a slice's balanced middle as finished tiles, and its unmatched
+ * closes and opens as blocks of rows. Its operations are pure, give the same bytes every time, and
+ * may run at once. Damage to the draft or to a run is a {@link SpinecutException} of kind CORRUPT.
+ */
+public final class Draft {
+  private final BlobFile file;
+  private final TileLimits limits;
+  private final List<Block> closes;
+  private final List<Block> opens;
+  private final TileForest middle;
+  private final Census census;
+
+  private Draft(BlobFile file) {
+    this.file = file;
+    ByteReader index = file.index();
+    limits = new TileLimits(index.readCount(), index.readCount(), index.readBoolean());
+    closes = Block.readAll(file, index);
+    opens = Block.readAll(file, index);
+    middle = TileForest.read(index);
+    census = Census.read(index);
+  }
+
+  static void writeIndex(
+      TileLimits limits,
+      List<Block> closes,
+      List<Block> opens,
+      TileForest middle,
+      Census census,
+      ByteWriter out) {
+    out.writeVarint(limits.rows());
+    out.writeVarint(limits.fragmentBytes());
+    out.writeBoolean(limits.alphabets());
+    Block.writeAll(closes, out);
+    Block.writeAll(opens, out);
+    middle.write(out);
+    census.write(out);
+  }
+
+  /** Reads a draft, which must stay mapped while it is in use. */
+  public static Draft of(MemorySegment bytes) {
+    return new Draft(new BlobFile(bytes, StoredFormat.DRAFT));
+  }
+
+  /** Writes one outgoing run as bytes to ship. */
+  public void extract(Run run, OutputStream out) {
+    BlobWriter writer = new BlobWriter(out, StoredFormat.RUN);
+    List<Block> blocks = blocks(run);
+    blocks.replaceAll(block -> block.withTilesIn(writer).withRowsIn(writer));
+    writer.finish(index -> {
+      run.write(index);
+      Block.writeAll(blocks, index);
+    });
+  }
+
+  /** Writes the chunk file, given the extracted runs in the order of {@link ChunkPlan#incoming}. */
+  public ChunkReport seal(ChunkPlan plan, List<MemorySegment> incoming, OutputStream out) {
+    return seal(plan, incoming, new BlobWriter(out, StoredFormat.CHUNK));
+  }
+
+  /**
+   * The same, but the chunk file starts with every byte of this draft, so a disk that has the draft
+   * need only add to it. That wastes {@link #spentBytes}.
+   */
+  public ChunkReport sealInPlace(ChunkPlan plan, List<MemorySegment> incoming, OutputStream out) {
+    return seal(plan, incoming, new BlobWriter(out, file));
+  }
+
+  /** How much of this draft its own chunk has no use for: all but the tiles that stay. */
+  public long spentBytes(ChunkPlan plan) {
+    long kept = tileBytes(middle);
+    for (ChunkPlan.Pair pair : plan.pairs) {
+      for (Block block : blocks(pair.opens().moves() ? pair.closes() : pair.opens())) {
+        kept += tileBytes(block.tiles());
+      }
+    }
+    return file.bytes().byteSize() - kept;
+  }
+
+  private static long tileBytes(TileForest tiles) {
+    return tiles.preorder().stream().mapToLong(part -> part.entry().blob().length()).sum();
+  }
+
+  private ChunkReport seal(ChunkPlan plan, List<MemorySegment> incoming, BlobWriter out) {
+    if (incoming.size() != plan.pairs.size()) {
+      throw new IllegalArgumentException(
+          incoming.size() + " runs for " + plan.pairs.size() + " pairs");
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      Sealer sealer = new Sealer(out, limits, census, arena);
+      if (!middle.isEmpty()) {
+        sealer.addMiddle(file, middle, plan.middleDepth);
+      }
+      for (int i = 0; i < incoming.size(); i++) {
+        ChunkPlan.Pair pair = plan.pairs.get(i);
+        List<Block> moved = readRun(pair.moved(), incoming.get(i));
+        if (pair.opens().moves()) {
+          sealer.addPair(pair, moved, blocks(pair.closes()));
+        } else {
+          sealer.addPair(pair, blocks(pair.opens()), moved);
+        }
+      }
+      for (ChunkPlan.Check check : plan.checks) {
+        sealer.check(check, Block.range(opens, check.level(), 1).getFirst());
+      }
+      return sealer.finish();
+    }
+  }
+
+  private List<Block> blocks(Run run) {
+    return Block.range(run.opens() ? opens : closes, run.first(), run.levels());
+  }
+
+  private static List<Block> readRun(Run expected, MemorySegment bytes) {
+    BlobFile file = new BlobFile(bytes, StoredFormat.RUN);
+    ByteReader index = file.index();
+    Run run = Run.read(index);
+    if (!run.equals(expected)) {
+      throw new IllegalArgumentException("expected " + expected + " but got " + run);
+    }
+    return Block.readAll(file, index);
+  }
+}

@@ -1,0 +1,86 @@
+package io.spinecut.tree.write;
+
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Bytes;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** The cells of one tile, grouped by column and in row order within each. */
+final class SortedCells {
+  long[] values = {};
+  int[] rows = {};
+
+  /** Where a long value lies in {@link #text}. */
+  int[] textStarts = {};
+
+  byte[] text = {};
+
+  private final byte[] inline = new byte[Bytes.SLACK];
+
+  /**
+   * Takes over some cells.
+   *
+   * @param codes each one's label, whose column {@code columnOf} gives
+   * @param starts where each column starts here, and where the last ends
+   */
+  void fill(Rows source, int firstCell, int count, int[] codes, int[] columnOf, int[] starts) {
+    if (values.length < count) {
+      values = new long[count + count / 4];
+      rows = new int[values.length];
+      textStarts = new int[values.length];
+    }
+    text = source.text.array();
+    int textStart = source.textBefore(firstCell);
+    if (starts.length == 2 && textStart == source.textBefore(firstCell + count)) {
+      System.arraycopy(source.cellValues, firstCell, values, 0, count);
+      System.arraycopy(source.cellRows, firstCell, rows, 0, count);
+      return;
+    }
+    int[] next = starts.clone();
+    for (int i = 0; i < count; i++) {
+      int slot = next[columnOf[codes[i]]]++;
+      long value = source.cellValues[firstCell + i];
+      values[slot] = value;
+      rows[slot] = source.cellRows[firstCell + i];
+      textStarts[slot] = textStart;
+      textStart += Cells.textBytes(value);
+    }
+  }
+
+  int length(int cell) {
+    int length = Cells.textBytes(values[cell]);
+    return length > 0 ? length : Bytes.keyLength(Cells.key(values[cell]));
+  }
+
+  void write(int cell, ByteWriter out) {
+    int length = Cells.textBytes(values[cell]);
+    if (length > 0) {
+      out.write(text, textStarts[cell], textStarts[cell] + length);
+    } else {
+      out.write(inline, 0, spellInline(cell));
+    }
+  }
+
+  Numeral.Form scan(int cell, Numeral numeral) {
+    int length = Cells.textBytes(values[cell]);
+    int start = length > 0 ? textStarts[cell] : 0;
+    return numeral.scan(
+        length > 0 ? text : inline, start, start + (length > 0 ? length : spellInline(cell)));
+  }
+
+  /** The number that a value spells, or null. */
+  @Nullable BigDecimal parse(int cell) {
+    ByteWriter spelled = new ByteWriter();
+    write(cell, spelled);
+    return Numeral.parse(new Slice().set(spelled.array(), 0, spelled.size()));
+  }
+
+  /** Returns the length. */
+  private int spellInline(int cell) {
+    long key = Cells.key(values[cell]);
+    Bytes.setLong(inline, 0, key);
+    return Bytes.keyLength(key);
+  }
+}
