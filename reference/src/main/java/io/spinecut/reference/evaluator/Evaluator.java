@@ -92,7 +92,7 @@ public final class Evaluator {
       for (int i = 0; i < call.arguments.size(); i++) {
         scope = scope.with(function.parameters().get(i), call.arguments.get(i));
       }
-      result = value(function.body(), scope);
+      result = value(function.resultType().convert(function.body()), scope);
       results.put(call, result);
       callNesting--;
     }
@@ -213,10 +213,12 @@ public final class Evaluator {
     if (call.name().equals("not") || call.name().equals("boolean")) {
       return List.of(test(call.arguments().getFirst(), scope) != call.name().equals("not"));
     }
-    List<List<Object>> arguments = values(call.arguments(), scope);
-    return program.function(call.name(), arguments.size()).isPresent()
-        ? invoke(new Invocation(call.name(), arguments))
-        : new Functions(arguments, scope).call(call.name());
+    return program
+        .function(call.name(), call.arguments().size())
+        .map(function ->
+            invoke(
+                new Invocation(call.name(), values(function.converted(call.arguments()), scope))))
+        .orElseGet(() -> new Functions(values(call.arguments(), scope), scope).call(call.name()));
   }
 
   private static List<Object> arithmetic(

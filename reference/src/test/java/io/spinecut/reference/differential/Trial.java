@@ -113,7 +113,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict(SLOW, "");
     }
     if (actual instanceof Failure failure) {
-      if (LIMITS.contains(failure.code()) || failure.code().equals("MISLEADING_PATH")) {
+      if (LIMITS.contains(failure.code())) {
         return new Verdict(REFUSED + failure.code(), both);
       }
       if (query.text().startsWith("declare function") && isStricterInFolds(failure, expected)) {
