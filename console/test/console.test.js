@@ -122,6 +122,16 @@ describe("the console, on a real cluster", () => {
     assert.equal(await tab.download("CSV"), `n,value\n${records.join("")}`);
   });
 
+  test("a download holds the whole of each long value", async () => {
+    const text = `${"long ".repeat(200)}end`;
+    await cluster.call("PUT", "documents/long", `<r><p t="${text}"/><p t="1">${text}</p></r>`);
+    await tab.page.reload();
+    await tab.run("long", "//p/@t");
+    assert.deepEqual((await tab.download("CSV")).split("\n").slice(1), [text, "1", ""]);
+    await tab.run("long", "//p[@t = '1']");
+    assert.ok((await tab.download("JSON Lines")).includes(text));
+  });
+
   test("JSON Lines keeps the digits and the type of each cell", async () => {
     await tab.run("forum", "//*[@big or @n = 7]/(if (@big) then number(@big) else string(@n))");
     assert.equal(await tab.download("JSON Lines"), `{"value":${LONG}}\n{"value":"7"}\n`);

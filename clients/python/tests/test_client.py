@@ -118,10 +118,10 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(caught.exception.status, 409)
 
     def test_an_id_takes_only_the_bytes_that_it_stored(self) -> None:
-        first = self.client.ingest("once", b"<a>1</a>", id="one")
-        self.assertEqual(self.client.ingest("once", gzip.compress(b"<a>1</a>"), id="one"), first)
+        first = self.client.ingest("keyed", b"<a>1</a>", id="one")
+        self.assertEqual(self.client.ingest("keyed", gzip.compress(b"<a>1</a>"), id="one"), first)
         with self.assertRaisesRegex(SpinecutError, "SOURCE_CHANGED") as caught:
-            self.client.ingest("once", b"<a>2</a>", id="one")
+            self.client.ingest("keyed", b"<a>2</a>", id="one")
         self.assertEqual(caught.exception.status, 409)
 
     def test_a_file_that_changes_size_is_never_sent_whole(self) -> None:
