@@ -38,7 +38,7 @@ class ClientTest(unittest.TestCase):
             "exists(//nothing)": False,
             "max(//nothing)": None,
             "string(//item[@name = 'café ☕']/@name)": "café ☕",
-            "//item[@rare] + 1": Decimal("NaN"),
+            "number(//item[@rare]) + 1": Decimal("NaN"),
         }.items():
             with self.subTest(text):
                 self.assertEqual(repr(self.client.scalar("shop", text)), repr(expected))
