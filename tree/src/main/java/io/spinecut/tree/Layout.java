@@ -14,4 +14,9 @@ public interface Layout {
   int slotOf(int piece);
 
   Profile profile();
+
+  /** Where the pieces touch each other. */
+  Rim rim();
+
+  Crown crown();
 }

@@ -10,4 +10,7 @@ public interface Piece {
    * when asked for. The tile is valid until this thread opens another.
    */
   Tile tile(int part);
+
+  /** Where the tiles touch each other, and the rest of the document. */
+  Rim rim();
 }

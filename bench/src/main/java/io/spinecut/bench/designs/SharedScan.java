@@ -6,6 +6,7 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Piece;
+import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
@@ -93,6 +94,11 @@ final class SharedScan {
     @Override
     public Skeleton skeleton() {
       return skeleton;
+    }
+
+    @Override
+    public Rim rim() {
+      return Rim.UNKNOWN;
     }
 
     @Override

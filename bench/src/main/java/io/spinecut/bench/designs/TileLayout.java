@@ -1,10 +1,12 @@
 package io.spinecut.bench.designs;
 
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Crown;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.Tile;
 import java.util.ArrayDeque;
@@ -88,6 +90,16 @@ final class TileLayout implements Layout {
     return hasHole
         ? new Skeleton(new int[] {-1, 0}, new Extent[] {extent, new Extent(0, 0, 0)}, 1)
         : new Skeleton(new int[] {-1}, new Extent[] {extent}, -1);
+  }
+
+  @Override
+  public Rim rim() {
+    return Rim.UNKNOWN;
+  }
+
+  @Override
+  public Crown crown() {
+    return Crown.unknown(skeleton().size());
   }
 
   @Override

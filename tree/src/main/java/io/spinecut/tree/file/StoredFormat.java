@@ -13,13 +13,13 @@ import java.util.function.Consumer;
  * the rest, four magic letters, a 32-bit version and a body.
  */
 public enum StoredFormat {
-  DRAFT("SPdr", 3),
-  RUN("SPru", 2),
-  CHUNK("SPch", 2),
+  DRAFT("SPdr", 4),
+  RUN("SPru", 3),
+  CHUNK("SPch", 3),
   DRAFT_REPORT("SPdp"),
   CHUNK_PLAN("SPpl"),
-  CHUNK_REPORT("SPcp"),
-  MANIFEST("SPma");
+  CHUNK_REPORT("SPcp", 2),
+  MANIFEST("SPma", 2);
 
   private static final int BODY = 12;
 
@@ -54,7 +54,7 @@ public enum StoredFormat {
     return out.toArray();
   }
 
-  /** Checks a message, and returns a reader of its body. Chunks of version 1 only lack a codec. */
+  /** Checks a message, and returns a reader of its body. Chunks and manifests may be older. */
   public ByteReader read(byte[] message) {
     if (message.length < BODY
         || Bytes.getInt(message, 0) != Bytes.checksum(message, 4, message.length)) {
@@ -64,7 +64,8 @@ public enum StoredFormat {
       throw corrupt("it is something else");
     }
     int found = Bytes.getInt(message, 8);
-    if (found != version && !(this == CHUNK && found == 1)) {
+    if (found != version
+        && !((this == CHUNK || this == MANIFEST) && found >= 1 && found < version)) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL,
           "UNSUPPORTED_FORMAT_VERSION",
@@ -88,5 +89,10 @@ public enum StoredFormat {
 
   private String noun() {
     return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  /** The version of the message whose body this reads. */
+  public static int versionOf(ByteReader body) {
+    return Bytes.getInt(body.array(), 8);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkReport {
   final long cost;
   final List<Extent> extents;
+  final List<Outline> outlines;
   private final long bytes;
   private final int checksum;
   private final @Nullable Mismatch mismatch;
@@ -26,10 +27,11 @@ public final class ChunkReport {
       int checksum,
       long cost,
       List<Extent> extents,
+      List<Outline> outlines,
       Census census,
       DepthProfile depths,
       @Nullable Mismatch mismatch) {
-    this(bytes, checksum, cost, extents, pack(census, depths), mismatch);
+    this(bytes, checksum, cost, extents, outlines, pack(census, depths), mismatch);
   }
 
   private ChunkReport(
@@ -37,12 +39,14 @@ public final class ChunkReport {
       int checksum,
       long cost,
       List<Extent> extents,
+      List<Outline> outlines,
       byte[] statistics,
       @Nullable Mismatch mismatch) {
     this.bytes = bytes;
     this.checksum = checksum;
     this.cost = cost;
     this.extents = extents;
+    this.outlines = outlines;
     this.statistics = statistics;
     this.mismatch = mismatch;
   }
@@ -71,6 +75,7 @@ public final class ChunkReport {
     return StoredFormat.CHUNK_REPORT.write(out -> {
       out.writeVarint(extents.size());
       extents.forEach(extent -> extent.write(out));
+      outlines.forEach(outline -> outline.write(out));
       out.writeVarint(bytes);
       out.writeInt(checksum);
       out.writeVarint(cost);
@@ -88,11 +93,13 @@ public final class ChunkReport {
     for (int left = in.readCount(); left > 0; left--) {
       extents.add(Extent.read(in));
     }
+    List<Outline> outlines = extents.stream().map(_ -> Outline.read(in)).toList();
     return new ChunkReport(
         in.readVarint(),
         in.readInt(),
         in.readVarint(),
         extents,
+        outlines,
         in.readSized(),
         in.readBoolean() ? Mismatch.read(in) : null);
   }

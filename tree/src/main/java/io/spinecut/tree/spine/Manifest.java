@@ -1,10 +1,12 @@
 package io.spinecut.tree.spine;
 
+import io.spinecut.tree.Crown;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.census.Census;
@@ -12,6 +14,7 @@ import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** All that is known of a version without reading a chunk. It is immutable. */
 public final class Manifest implements Layout {
@@ -24,6 +27,8 @@ public final class Manifest implements Layout {
   private final Census census;
   private final DepthProfile depths;
   private final long nodes;
+  private final Rim rim;
+  private final Crown crown;
 
   private record StoredChunk(long bytes, long cost, int checksum) {}
 
@@ -35,7 +40,9 @@ public final class Manifest implements Layout {
       List<StoredChunk> chunks,
       List<PieceEntry> pieces,
       Census census,
-      DepthProfile depths) {
+      DepthProfile depths,
+      Rim rim,
+      Function<Skeleton, Crown> crown) {
     this.format = format;
     this.sourceBytes = sourceBytes;
     this.chunks = chunks;
@@ -44,6 +51,8 @@ public final class Manifest implements Layout {
     int[] parents = pieces.stream().mapToInt(PieceEntry::parent).toArray();
     skeleton =
         new Skeleton(parents, pieces.stream().map(PieceEntry::extent).toArray(Extent[]::new), -1);
+    this.rim = rim;
+    this.crown = crown.apply(skeleton);
     pieceChunks = pieces.stream().mapToInt(PieceEntry::chunk).toArray();
     pieceSlots = pieces.stream().mapToInt(PieceEntry::slot).toArray();
     nodes =
@@ -80,7 +89,19 @@ public final class Manifest implements Layout {
               piece.slot(),
               reports.get(piece.chunk()).extents.get(piece.slot())));
     }
-    return new Manifest(format, sourceBytes, chunks, pieces, census, depths);
+    List<Outline> outlines =
+        placed.stream()
+            .map(piece -> reports.get(piece.chunk()).outlines.get(piece.slot()))
+            .toList();
+    return new Manifest(
+        format,
+        sourceBytes,
+        chunks,
+        pieces,
+        census,
+        depths,
+        outlines.stream().map(Outline::rim).reduce(Rim.NONE, Rim::or),
+        skeleton -> Crown.of(skeleton, piece -> outlines.get(piece).spine()));
   }
 
   public static Manifest fromBytes(byte[] bytes) {
@@ -97,8 +118,16 @@ public final class Manifest implements Layout {
           new PieceEntry(
               pieces.size() - in.readCount(), in.readCount(), in.readCount(), Extent.read(in)));
     }
+    boolean outlined = StoredFormat.versionOf(in) > 1;
     return new Manifest(
-        format, sourceBytes, chunks, pieces, Census.read(in), DepthProfile.read(in));
+        format,
+        sourceBytes,
+        chunks,
+        pieces,
+        Census.read(in),
+        DepthProfile.read(in),
+        outlined ? Rim.read(in) : Rim.UNKNOWN,
+        all -> outlined ? Crown.read(in, all.size()) : Crown.unknown(all.size()));
   }
 
   public byte[] toBytes() {
@@ -120,6 +149,8 @@ public final class Manifest implements Layout {
       }
       census.write(out);
       depths.write(out);
+      rim.write(out);
+      crown.write(out);
     });
   }
 
@@ -192,5 +223,15 @@ public final class Manifest implements Layout {
   @Override
   public Profile profile() {
     return census;
+  }
+
+  @Override
+  public Rim rim() {
+    return rim;
+  }
+
+  @Override
+  public Crown crown() {
+    return crown;
   }
 }

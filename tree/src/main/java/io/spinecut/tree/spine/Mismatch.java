@@ -3,7 +3,6 @@ package io.spinecut.tree.spine;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
-import io.spinecut.tree.file.Tags;
 import java.util.Comparator;
 
 /**
@@ -31,8 +30,8 @@ public record Mismatch(
   }
 
   void write(ByteWriter out) {
-    writeLabel(open, out);
-    writeLabel(expected, out);
+    open.write(out);
+    expected.write(out);
     out.writeVarint(chunk);
     out.writeVarint(offset);
     out.writeVarint(line);
@@ -41,21 +40,11 @@ public record Mismatch(
 
   static Mismatch read(ByteReader in) {
     return new Mismatch(
-        readLabel(in),
-        readLabel(in),
+        Label.read(in),
+        Label.read(in),
         in.readCount(),
         in.readVarint(),
         in.readVarint(),
         in.readBoolean());
-  }
-
-  private static void writeLabel(Label label, ByteWriter out) {
-    out.writeVarint(Tags.of(label.kind(), label.type()));
-    out.writeString(label.name());
-  }
-
-  private static Label readLabel(ByteReader in) {
-    int tag = in.readCount();
-    return new Label(Tags.kind(tag), in.readString(), Tags.type(tag));
   }
 }

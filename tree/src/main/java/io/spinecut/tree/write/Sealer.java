@@ -79,7 +79,14 @@ final class Sealer {
     });
     workspace.giveBack();
     return new ChunkReport(
-        out.size(), out.checksum(), weight / Rows.ROW_WEIGHT, extents, census, depths, mismatch);
+        out.size(),
+        out.checksum(),
+        weight / Rows.ROW_WEIGHT,
+        extents,
+        pieces.stream().map(Outlines::ofPiece).toList(),
+        census,
+        depths,
+        mismatch);
   }
 
   private void report(Mismatch found) {
@@ -131,5 +138,6 @@ final class Sealer {
       index.writeInt(part.entry().headerChecksum());
       part.entry().extent().write(index);
     }
+    Outlines.betweenTiles(parts).write(index);
   }
 }

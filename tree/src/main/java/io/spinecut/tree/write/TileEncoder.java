@@ -44,6 +44,7 @@ final class TileEncoder {
   private final PlaneWriter planes = new PlaneWriter();
   private final PackedColumns depthColumn = new PackedColumns();
   private final Marks marks = new Marks();
+  private final Outlines outlines = new Outlines();
   private Function<ByteWriter, Blob> file = _ -> new Blob(0, 0, 0);
   private Census census = new Census();
   private Rows rows = new Rows();
@@ -149,7 +150,8 @@ final class TileEncoder {
         headerChecksum,
         extent,
         weight,
-        DepthProfile.pack(elementsAtDepth, depths, depthColumn));
+        DepthProfile.pack(elementsAtDepth, depths, depthColumn),
+        outlines.ofRows(rows, from, to, hole, labels));
   }
 
   private void reserve(int rowCount, int cellCount) {

@@ -6,6 +6,7 @@ import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.BlobWriter;
+import io.spinecut.tree.spine.Outline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +23,16 @@ final class TileForest {
    *
    * @param depthCounts its elements by depth, as {@link DepthProfile#pack} gives them
    */
-  record Entry(Blob blob, int headerChecksum, Extent extent, int weight, byte[] depthCounts) {
+  record Entry(
+      Blob blob,
+      int headerChecksum,
+      Extent extent,
+      int weight,
+      byte[] depthCounts,
+      Outline outline) {
     /** The part that stands for the hole of a piece. */
-    static final Entry HOLE = new Entry(new Blob(0, 0, 0), 0, new Extent(0, 0, 0), 0, new byte[0]);
+    static final Entry HOLE =
+        new Entry(new Blob(0, 0, 0), 0, new Extent(0, 0, 0), 0, new byte[0], Outline.NONE);
 
     boolean isHole() {
       return blob.length() == 0;
@@ -111,7 +119,8 @@ final class TileForest {
                   entry.headerChecksum(),
                   entry.extent(),
                   entry.weight(),
-                  entry.depthCounts())));
+                  entry.depthCounts(),
+                  entry.outline())));
     }
     return fromPreorder(copies);
   }
@@ -127,6 +136,7 @@ final class TileForest {
       entry.extent().write(out);
       out.writeVarint(entry.weight());
       out.writeSized(entry.depthCounts(), 0, entry.depthCounts().length);
+      entry.outline().write(out);
     }
   }
 
@@ -137,7 +147,12 @@ final class TileForest {
           new Part(
               in.readCount() - 1,
               new Entry(
-                  Blob.read(in), in.readInt(), Extent.read(in), in.readCount(), in.readSized())));
+                  Blob.read(in),
+                  in.readInt(),
+                  Extent.read(in),
+                  in.readCount(),
+                  in.readSized(),
+                  Outline.read(in))));
     }
     return fromPreorder(parts);
   }

@@ -2,16 +2,19 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Piece;
+import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.BlobFile;
+import io.spinecut.tree.file.StoredFormat;
 
 /** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
 final class StoredPiece implements Piece {
   private final BlobFile file;
   private final Skeleton skeleton;
+  private final Rim rim;
   private final long[] offsets;
   private final int[] lengths;
 
@@ -36,6 +39,7 @@ final class StoredPiece implements Piece {
       hole = lengths[part] == 0 ? part : hole;
     }
     skeleton = new Skeleton(parents, extents, hole);
+    rim = StoredFormat.versionOf(index) > 2 ? Rim.read(index) : Rim.UNKNOWN;
   }
 
   @Override
@@ -51,5 +55,10 @@ final class StoredPiece implements Piece {
     return new StoredTile(
         new TileSections(
             file, offsets[part], lengths[part], headerChecksums[part], Scratch.forNewTile()));
+  }
+
+  @Override
+  public Rim rim() {
+    return rim;
   }
 }
