@@ -137,7 +137,7 @@ class DamageTest {
   @Test
   void aLaterVersionIsRefusedAndNotTakenForDamage() {
     byte[] manifest = ingested.manifest().toBytes();
-    Bytes.setInt(manifest, 8, 2);
+    Bytes.setInt(manifest, 8, Bytes.getInt(manifest, 8) + 1);
     Bytes.setInt(manifest, 0, Bytes.checksum(manifest, 4, manifest.length));
     assertThatThrownBy(() -> Manifest.fromBytes(manifest))
         .isInstanceOfSatisfying(
