@@ -126,9 +126,9 @@ final class Comparisons {
     return ItemTypes.sample(left) instanceof Numeric || ItemTypes.sample(right) instanceof Numeric;
   }
 
-  private static Numeric asNumeric(Context context, Atom atom, Value left, Value right) {
+  private static Numeric asNumeric(Atom atom, Value left, Value right) {
     Atom model = ItemTypes.sample(ItemTypes.sample(left) instanceof Numeric ? left : right);
-    Atom typed = typedLike(context, atom.here(), model);
+    Atom typed = typedLike(atom.here(), model);
     requireSameType(typed, model);
     return (Numeric) typed;
   }
@@ -138,12 +138,12 @@ final class Comparisons {
         context,
         atoms,
         greatest ? Gathers.MAXIMUM : Gathers.MINIMUM,
-        (inner, item) -> asNumeric(inner, (Atom) item, left, right).amounts());
+        (_, item) -> asNumeric((Atom) item, left, right).amounts());
   }
 
   /** One number against many, by any relation but equality. */
   static Mask byExtremes(Context context, Relation relation, Atom one, Value many) {
-    Numeric number = asNumeric(context, one.here(), one, many);
+    Numeric number = asNumeric(one.here(), one, many);
     if (relation != Relation.NOT_EQUAL) {
       return number
           .amounts()
@@ -154,8 +154,7 @@ final class Comparisons {
             .amounts()
             .equalTo(extreme(context, many, false, one, many))
             .and(number.amounts().equalTo(extreme(context, many, true, one, many)))
-            .and(
-                any(context, many, (inner, atom) -> asNumeric(inner, atom, one, many).nan()).not());
+            .and(any(context, many, (_, atom) -> asNumeric(atom, one, many).nan()).not());
     return number.present().and(Sequences.exists(context, many)).and(allEqual.not());
   }
 
@@ -168,8 +167,8 @@ final class Comparisons {
     Context detached = context.detach();
     Mask holds = Mask.NONE;
     for (Tables.Flat part : DistinctValues.distinctRows(detached, set)) {
-      Atom item = typedLike(part.rows(), ((Atom) part.item()).here(), here);
-      Atom value = typedLike(context, here, item);
+      Atom item = typedLike(((Atom) part.item()).here(), here);
+      Atom value = typedLike(here, item);
       requireSameType(value, item);
       Context rows = part.rows().where(item.present());
       if (relation == Relation.EQUAL) {
@@ -197,37 +196,42 @@ final class Comparisons {
     return ((Truth) result.here()).value();
   }
 
-  private static Mask atomsHere(Context outer, Relation relation, Atom left, Atom right) {
-    Mask present = left.present().and(right.present());
-    Context context = outer.where(present);
-    Atom first = typedLike(context, left, right);
-    Atom second = typedLike(context, right, left);
+  private static Mask atomsHere(Context context, Relation relation, Atom left, Atom right) {
+    Atom first = typedLike(left, right);
+    Atom second = typedLike(right, left);
     requireSameType(first, second);
-    if (first instanceof Textual a && second instanceof Textual b) {
-      return present.and(texts(context, relation, a.text(), b.text()));
-    }
-    Amounts a =
-        first instanceof Numeric number ? number.amounts() : Atoms.number(context, first).amounts();
-    Amounts b =
-        second instanceof Numeric number
-            ? number.amounts()
-            : Atoms.number(context, second).amounts();
-    return relation == Relation.NOT_EQUAL
-        ? first.present().and(second.present()).and(a.equalTo(b).not())
-        : a.compare(relation, b);
+    Mask present = first.present().and(second.present());
+    return switch (first) {
+      case Textual a ->
+          present.and(texts(context.where(present), relation, a.text(), ((Textual) second).text()));
+      case Truth a -> present.and(truths(relation, a.value(), ((Truth) second).value()));
+      default -> numbers(relation, (Numeric) first, (Numeric) second);
+    };
   }
 
-  /** An untyped value takes the type of what it is compared with. */
-  static Atom typedLike(Context context, Atom atom, Atom other) {
-    if (!(atom instanceof Textual text) || !text.untyped()) {
-      return atom;
+  private static Mask truths(Relation relation, Mask left, Mask right) {
+    Mask holds = Mask.NONE;
+    for (boolean a : List.of(false, true)) {
+      for (boolean b : List.of(false, true)) {
+        if (relation.holds(Boolean.compare(a, b))) {
+          holds = holds.or((a ? left : left.not()).and(b ? right : right.not()));
+        }
+      }
     }
-    return switch (other) {
-      case Numeric number when Atoms.isNumber(number) -> Atoms.number(context, text);
-      case Numeric date -> Dates.beside(context, text, date.unit());
-      case Truth _ -> Atoms.castToTruth(context, text);
-      default -> atom;
-    };
+    return holds;
+  }
+
+  /** NaN differs from every number. */
+  private static Mask numbers(Relation relation, Numeric left, Numeric right) {
+    Mask holds = left.amounts().compare(relation, right.amounts());
+    return relation == Relation.NOT_EQUAL
+        ? holds.or(left.nan().and(right.present())).or(right.nan().and(left.present()))
+        : holds;
+  }
+
+  /** Nodes' values have been converted, so an untyped atom is absent, and fits any type. */
+  static Atom typedLike(Atom atom, Atom other) {
+    return atom instanceof Textual text && text.untyped() ? other.where(Mask.NONE) : atom;
   }
 
   static void requireSameType(Atom left, Atom right) {

@@ -53,7 +53,7 @@ final class Literals {
   }
 
   private static Mask contain(Context context, List<String> keys, Atom model, Atom value) {
-    Atom typed = Comparisons.typedLike(context, value, model);
+    Atom typed = Comparisons.typedLike(value, model);
     Comparisons.requireSameType(typed, model);
     Set<String> set = keys.stream().collect(Collectors.toSet());
     String name =

@@ -65,9 +65,11 @@ final class PathComparisons {
     if (split != null) {
       return split;
     }
-    Value first = typed(left.atoms, right.atoms);
-    Value second = typed(right.atoms, left.atoms);
-    return relation == Relation.EQUAL ? bySets(first, second) : byExtremes(relation, first, second);
+    requireSameType(left.atoms, right.atoms);
+    requireSameType(right.atoms, left.atoms);
+    return relation == Relation.EQUAL
+        ? bySets(left.atoms, right.atoms)
+        : byExtremes(relation, left.atoms, right.atoms);
   }
 
   /**
@@ -97,18 +99,17 @@ final class PathComparisons {
     return Singles.anyOne(context, side.atoms);
   }
 
-  /** The items as they are for a comparison with the others. */
-  private Value typed(Value atoms, Value others) {
+  private void requireSameType(Value atoms, Value others) {
     Atom model = ItemTypes.sample(others);
-    Atom other = Comparisons.typedLike(context.where(Mask.NONE), model, ItemTypes.sample(atoms));
-    return Mapping.map(
-        context.where(Sequences.exists(context, others)),
-        atoms,
-        (inner, item, _) -> {
-          Atom typed = Comparisons.typedLike(inner, ((Atom) item).here(), model);
-          Comparisons.requireSameType(typed, other);
-          return typed;
-        });
+    var _ =
+        Comparisons.any(
+            context,
+            atoms,
+            (_, item) -> {
+              Atom atom = Comparisons.typedLike(item.here(), model);
+              Comparisons.requireSameType(atom, Comparisons.typedLike(model, atom));
+              return Mask.NONE;
+            });
   }
 
   private Mask byExtremes(Relation relation, Value left, Value right) {
