@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.bits.Bits;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * and the hole, which is a leaf. Two kinds of node have no row until the tile is {@linkplain
  * #expanded expanded}: attributes, and a text node that is its element's only child, which may be
  * stored as that element's own value.
+ *
+ * <p>Two more kinds may be <i>folded</i> into the row of their parent, an element, and have no row
+ * until the tile is {@linkplain #unfolded unfolded}: whitespace between that element's children,
+ * and <i>fields</i>. A field is an element without attributes, declarations or child rows. A row
+ * has at most one folded field of a name, and any node that could be folded may be a row all the
+ * same. The fields of one name make a {@linkplain #field lane}.
  *
  * <p>A <i>mask</i> holds row {@code r} in bit {@code r & 63} of word {@code r >> 6}. A method that
  * fills one overwrites its first {@code (rows() + 63) / 64} words and leaves no bit set past the
@@ -34,10 +41,26 @@ public interface Tile {
   /** Writes the mask of the rows whose label passes. */
   void select(LabelTest test, long[] into);
 
+  /** False only if no row of this view passes. The hole never counts. It reads no row. */
+  default boolean mayHave(LabelTest test) {
+    return true;
+  }
+
+  /**
+   * The same for the rows that have children: rows, the hole or folded nodes. An own value is no
+   * child, and neither is an attribute that has no row.
+   */
+  default boolean mayHaveParents(LabelTest test) {
+    return mayHave(test);
+  }
+
   /** Writes each row's index into the returned list. */
   List<Label> labels(int[] into);
 
-  /** Visits the labels here that pass, attributes' too, without reading a row. */
+  /**
+   * Visits the labels here that pass, those of attributes and folded nodes too, without reading a
+   * row.
+   */
   void forEachLabel(LabelTest test, Consumer<Label> visitor);
 
   /** Visits each namespace declaration: its name, such as {@code xmlns:p}, and its value. */
@@ -48,18 +71,58 @@ public interface Tile {
 
   /**
    * The own values of the rows that pass, and perhaps of others, or null if none has one. A row
-   * with child rows has no own value. A childless row without one has the string value "".
+   * with children has no own value. A childless row without one has the string value "".
    */
   @Nullable ValueColumn value(LabelTest test);
 
   /**
-   * Writes for each row how many nodes of this tile come before it in document order. Attributes
-   * and text nodes count whether or not they have rows; fragments and the hole don't.
+   * Writes for each row how many nodes of this tile come before it in document order. Attributes,
+   * fields and text nodes count whether or not they have rows; fragments and the hole don't.
    */
   void ranks(long[] into);
 
   /** What {@link #ranks} gives for one row, at less cost. */
   long rank(int row);
+
+  /** How many lanes there are: none in a lane, or in the unfolded or the expanded view. */
+  default int fields() {
+    return 0;
+  }
+
+  /** The lane whose fields have the test's exact name, or -1. */
+  default int findField(LabelTest named) {
+    return -1;
+  }
+
+  /**
+   * A lane: a view with the same rows and hole, in which a row stands for its field of one name.
+   * There {@link #select} gives only rows that have the field, and for any other row {@link
+   * #labels} and {@link #ranks} give any valid code or any number. It has no attributes,
+   * parentheses or views.
+   */
+  default Tile field(int index) {
+    throw new IndexOutOfBoundsException(index);
+  }
+
+  /** False for a lane in which a later row's field may come earlier in the document. */
+  default boolean isInDocumentOrder() {
+    return true;
+  }
+
+  /** Whether any text node is folded. */
+  default boolean hasFoldedText() {
+    return false;
+  }
+
+  /** Writes the mask of the rows that have folded children. */
+  default void holders(long[] into) {
+    Bits.clearAll(into, rows());
+  }
+
+  /** The same forest with a row for every folded node. It decodes nothing until it is asked to. */
+  default Tile unfolded() {
+    return this;
+  }
 
   /**
    * The same forest with a row for every node. An element's attributes are its first child rows, in

@@ -3,7 +3,6 @@ package io.spinecut.query.compile;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
@@ -12,11 +11,9 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +29,6 @@ record JsonTypes(Map<JsonType, Mask> masks) {
 
   private static final Set<JsonType> WITH_TEXT =
       Set.of(JsonType.NONE, JsonType.STRING, JsonType.NUMBER, JsonType.BOOLEAN);
-
-  /** A record, so that equal tests are one operator. */
-  private record OfType(JsonType type) implements Predicate<Label> {
-    @Override
-    public boolean test(Label label) {
-      return label.type() == type;
-    }
-
-    @Override
-    public String toString() {
-      return "JSON " + type.name().toLowerCase(Locale.ROOT);
-    }
-  }
 
   static JsonTypes only(JsonType type) {
     return new JsonTypes(Map.of(type, Mask.ALL));
@@ -98,7 +82,8 @@ record JsonTypes(Map<JsonType, Mask> masks) {
   }
 
   private static Mask labelled(@Nullable String name, JsonType type) {
-    return Mask.of(Nodes.labelled(new LabelTest(Set.of(NodeKind.ELEMENT), name, new OfType(type))));
+    return Mask.of(
+        Nodes.labelled(new LabelTest(Set.of(NodeKind.ELEMENT), name, null).ofTypes(type)));
   }
 
   /** One value's types on the rows of a mask, and another's elsewhere. */

@@ -147,13 +147,18 @@ final class Wording {
     return true;
   }
 
+  private static String alternatives(Set<? extends Enum<?>> constants) {
+    return constants.stream().sorted().map(Wording::parameter).collect(Collectors.joining("|"));
+  }
+
   private static String parameter(Object parameter) {
     return switch (parameter) {
       case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
       case LabelTest test when test.refinement() instanceof Record names -> "(" + names + ")";
       case LabelTest test ->
-          test.kinds().stream().sorted().map(Wording::parameter).collect(Collectors.joining("|"))
-              + (test.name() == null ? "" : " " + test.name());
+          alternatives(test.kinds())
+              + (test.name() == null ? "" : " " + test.name())
+              + (test.passesEveryType() ? "" : " of JSON " + alternatives(test.types()));
       default -> parameter.toString();
     };
   }

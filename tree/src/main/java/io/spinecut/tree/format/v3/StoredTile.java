@@ -83,6 +83,14 @@ final class StoredTile implements Tile {
   }
 
   @Override
+  public boolean mayHave(LabelTest test) {
+    int mark = temporary.mark();
+    boolean found = Bits.rank(labelList().passing(test, temporary), header.rowLabels()) > 0;
+    temporary.release(mark);
+    return found;
+  }
+
+  @Override
   public List<Label> labels(int[] into) {
     codes().unpack(into, temporary);
     if (hole() >= 0) {

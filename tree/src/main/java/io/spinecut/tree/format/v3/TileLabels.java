@@ -78,11 +78,8 @@ public final class TileLabels extends AbstractList<Label> implements RandomAcces
 
   /** A mask, from the pool, of the codes that pass. */
   long[] passing(LabelTest test, Scratch.Pool pool) {
-    long tags = 0;
-    for (NodeKind kind : test.kinds()) {
-      tags |= Tags.all(kind);
-    }
-    byte[] name = test.name() == null ? null : test.name().getBytes(StandardCharsets.UTF_8);
+    long tags = test.tags();
+    byte[] name = test.nameBytes();
     Predicate<Label> refinement = test.refinement();
     long[] passing = pool.mask(size());
     Bits.clearAll(passing, size());
@@ -116,11 +113,7 @@ public final class TileLabels extends AbstractList<Label> implements RandomAcces
   }
 
   public static byte hash(byte[] name, int start, int end) {
-    int hash = 0;
-    for (int at = start; at < end; at++) {
-      hash = (hash + name[at]) * 0x9E3779B1;
-    }
-    return (byte) (hash >>> 24);
+    return (byte) (LabelTest.hash(name, start, end) >>> 24);
   }
 
   private int entry(int code) {
