@@ -89,3 +89,20 @@ value is untyped, and a quantifier tries every item. For those the tests show on
 
 Small documents can't show a cost. The same queries on 70,000 elements found that `//*/string(.)` on a
 JSON chain ran out of a 4 GB heap, since a page was limited in rows and not in bytes.
+
+## Records like real ones
+
+The random trees have one or two fields and tiny values, so they say little about code that is specialised for regular records,
+64-bit ids or more names than a census holds. A second pair of grammars draws a schema for each document and everyday questions
+about it. Three choices:
+
+- One grammar, in JSON. XML is written from the same derivation, with indented leaves or attributes, so the shrinker serves both.
+- The layout, the main number's type and the rate of odd records are fixed for a document. Drawn for each record, every tile would be
+  irregular, and a fast path for regular tiles would never run.
+- Constants for look-ups are drawn from the document, since a random UUID finds nothing.
+
+Of 4,000 such cases, 83% had an answer that was neither empty nor zero, 2% an error and 2% a refusal.
+
+JSON's types are beyond Saxon-HE: on `{"b":{"w":10},"w":2}` it orders the two `w` as strings. It now judges XML only, and a table
+of small model-written cases pins the rules for JSON. The evaluator and the engine were written apart, from one table of rules, so the
+random cases show that both follow that table, and not that the table is wise.
