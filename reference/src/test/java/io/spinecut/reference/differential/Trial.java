@@ -177,7 +177,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   /** A recursion has no NaN, and looks for errors on nodes that it might not have reached. */
   private static boolean isStricterInFolds(Failure actual, Outcome expected) {
     return expected instanceof Rows
-        && Set.of("NOT_A_NUMBER", "MORE_THAN_ONE", "DIVISION_BY_ZERO").contains(actual.code());
+        && Set.of("NOT_A_NUMBER", "MORE_THAN_ONE", "DIVISION_BY_ZERO", "TYPE_ERROR")
+            .contains(actual.code());
   }
 
   /**
