@@ -39,6 +39,9 @@ class EngineAgainstEvaluatorTest {
     Tally tally = new Tally();
     Seeds.forCases(usual, seed -> check(cases.apply(seed), seed, tally));
     tally.conclude("The engine against the evaluator, on " + title);
+    if (tally.total("") < usual) {
+      return; // A replay of a few seeds is too short for shares to mean anything.
+    }
     assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.06);
     assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.6);
   }

@@ -32,7 +32,7 @@ final class Tally {
     return (double) total(prefix) / total("");
   }
 
-  private long total(String prefix) {
+  long total(String prefix) {
     return counts.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith(prefix))
         .mapToLong(Map.Entry::getValue)
