@@ -84,7 +84,16 @@ Locking out the newer leader instead wouldn't do, since the voter's own campaign
 
 Review found a third way. A leader that isn't yet deposed can add an entry after our search for overwritten ones, and the batch then takes the plain path. With that timing
 forced through Ratis's test hook, it was elected again with the old voters in three tries of three. A batch of a newer term is now preceded by an empty one, which
-deposes it; the same three tries then kept the change. That probe is not yet a test.
+deposes it; the same three tries then kept the change.
+
+### One guard in place of those three
+
+Three ways found one after another said that there might be a fourth. `VoterListGuard` now compares Ratis's voters with the last ones in the log, or the last applied, before a vote is asked for or granted,
+and ten times a second. If they differ the voter stays out of elections and restarts, with a line in its log, at most every 5 s. That replaced the two-step write, the empty batch, the three-state flag and the special answer to a late copy of a batch.
+The probe is now a test, and it asserts that Ratis does forget. The test of a two-step write whose second step fails went with that write.
+
+The price is a restart, of about a second, for a deposed leader that catches up across a real change of voters. Forgetting a leader's first entry is far more common, but that repeats the voters, so it is ignored.
+One guard had to stay: Ratis writes a snapshot's voters to the file that a restart reads, so a restart would not mend a late copy of a snapshot.
 
 ## Left as it is
 

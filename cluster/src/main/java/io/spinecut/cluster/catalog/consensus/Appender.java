@@ -151,7 +151,10 @@ final class Appender extends LogAppenderBase {
     boolean receptive = reachable && history == Forks.Verdict.OURS;
     SnapshotInfo snapshot = receptive ? shouldInstallSnapshot() : null;
     if (snapshot != null) {
-      install(snapshot);
+      var snapshots = (Snapshots) getServer().getStateMachine().getStateMachineStorage();
+      try (var _ = snapshots.lend(snapshot)) {
+        install(snapshot);
+      }
       return;
     }
     AppendEntriesRequestProto request =

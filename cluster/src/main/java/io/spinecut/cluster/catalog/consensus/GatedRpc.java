@@ -48,40 +48,40 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     }
   }
 
-  /** Whether Ratis's list of voters is the one in its log. If not, it must not campaign. */
-  enum VoterList {
-    SOUND,
-    BEING_REWRITTEN,
-    /** Only a restart reads it from the log again. */
-    LOST
-  }
-
   private final VoteGate gate;
   private final RaftLinks links;
   private final Timeouts timeouts;
   private final Runnable appendEntry;
   private final Forks forks;
+  private final VoterListGuard guard;
   private volatile @Nullable RaftServer server;
-  private volatile VoterList voterList = VoterList.SOUND;
   private @Nullable Ballot ballot;
   private @Nullable Admissions admissions;
   private long campaignTerm;
   private long ballots;
 
-  GatedRpc(VoteGate gate, RaftLinks links, Timeouts timeouts, Runnable appendEntry, Forks forks) {
+  GatedRpc(
+      VoteGate gate,
+      RaftLinks links,
+      Timeouts timeouts,
+      Runnable appendEntry,
+      Forks forks,
+      VoterListGuard guard) {
     this.gate = gate;
     this.links = links;
     this.timeouts = timeouts;
     this.appendEntry = appendEntry;
     this.forks = forks;
+    this.guard = guard;
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftServer.Division division = Objects.requireNonNull(server).getDivision(Replica.GROUP);
+    guard.check(division);
     RaftPeer peer =
         division.getRaftConf().getPeer(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-    if (peer == null || voterList != VoterList.SOUND) {
+    if (peer == null) {
       throw new IOException("The voters have changed");
     }
     String id = peer.getId().toString();
@@ -129,16 +129,6 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   /** Whether this boot has asked for votes in this term or a later one. */
   synchronized boolean hasCampaignedIn(long term) {
     return campaignTerm >= term;
-  }
-
-  synchronized void setVoterList(VoterList state) {
-    if (voterList != VoterList.LOST) {
-      voterList = state;
-    }
-  }
-
-  boolean hasLostVoterList() {
-    return voterList == VoterList.LOST;
   }
 
   /** The newest format of the catalog that a follower has told this leader it reads, or 0. */

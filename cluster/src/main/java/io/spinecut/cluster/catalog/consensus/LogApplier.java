@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.ClientInvocationId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -51,6 +53,7 @@ final class LogApplier extends BaseStateMachine {
   private volatile @Nullable Open open;
   private @Nullable Path incoming;
   private volatile boolean paused;
+  private final AtomicReference<@Nullable LogEntryProto> voters = new AtomicReference<>();
 
   /** Results go to the consumer and not through Ratis, which would cache each on every voter. */
   LogApplier(
@@ -95,6 +98,17 @@ final class LogApplier extends BaseStateMachine {
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     results.accept(ClientInvocationId.valueOf(entry.getStateMachineLogEntry()), result);
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto named) {
+    var entry = LogEntryProto.newBuilder().setIndex(index).setConfigurationEntry(named).build();
+    voters.updateAndGet(last -> last != null && last.getIndex() > index ? last : entry);
+  }
+
+  /** The last voters that this boot has applied, or has been sent with a snapshot. */
+  Optional<LogEntryProto> lastVoters() {
+    return Optional.ofNullable(voters.get());
   }
 
   /** See {@link CatalogState#read}. */

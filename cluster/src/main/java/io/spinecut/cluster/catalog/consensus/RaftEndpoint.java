@@ -1,19 +1,16 @@
 package io.spinecut.cluster.catalog.consensus;
 
-import io.spinecut.cluster.catalog.consensus.GatedRpc.VoterList;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -32,8 +29,10 @@ final class RaftEndpoint {
   private final Timeouts timeouts;
   private final Supplier<Mark> lastApplied;
 
+  private final VoterListGuard guard;
+
   /** A call that its sender gave up on may still be writing when the next arrives. */
-  private final ReentrantLock writing = new ReentrantLock();
+  private final Lock writing;
 
   /** The ID of the last transfer of a snapshot to begin. */
   private String transfer = "";
@@ -43,12 +42,15 @@ final class RaftEndpoint {
       VoteGate gate,
       GatedRpc rpc,
       Timeouts timeouts,
+      VoterListGuard guard,
       Supplier<Mark> lastApplied) {
     this.division = division;
     this.gate = gate;
     this.rpc = rpc;
     this.timeouts = timeouts;
     this.lastApplied = lastApplied;
+    this.guard = guard;
+    writing = guard.writing();
     server = division.getRaftServer();
   }
 
@@ -92,6 +94,7 @@ final class RaftEndpoint {
 
   private synchronized RequestVoteReplyProto vote(
       RequestVoteRequestProto request, boolean recovering) throws IOException {
+    guard.check(division);
     // A candidate with an old disk may have led in this very term and forgotten it. Raft would
     // repeat the vote, and two different entries could then have one term and index.
     boolean usedTerm =
@@ -143,11 +146,7 @@ final class RaftEndpoint {
     writing.lock();
     try {
       TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
-      RaftLog log = division.getRaftLog();
-      AppendEntriesReplyProto reply =
-          log.getNextIndex() > last.getIndex() + 1 && log.contains(last)
-              ? confirm(request, last)
-              : extend(request);
+      AppendEntriesReplyProto reply = server.appendEntries(request);
       if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
           && last.getTerm() == request.getLeaderTerm()) {
         gate.hold(last);
@@ -159,70 +158,9 @@ final class RaftEndpoint {
   }
 
   /**
-   * Ratis notes a batch's changes of voters, and forgets them again if the batch then overwrites
-   * entries. So the overwriting is done first, by as little of the batch as it takes.
-   */
-  private AppendEntriesReplyProto extend(AppendEntriesRequestProto request) throws IOException {
-    if (division.getInfo().getCurrentTerm() < request.getLeaderTerm()) {
-      // Until it is deposed, a leader may add entries that the search below would miss.
-      server.appendEntries(request.toBuilder().clearEntries().setLeaderCommit(-1).build());
-    }
-    List<LogEntryProto> entries = request.getEntriesList();
-    for (int i = 0; i < entries.size(); i++) {
-      TermIndex held = division.getRaftLog().getTermIndex(entries.get(i).getIndex());
-      if (held != null && held.getTerm() != entries.get(i).getTerm()) {
-        return overwrite(request, i);
-      }
-    }
-    return server.appendEntries(request);
-  }
-
-  /** If the first entry that overwrites is itself a change, only the second call restores it. */
-  private AppendEntriesReplyProto overwrite(AppendEntriesRequestProto request, int first)
-      throws IOException {
-    List<LogEntryProto> start = request.getEntriesList().subList(0, first + 1);
-    // Ratis would refuse the whole batch once its start was committed.
-    long commit = Math.min(request.getLeaderCommit(), start.getFirst().getIndex() - 1);
-    VoterList outcome = start.getLast().hasConfigurationEntry() ? VoterList.LOST : VoterList.SOUND;
-    rpc.setVoterList(VoterList.BEING_REWRITTEN);
-    try {
-      AppendEntriesReplyProto reply =
-          server.appendEntries(
-              request.toBuilder()
-                  .clearEntries()
-                  .addAllEntries(start)
-                  .setLeaderCommit(commit)
-                  .build());
-      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-        reply = server.appendEntries(request);
-        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
-          return reply;
-        }
-      }
-      outcome = VoterList.SOUND;
-      return reply;
-    } finally {
-      rpc.setVoterList(outcome);
-    }
-  }
-
-  /**
-   * Answers a late copy of a batch as a heartbeat. Given its entries, Ratis would forget every
-   * change of voters that follows them in the log.
-   */
-  private AppendEntriesReplyProto confirm(AppendEntriesRequestProto request, TermIndex last)
-      throws IOException {
-    AppendEntriesReplyProto reply =
-        server.appendEntries(
-            request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build());
-    return reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-        ? reply.toBuilder().setMatchIndex(last.getIndex()).build()
-        : reply;
-  }
-
-  /**
-   * Ratis takes a snapshot's voters in place of all later ones, even from a call that it refuses.
-   * So a voter whose log has got that far is not shown them.
+   * Ratis takes a snapshot's voters in place of all later ones, even from a call that it refuses,
+   * and stores them where a restart would read them. So a voter whose log has got that far is not
+   * shown them.
    */
   private MessageLite install(InstallSnapshotRequestProto request) throws IOException {
     writing.lock();

@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.proto.Seat;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +44,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
@@ -70,6 +73,7 @@ final class Replica implements AutoCloseable {
   private final VoteGate gate;
   private final LogApplier applier;
   private final Timeouts timeouts = new Timeouts(System::nanoTime);
+  private final VoterListGuard guard;
   private final GatedRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -92,13 +96,15 @@ final class Replica implements AutoCloseable {
     beganEmpty = folder.takeNewId();
     gate = new VoteGate(seat.getId(), config.grace());
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
+    guard = new VoterListGuard(applier);
     rpc =
         new GatedRpc(
             gate,
             new RaftLinks(channels, gate, timeouts),
             timeouts,
             () -> tickWanted.set(true),
-            new Forks(applier, this::report));
+            new Forks(applier, this::report),
+            guard);
     RaftProperties properties = RatisSettings.of(folder.raft(), config.snapshotEntries());
     RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
     Parameters parameters = new Parameters();
@@ -121,7 +127,7 @@ final class Replica implements AutoCloseable {
       throw e;
     }
     timeouts.installIn(division);
-    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, applier::lastMark);
+    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, applier::lastMark);
     witnesses = new Witnesses(this, channels, config.grace());
   }
 
@@ -265,15 +271,36 @@ final class Replica implements AutoCloseable {
   /**
    * Whether Ratis has given up over something that passes. It closes a server whose log says that
    * it is no voter or is leaving, though the log may be behind. And it stays a candidate, but never
-   * campaigns again, if it once fails to store a new term. It may also have lost a change of
-   * voters.
+   * campaigns again, if it once fails to store a new term.
    */
   boolean needsRestart() {
     DivisionInfo info = division.getInfo();
     return logFailure == null
         && (info.isAlive()
-            ? rpc.hasLostVoterList() || ballots.check(info.isCandidate(), rpc.ballots())
+            ? ballots.check(info.isCandidate(), rpc.ballots())
             : !VoterChanges.keepsSeat(division.getRaftConf(), server.getId()));
+  }
+
+  /** How Ratis's list of voters differs from the log's, if it does. A restart mends that. */
+  Optional<String> lostVoterList() {
+    return hasLog() ? guard.fault(division) : Optional.empty();
+  }
+
+  /** False once Ratis has closed the log, after which every read of it throws. */
+  boolean hasLog() {
+    return ((RaftLogBase) division.getRaftLog()).isOpened();
+  }
+
+  /** Runs a call that reads the log, which Ratis may close under it at any moment. */
+  <T> T whileOpen(Callable<T> call) {
+    try {
+      return call.call();
+    } catch (Exception e) {
+      if (e instanceof RuntimeException unexpected && hasLog()) {
+        throw unexpected;
+      }
+      throw SpinecutException.unavailable("VOTER_NOT_READY", e.toString());
+    }
   }
 
   /** The only voter is a quorum by itself, but has no follower whose reply would show it. */

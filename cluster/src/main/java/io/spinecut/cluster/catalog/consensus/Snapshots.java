@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -22,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class Snapshots implements StateMachineStorage {
   private final Path dir;
   private volatile @Nullable SnapshotInfo latest;
+
+  /** The snapshots that are being sent, once for each transfer. */
+  private final List<TermIndex> lent = new CopyOnWriteArrayList<>();
+
+  /** Keeps a snapshot's files until it is closed. */
+  interface Loan extends AutoCloseable {
+    @Override
+    void close();
+  }
 
   Snapshots(Path dir) {
     this.dir = dir;
@@ -61,10 +71,18 @@ final class Snapshots implements StateMachineStorage {
     return RocksStore.open(copy);
   }
 
+  /** Ratis opens each file only when its turn comes, and newer snapshots may be taken by then. */
+  Loan lend(SnapshotInfo snapshot) {
+    lent.add(snapshot.getTermIndex());
+    return () -> lent.remove(snapshot.getTermIndex());
+  }
+
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
     for (Path old : newestFirst().stream().skip(policy.getNumSnapshotsRetained()).toList()) {
-      FileUtils.deleteFully(old);
+      if (!lent.contains(position(old))) {
+        FileUtils.deleteFully(old);
+      }
     }
   }
 

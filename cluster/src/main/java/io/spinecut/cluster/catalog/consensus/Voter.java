@@ -27,6 +27,10 @@ public final class Voter implements AutoCloseable {
 
   private static final long SEAT_MILLIS = 1_000;
   private static final long RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** A voter that restarts doesn't count, so a fault that recurs must leave it time to catch up. */
+  private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final VoterConfig config;
@@ -50,6 +54,7 @@ public final class Voter implements AutoCloseable {
 
   private Replica replica;
   private long retriedNanos = System.nanoTime() - RETRY_NANOS;
+  private long rereadNanos = System.nanoTime() - REREAD_NANOS;
   private boolean outOfRoom;
   private boolean closed;
 
@@ -185,7 +190,10 @@ public final class Voter implements AutoCloseable {
       return Optional.empty();
     }
     Optional<String> failure = replica.failure();
-    if (outOfRoom || replica.needsRestart() || (failure.isPresent() && !folder.hasRoom())) {
+    if (outOfRoom || (failure.isPresent() && !folder.hasRoom())) {
+      reopen(false);
+    } else if (replica.needsRestart()) {
+      LOG.info("Voter {} starts again, as Ratis has given up on elections", config.name());
       reopen(false);
     } else if (failure.isPresent()) {
       // The store may report a full disk only after room has been made, so it gets a second try.
@@ -196,6 +204,14 @@ public final class Voter implements AutoCloseable {
       } else {
         stop(failure.get());
       }
+    } else if (System.nanoTime() - rereadNanos > REREAD_NANOS) {
+      replica
+          .lostVoterList()
+          .ifPresent(why -> {
+            LOG.warn("Voter {} starts again, as {}", config.name(), why);
+            reopen(false);
+            rereadNanos = System.nanoTime();
+          });
     }
     return working();
   }

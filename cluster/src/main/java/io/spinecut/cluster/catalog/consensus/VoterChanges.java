@@ -35,6 +35,13 @@ final class VoterChanges {
         .toList();
   }
 
+  static List<Set<String>> groups(RaftConfigurationProto entry) {
+    return Stream.of(entry.getPeersList(), entry.getOldPeersList())
+        .filter(peers -> !peers.isEmpty())
+        .map(peers -> ids(ProtoUtils.toRaftPeers(peers)))
+        .toList();
+  }
+
   /** Whether it is among the new voters. Ratis lets no other campaign. */
   static boolean keepsSeat(RaftConfiguration voters, RaftPeerId id) {
     return ids(voters.getCurrentPeers()).contains(id.toString());
@@ -47,6 +54,7 @@ final class VoterChanges {
    */
   static List<Set<String>> outgoing(RaftLog log) {
     return after(log, log.getLastCommittedIndex()).stream()
+        .map(LogEntryProto::getConfigurationEntry)
         .filter(entry -> entry.getOldPeersCount() > 0)
         .map(joint -> ids(ProtoUtils.toRaftPeers(joint.getOldPeersList())))
         .toList();
@@ -63,9 +71,9 @@ final class VoterChanges {
         .getRaftConf()
         .getCurrentPeers()
         .forEach(peer -> voters.addPeers(peer.getRaftPeerProto()));
-    List<RaftConfigurationProto> later = after(leader.getRaftLog(), snapshotIndex);
+    List<LogEntryProto> later = after(leader.getRaftLog(), snapshotIndex);
     if (!later.isEmpty()) {
-      RaftConfigurationProto next = later.getFirst();
+      RaftConfigurationProto next = later.getFirst().getConfigurationEntry();
       voters
           .clearPeers()
           .addAllPeers(next.getOldPeersCount() > 0 ? next.getOldPeersList() : next.getPeersList());
@@ -73,13 +81,14 @@ final class VoterChanges {
     return LogEntryProto.newBuilder().setIndex(snapshotIndex).setConfigurationEntry(voters).build();
   }
 
-  private static List<RaftConfigurationProto> after(RaftLog log, long index) {
-    List<RaftConfigurationProto> found = new ArrayList<>();
+  /** The entries that name voters. */
+  static List<LogEntryProto> after(RaftLog log, long index) {
+    List<LogEntryProto> found = new ArrayList<>();
     try {
       if (index + 1 < log.getNextIndex()) {
         for (LogEntryHeader header : log.getEntries(index + 1, Long.MAX_VALUE)) {
           if (header.getLogEntryBodyCase() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
-            found.add(log.get(header.getIndex()).getConfigurationEntry());
+            found.add(log.get(header.getIndex()));
           }
         }
       }

@@ -92,7 +92,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
 
   @Override
   public void getStatus(Command.None request, StreamObserver<VoterStatus> replies) {
-    handOver(() -> Replies.unary(replies, () -> replicas.get().status()));
+    handOver(() -> Replies.unary(replies, () -> status(replicas.get())));
   }
 
   @Override
@@ -103,7 +103,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
             () -> {
               Replica replica = replicas.get();
               replica.gate().override();
-              return replica.status();
+              return status(replica);
             }));
   }
 
@@ -129,11 +129,12 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   }
 
   private RaftReply handle(RaftCall call) {
-    try {
-      return replicas.get().endpoint().handle(call);
-    } catch (IOException e) {
-      throw SpinecutException.unavailable("VOTER_NOT_READY", e.toString());
-    }
+    Replica replica = replicas.get();
+    return replica.whileOpen(() -> replica.endpoint().handle(call));
+  }
+
+  private static VoterStatus status(Replica replica) {
+    return replica.whileOpen(replica::status);
   }
 
   private void sendBackup(ServerCallStreamObserver<BackupPage> pages) {

@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +43,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.LifeCycle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Changes of voters that meet elections, late batches and snapshots. */
 class VoterChangesTest {
   private static final int SPARE = 5;
+  private static final String APPEND_HOOK = "RaftServerImpl.appendEntries";
 
   @TempDir Path dir;
 
@@ -165,7 +169,7 @@ class VoterChangesTest {
           AppendEntriesReplyProto.parseFrom(endpoint.handle(first).getReply().toByteArray());
 
       assertThat(reply.getMatchIndex()).isEqualTo(next.getIndex());
-      assertThat(voters.status(follower).getVotersList()).hasSize(4);
+      assertNoElectionUntilItHasFour(voters, follower);
     }
   }
 
@@ -196,32 +200,143 @@ class VoterChangesTest {
 
       assertThat(AppendEntriesReplyProto.parseFrom(reply.getReply().toByteArray()).getMatchIndex())
           .isEqualTo(last);
-      assertThat(voters.status(follower).getVotersList()).hasSize(4);
+      assertNoElectionUntilItHasFour(voters, follower);
     }
   }
 
-  /** An entry out of order stands in for a newer leader between the overwriting and the rest. */
+  /** A leader adds an entry of its own at the last instant before its successor's batch lands. */
   @Test
-  void aChangeOfVotersThatOverwritesIsKeptThoughTheRestOfItsBatchFails() throws IOException {
+  void aLeaderThatIsDeposedByAChangeOfVotersNeverLeadsTheOldOnesAgain() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      voters.awaitFormat();
+      voters.awaitCaughtUp(ALL);
+      int leader = voters.leader();
+      Replica replica = voters.voter(leader).replica();
+      List<RaftPeer> five = List.copyOf(replica.division().getRaftConf().getCurrentPeers());
+      voters.isolate(leader);
+      long term = voters.status(leader).getTerm() + 1;
+      RaftCall change = batch(voters, leader, term, without(five, voters, leader), List.of());
+      Thread test = Thread.currentThread();
+      AtomicBoolean slippedIn = new AtomicBoolean();
+      CodeInjectionForTesting.put(
+          APPEND_HOOK,
+          (_, _, _) -> {
+            if (test.equals(Thread.currentThread()) && !slippedIn.get()) {
+              long end = replica.division().getRaftLog().getNextIndex();
+              var _ = replica.submit(Replica.TICK);
+              Voters.await("its entry", () -> replica.division().getRaftLog().getNextIndex() > end);
+              slippedIn.set(true);
+            }
+            return true;
+          });
+      // The voter's lock holds its restart back.
+      synchronized (voters.voter(leader)) {
+        try {
+          replica.endpoint().handle(change);
+        } finally {
+          CodeInjectionForTesting.remove(APPEND_HOOK);
+        }
+        assertThat(slippedIn).isTrue();
+        assertThat(replica.voters()).as("Ratis forgets the change").hasSize(5);
+        assertNoPartInElections(voters, leader, replica);
+      }
+      assertNoElectionUntilItHasFour(voters, leader);
+    }
+  }
+
+  @Test
+  void aVoteThatMeetsAClosedLogIsDeclinedAndIsNoInternalError() throws IOException {
     try (Voters voters = Voters.found(dir)) {
       int follower = isolatedFollower(voters);
-      RaftEndpoint endpoint = voters.voter(follower).replica().endpoint();
-      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
-      long term = voters.status(follower).getTerm() + 1;
-      RaftCall abandoned = batch(voters, follower, term, five, List.of());
-      RaftCall change =
-          batch(voters, follower, term + 1, without(five, voters, follower), List.of());
-      var entry = entries(change).getEntries(0);
-      var request =
-          entries(change).toBuilder().addEntries(entry.toBuilder().setIndex(entry.getIndex() + 2));
-      RaftCall broken =
-          change.toBuilder().setAppendEntries(RaftLinks.bytes(request.build())).build();
-      endpoint.handle(abandoned);
-
-      assertThatThrownBy(() -> endpoint.handle(broken)).hasMessageContaining("Unexpected Index");
-
-      Voters.await("the change", () -> voters.status(follower).getVotersCount() == 4);
+      Replica replica = voters.voter(follower).replica();
+      RaftCall vote = voteRequest(voters, follower);
+      synchronized (voters.voter(follower)) {
+        replica.division().getRaftLog().close();
+        assertRefused(
+            "VOTER_NOT_READY", () -> replica.whileOpen(() -> replica.endpoint().handle(vote)));
+        assertRefused("VOTER_NOT_READY", () -> replica.whileOpen(replica::status));
+      }
     }
+  }
+
+  @Test
+  void aLeaderStaysInOfficeThoughNewerSnapshotsOvertakeTheOneThatItSends() throws Exception {
+    try (Voters voters = new Voters(dir, 200).found()) {
+      registerWorkers(voters.catalog(), 3);
+      int absent = isolatedFollower(voters);
+      outrun(voters, absent);
+      int leader = voters.leader();
+      var machine = division(voters, leader).getStateMachine();
+      Semaphore begun = new Semaphore(0);
+      CompletableFuture<Boolean> overtaken = new CompletableFuture<>();
+      AtomicBoolean finished = new AtomicBoolean();
+      AtomicLong sent = new AtomicLong();
+      voters.sift((from, to, call) -> {
+        if (to == absent && call.hasInstallSnapshot()) {
+          var chunk =
+              InstallSnapshotRequestProto.parseFrom(call.getInstallSnapshot().toByteArray())
+                  .getSnapshotChunk();
+          if (sent.compareAndSet(0, chunk.getTermIndex().getIndex())) {
+            begun.release();
+            overtaken.join();
+          }
+          if (chunk.getDone() && chunk.getTermIndex().getIndex() == sent.get()) {
+            finished.set(true);
+          }
+        }
+        return from != absent;
+      });
+      try {
+        begun.acquire();
+        Catalog catalog = voters.catalogWithout(absent);
+        Voters.await(
+            "three more snapshots",
+            () ->
+                !catalog.members().isEmpty()
+                    && machine.getLatestSnapshot().getIndex() > sent.get() + 600);
+      } finally {
+        overtaken.complete(true);
+      }
+
+      Voters.await("the last chunk of that transfer", finished::get);
+      assertThat(voters.status(leader).getState()).isEqualTo(VoterStatus.State.LEADER);
+    }
+  }
+
+  /** It may have forgotten the change for a moment, but then it neither votes nor campaigns. */
+  private static void assertNoElectionUntilItHasFour(Voters voters, int voter) {
+    synchronized (voters.voter(voter)) {
+      Replica replica = voters.voter(voter).replica();
+      if (replica.voters().size() != 4) {
+        assertNoPartInElections(voters, voter, replica);
+      }
+    }
+    Voters.await("the change", () -> voters.status(voter).getVotersCount() == 4);
+  }
+
+  private static void assertNoPartInElections(Voters voters, int voter, Replica replica) {
+    RaftCall vote = voteRequest(voters, voter);
+    assertThatThrownBy(() -> replica.endpoint().handle(vote)).hasMessageContaining("forgotten");
+    var campaign =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(route(voters.id(voter), voters.id(leaver(voter))));
+    assertThatThrownBy(
+            () -> replica.division().getRaftServer().getServerRpc().requestVote(campaign.build()))
+        .hasMessageContaining("forgotten");
+  }
+
+  /** From a candidate with a later term and a longer log. */
+  private static RaftCall voteRequest(Voters voters, int voter) {
+    long term = voters.status(voter).getTerm();
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(route(voters.id(leaver(voter)), voters.id(voter)))
+            .setCandidateTerm(term + 2)
+            .setCandidateLastEntry(TermIndex.valueOf(term + 1, 1_000).toProto());
+    return RaftCall.newBuilder()
+        .setTo(voters.id(voter))
+        .setRequestVote(RaftLinks.bytes(request.build()))
+        .build();
   }
 
   @Test
@@ -233,17 +348,7 @@ class VoterChangesTest {
       long term = voters.status(follower).getTerm() + 1;
       endpoint.handle(batch(voters, follower, term, without(five, voters, follower), five));
 
-      var request =
-          RequestVoteRequestProto.newBuilder()
-              .setServerRequest(route(voters.id(leaver(follower)), voters.id(follower)))
-              .setCandidateTerm(term + 2)
-              .setCandidateLastEntry(TermIndex.valueOf(term + 1, 1_000).toProto());
-      RaftCall call =
-          RaftCall.newBuilder()
-              .setTo(voters.id(follower))
-              .setRequestVote(RaftLinks.bytes(request.build()))
-              .build();
-
+      RaftCall call = voteRequest(voters, follower);
       var reply = RequestVoteReplyProto.parseFrom(endpoint.handle(call).getReply().toByteArray());
       assertThat(reply.getServerReply().getSuccess()).isTrue();
     }
