@@ -33,3 +33,6 @@ declare function local:more($a as xs:integer, $b as xs:double?) { $a > $b }; loc
 declare function local:n($e) as xs:decimal* { $e/@n }; local:n((//e)[5]) > (//@n)[4] (: => true :)
 for $n as xs:integer in //@n order by $n descending return $n (: => 16; 8; 4; 2; 1 :)
 let $d as xs:date* := //@d return max($d) (: => 2024-06-01 :)
+number(' -INF') (: => error NOT_A_NUMBER :)
+//e/number(concat(@n, 'e2000')) (: => error NOT_A_NUMBER :)
+number('INFO'), number('1e'), number('') (: => NaN; NaN; NaN :)

@@ -6,8 +6,12 @@ import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.regex.Regex;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Parser;
+import io.spinecut.tree.Numeral;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -19,6 +23,10 @@ final class NumberFunctions {
   static final int MAX_RANGE = 200;
 
   private static final BigDecimal LARGEST_WHOLE_LITERAL = BigDecimal.valueOf(1_000_000_000);
+
+  private static final Regex SPELLED_NUMBER =
+      Patterns.compile(
+          Text.of("^\\s*[+-]?(INF|([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?)\\s*$"), "");
 
   private NumberFunctions() {}
 
@@ -99,7 +107,25 @@ final class NumberFunctions {
 
   private static Numeric number(Context context, Atom atom) {
     Numeric number = Atoms.number(context, atom);
+    if (atom instanceof Textual text && text.text().mayBeNonNumeric()) {
+      refuseUnheld(context, Coercions.withoutContainers(text), number.nan());
+    }
     return new Numeric(number.amounts(), number.amounts().valid().not(), Unit.NUMBER);
+  }
+
+  /** Infinity and numerals past the limits are numbers, which NaN would drop in silence. */
+  private static void refuseUnheld(Context context, Textual text, Mask unread) {
+    if (text.present().and(unread).isNone()) {
+      return;
+    }
+    Context present = context.where(text.present());
+    var start = text.text().abridged(present, new Abridgement.Head(Numeral.MAX_BYTES + 1));
+    Atoms.refuseValue(
+        present,
+        text.text(),
+        unread.and(Mask.of(Strings.test("spells a number", start, SPELLED_NUMBER))),
+        "NOT_A_NUMBER",
+        "this number is infinite, or too long to be exact: leave it out first, as in [. != 'INF']");
   }
 
   private static Numeric cast(Context context, Atom atom) {

@@ -98,7 +98,7 @@ final class Functions {
               .filter(node -> node.jsonType != JsonType.NONE)
               .map(node -> node.jsonType.name().toLowerCase(Locale.ROOT))
               .orElse("");
-      case "number" -> Values.atom(first()).map(Values::number).orElse(Special.NAN);
+      case "number" -> Values.atom(first()).map(Functions::numberOrNan).orElse(Special.NAN);
       default -> textual(name);
     };
   }
@@ -202,6 +202,20 @@ final class Functions {
 
   private List<Object> dated(Function<Object, Optional<?>> function) {
     return Values.atom(first()).<Object>flatMap(function).stream().toList();
+  }
+
+  /** NaN is for what spells no number, and not for one that can't be held exactly. */
+  private static Object numberOrNan(Object atom) {
+    Object number = Values.number(atom);
+    boolean object = atom instanceof Untyped value && value.type() == JsonType.OBJECT;
+    if (number == Special.NAN && Values.isText(atom) && !object) {
+      String text = Values.string(atom);
+      if (Values.trim(text.substring(0, Math.min(text.length(), 1025)))
+          .matches("[+-]?(INF|([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?)")) {
+        throw SpinecutException.invalid("NOT_A_NUMBER", "a number is infinite or too long");
+      }
+    }
+    return number;
   }
 
   static long whole(Object atom) {
