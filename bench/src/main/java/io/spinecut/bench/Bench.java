@@ -5,6 +5,7 @@ import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
+import io.spinecut.bench.load.FormsCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
 import io.spinecut.bench.scale.FullSizeCommand;
@@ -30,6 +31,7 @@ public final class Bench {
             .addSubcommand("ingest", new IngestSpeedCommand(terminal))
             .addSubcommand("catalog", new CatalogCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
+            .addSubcommand("forms", new FormsCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
             .addSubcommand("healer", new HealerCommand(terminal))

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,9 @@ class BenchTest {
       strings = {
         "matrix --megabytes 1 --runs 0",
         "matrix --shapes square",
+        "matrix --forms C99",
+        "matrix --schemas events",
+        "shapes --parts 2",
         "chunks --shapes square",
         "ingest --shapes square",
         "designs pairing --items 100 --runs 0",
@@ -77,12 +81,22 @@ class BenchTest {
       assertThat(shapes).anyMatch(line -> line.startsWith("worst deep ÷ balanced, Q1 to Q4"));
       assertThat(shapes.getLast()).matches("slowest median: [0-9.]+ ms");
 
+      List<String> forms = bench(dir, "forms --forms C1,G7 --runs 1 --warmups 0");
+      assertThat(forms.getLast()).matches("busy-hour forms \\(2\\): .* geometric mean [0-9.]+");
+
       List<String> busy = bench(dir, "busy-hour --seconds 4 --fault kill-worker --fault-seconds 2");
       assertThat(busy).anyMatch(line -> line.startsWith("kill-worker (w"));
       assertThat(busy.getLast()).matches("busy-hour p99: [0-9.]+ ms");
       assertThat(temporary.cluster().client().documents())
           .singleElement()
           .matches(kept -> kept.document().startsWith("bench-chain"));
+
+      String spines = "shapes --shapes caterpillar --depth 1000 --parts 2";
+      var second = CompletableFuture.runAsync(() -> bench(dir, spines + " --ingest-only --part 2"));
+      bench(dir, spines + " --ingest-only --part 1");
+      second.join();
+      assertThat(bench(dir, spines + " --await --runs 1 --warmups 0").getLast())
+          .startsWith("slowest median");
     }
   }
 }

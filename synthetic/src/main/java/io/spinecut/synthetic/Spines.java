@@ -37,7 +37,36 @@ final class Spines implements Topology {
     return spineItems == 0 ? 0 : 2 * levels(spineItems) + 1;
   }
 
-  private long allSteps() {
+  long count() {
+    return Math.ceilDiv(items - 1, itemsPerSpine);
+  }
+
+  /** How many of the first steps go down. */
+  long descentsAmong(long steps) {
+    long whole = steps / stepsPerSpine;
+    return whole * levels(itemsPerSpine) + Math.min(steps % stepsPerSpine, levelsOf(whole));
+  }
+
+  /** How many of the first steps are at the bottom of a spine. */
+  long bottomsAmong(long steps) {
+    long whole = steps / stepsPerSpine;
+    return whole + (steps % stepsPerSpine > levelsOf(whole) ? 1 : 0);
+  }
+
+  private long itemsOf(long spine) {
+    return Math.clamp(items - 1 - spine * itemsPerSpine, 0, itemsPerSpine);
+  }
+
+  private long levelsOf(long spine) {
+    return Math.max(0, levels(itemsOf(spine)));
+  }
+
+  /** Visits one whole spine. */
+  void walkSpine(long spine, ItemVisitor visitor) {
+    walkSpine(1 + spine * itemsPerSpine, 0, steps(itemsOf(spine)), visitor);
+  }
+
+  long allSteps() {
     return (items - 1) / itemsPerSpine * stepsPerSpine + steps((items - 1) % itemsPerSpine);
   }
 

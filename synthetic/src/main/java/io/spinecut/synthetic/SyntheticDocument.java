@@ -1,5 +1,7 @@
 package io.spinecut.synthetic;
 
+import java.util.Objects;
+
 /**
  * A document that is a pure function of these five values, at any size and depth, in flat memory.
  *
@@ -48,6 +50,24 @@ public record SyntheticDocument(Shape shape, Notation notation, long items, long
   public BlockText text() {
     Topology topology = topology();
     return new BlockText(topology.blocks(), (buffer, block) -> write(topology, block, buffer));
+  }
+
+  /** A deep plain shape needs no pass, because it is {@linkplain PaddedSpines padded}. */
+  @Override
+  public SeekableText seekable() {
+    return spines() > 0
+        ? PaddedSpines.of(this, (Spines) topology(), PLAIN_BLOCK)
+        : text().measured();
+  }
+
+  /** How many spines lie side by side under the root of a deep plain shape; otherwise 0. */
+  public long spines() {
+    return !shape.isRealistic() && topology() instanceof Spines spines ? spines.count() : 0;
+  }
+
+  /** Visits the items of one of the {@link #spines}, in document order. */
+  public void walkSpine(long spine, ItemVisitor visitor) {
+    ((Spines) topology()).walkSpine(Objects.checkIndex(spine, spines()), visitor);
   }
 
   public Fields fields() {

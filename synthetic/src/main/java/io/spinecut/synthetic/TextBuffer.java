@@ -138,6 +138,20 @@ public final class TextBuffer {
     return this;
   }
 
+  /** Adds spaces at the end, or else inside the tag that ends the text. */
+  void padTo(int total, boolean insideTag) {
+    if (total < length) {
+      throw new IllegalStateException("a block of " + length + " bytes has room for " + total);
+    }
+    int kept = !insideTag ? 0 : bytes[length - 2] == '/' ? 2 : 1;
+    if (bytes.length < total) {
+      bytes = Arrays.copyOf(bytes, total + MAX_ITEM_BYTES);
+    }
+    System.arraycopy(bytes, length - kept, bytes, total - kept, kept);
+    Arrays.fill(bytes, length - kept, total - kept, (byte) ' ');
+    length = total;
+  }
+
   void dropLastByte() {
     length--;
   }

@@ -123,11 +123,14 @@ public final class FormReport {
   }
 
   public static <T> double geometricMean(List<T> items, ToDoubleFunction<T> value) {
-    return Math.exp(items.stream().mapToDouble(value).map(Math::log).average().orElseThrow());
+    return Math.exp(items.stream().mapToDouble(value).map(Math::log).average().orElse(Double.NaN));
   }
 
   /** About three significant digits. */
   public static String figure(double value) {
+    if (Double.isNaN(value)) {
+      return "-";
+    }
     return String.format(Locale.ROOT, value < 10 ? "%.2f" : value < 100 ? "%.1f" : "%.0f", value);
   }
 }

@@ -192,7 +192,7 @@ public final class MatrixCommand extends BaseCommand {
       for (double spent = 0; done.isEmpty() || spent < millis; spent += done.getLast().millis()) {
         done.add(dump.core().run(dump.workload().query(form, 2 * (done.size() % texts) + round)));
       }
-      return done;
+      return List.copyOf(done);
     } catch (RuntimeException e) {
       failures.add(form.name());
       terminal.println(form + " FAILED: " + e);

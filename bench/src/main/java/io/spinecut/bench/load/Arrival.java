@@ -12,7 +12,12 @@ public record Arrival(double time, Specimen specimen, CheckedQuery query) {
    * @param error the refusal's code, or ""
    */
   record Outcome(
-      Arrival arrival, double millis, long retriedTasks, long hedgedTasks, String error) {
+      Arrival arrival,
+      double millis,
+      long retriedTasks,
+      long hedgedTasks,
+      Work work,
+      String error) {
     double end() {
       return arrival.time() + millis / 1e3;
     }

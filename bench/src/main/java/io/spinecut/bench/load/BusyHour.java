@@ -12,6 +12,7 @@ import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.reference.workload.dump.Mix;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
@@ -34,7 +35,7 @@ public final class BusyHour {
 
   private record Kind(Shape shape, Notation notation) {}
 
-  /** The most popular is the largest, and has the shape that is hardest to cut. */
+  /** The plain mix. The most popular is the largest, and has the shape that is hardest to cut. */
   private static final List<Kind> BY_POPULARITY =
       List.of(
           new Kind(Shape.CATERPILLAR, XML),
@@ -64,19 +65,24 @@ public final class BusyHour {
     if (!options.faults.isEmpty()) {
       testbed.processes().awaitReady();
     }
-    List<Specimen> specimens = testbed.store(documents(largest, testbed.seed()));
+    List<Specimen> specimens =
+        testbed.store(
+            options.isPlain()
+                ? plainDocuments(largest, testbed.seed())
+                : Mix.documents(largest, testbed.seed(), options.heldOut));
     if (testbed.ingestOnly()) {
       return;
     }
     Schedule schedule = new Schedule(specimens, options, testbed.seed(), testbed.newSupply());
+    Reingest reingest =
+        options.noReingest ? null : new Reingest(testbed.client(), specimens.getFirst());
     terminal.err().println("Warming up...");
     askInTurn(schedule.oneOfEach());
     List<Outcome> idle = askInTurn(schedule.oneOfEach());
     List<Arrival> arrivals = schedule.draw();
 
     terminal.err().println(arrivals.size() + " queries in " + options.endTime() + " s...");
-    Reingest reingest = new Reingest(testbed.client(), specimens.getFirst());
-    if (!options.noReingest) {
+    if (reingest != null) {
       reingest.start();
     }
     List<Outcome> outcomes = new ArrayList<>();
@@ -88,18 +94,18 @@ public final class BusyHour {
             options.rate,
             options.seconds,
             largest / 1e9 / testbed.cores(),
-            options.noReingest ? "no re-ingest" : reingest.finish()));
+            reingest == null ? "no re-ingest" : reingest.finish()));
     new BusyHourReport(options, idle, outcomes, faults).print(terminal);
     trace.write(options.trace);
   }
 
-  /** Each document's shape and format, from the most popular down. */
+  /** Each plain document's shape and format, from the most popular down. */
   public static List<String> labels() {
     return BY_POPULARITY.stream().map(kind -> kind.shape() + "." + kind.notation()).toList();
   }
 
   /** Sizes fall evenly, by ratio, to a quarter of the largest. */
-  static List<SyntheticDocument> documents(long largest, long seed) {
+  static List<SyntheticDocument> plainDocuments(long largest, long seed) {
     List<SyntheticDocument> documents = new ArrayList<>();
     for (Kind kind : BY_POPULARITY) {
       double share = Math.pow(0.25, documents.size() / (BY_POPULARITY.size() - 1.0));
@@ -112,7 +118,9 @@ public final class BusyHour {
 
   private List<Outcome> askInTurn(List<Arrival> arrivals) {
     return arrivals.stream()
-        .map(a -> new Outcome(a, a.specimen().ask(testbed.client(), a.query()).millis(), 0, 0, ""))
+        .map(a ->
+            new Outcome(
+                a, a.specimen().ask(testbed.client(), a.query()).millis(), 0, 0, Work.NONE, ""))
         .toList();
   }
 
@@ -148,9 +156,15 @@ public final class BusyHour {
       double millis = (now() - arrival.time()) * 1e3;
       trace.add(arrival.time(), arrival.specimen(), arrival.query(), millis, result);
       QueryResult.Stats stats = result.stats();
-      return new Outcome(arrival, millis, stats.retriedTasks(), stats.hedgedTasks(), "");
+      return new Outcome(
+          arrival,
+          millis,
+          stats.retriedTasks(),
+          stats.hedgedTasks(),
+          testbed.work(arrival.specimen(), result),
+          "");
     } catch (ApiException e) {
-      return new Outcome(arrival, Double.POSITIVE_INFINITY, 0, 0, e.code());
+      return new Outcome(arrival, Double.POSITIVE_INFINITY, 0, 0, Work.NONE, e.code());
     }
   }
 
@@ -173,7 +187,7 @@ public final class BusyHour {
         sleepUntil(from + options.faultSeconds);
         injected.add(new Injected(fault, victim.id(), from, now()));
       } finally {
-        fault.undo(cluster, victim);
+        fault.undo(testbed, victim);
       }
       cluster.awaitReady();
     }

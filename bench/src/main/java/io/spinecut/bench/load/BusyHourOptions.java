@@ -22,7 +22,7 @@ final class BusyHourOptions {
       paramLabel = "SIZE",
       converter = ByteSize.class,
       description =
-          "Of the largest of nine documents; the smallest is a quarter. Default: 100MB a core, at most 1GB. The target is set at 1GB a core.")
+          "Of the largest document; the smallest is a quarter. Default: 100MB a core, at most 1GB. The target is set at 1GB a core.")
   @Nullable Long bytes;
 
   @Option(names = "--seconds", paramLabel = "N", description = "Of arrivals. Default: 60.")
@@ -35,8 +35,16 @@ final class BusyHourOptions {
       names = "--queries",
       paramLabel = "CLASS",
       split = ",",
-      description = "Of the default, which is ${DEFAULT-VALUE}.")
-  List<QueryClass> classes = QueryClass.STANDARD;
+      description = "Of the plain mix, which this implies: Q1 to GROUP.")
+  @Nullable List<QueryClass> classes;
+
+  @Option(names = "--plain", description = "Play the plain mix, on the shapes and not the schemas.")
+  boolean plain;
+
+  @Option(
+      names = "--held-out",
+      description = "Add the two schemas that are kept out of tuning, and report them apart.")
+  boolean heldOut;
 
   @Option(
       names = "--burst",
@@ -66,16 +74,24 @@ final class BusyHourOptions {
     if (seconds < 1 || !(rate > 0) || faultSeconds < 1) {
       throw new UsageException("--seconds, --rate and --fault-seconds must be positive");
     }
-    if (classes.stream().noneMatch(queryClass -> queryClass.compareTo(QueryClass.Q6) <= 0)) {
+    if (heldOut && isPlain()) {
+      throw new UsageException("the plain mix has nothing held out");
+    }
+    if (classes != null
+        && classes.stream().noneMatch(queryClass -> queryClass.compareTo(QueryClass.Q6) <= 0)) {
       throw new UsageException("--queries needs one of Q1 to Q6, which every shape has");
     }
-    if (!QueryClass.STANDARD.containsAll(classes)) {
+    if (classes != null && !QueryClass.STANDARD.containsAll(classes)) {
       throw new UsageException("the busy hour's --queries are of " + QueryClass.STANDARD);
     }
     int needed = 2 * faults.size() * faultSeconds;
     if (seconds < needed) {
       throw new UsageException("these faults need --seconds " + needed + " or more");
     }
+  }
+
+  boolean isPlain() {
+    return plain || classes != null;
   }
 
   /** Each fault has an equal share of the run, and comes a quarter of the way into it. */

@@ -1,8 +1,10 @@
 package io.spinecut.bench.load;
 
+import io.spinecut.bench.engine.FormReport;
 import io.spinecut.bench.load.Arrival.Outcome;
 import io.spinecut.cli.Terminal;
 import io.spinecut.cli.output.TextTable;
+import io.spinecut.reference.workload.dump.DumpForm;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -24,11 +26,25 @@ record BusyHourReport(
   record Injected(Fault fault, String victim, double from, double to) {}
 
   void print(Terminal terminal) throws IOException {
-    List<Outcome> peak = select(outcomes, o -> o.arrival().time() < options.seconds);
+    List<Outcome> all = select(outcomes, o -> o.arrival().time() < options.seconds);
+    List<Outcome> peak = select(all, o -> !isHeldOut(o));
     List<Outcome> headline = select(peak, o -> !isTextSearch(o));
-    var table = new TextTable("", "queries", "refused", "p50 ms", "p90 ms", "p99 ms", "worst ms");
-    addGroups(table, headline, o -> Testbed.label(o.arrival().specimen()));
-    addGroups(table, headline, o -> o.arrival().query().form().toString());
+    var table =
+        new TextTable(
+            "",
+            "queries",
+            "refused",
+            "task ms a GB",
+            "supersteps",
+            "p50 ms",
+            "p90 ms",
+            "p99 ms",
+            "worst ms");
+    addGroups(table, headline, o -> o.arrival().specimen().document().kind());
+    addGroups(table, peak, BusyHourReport::form);
+    if (options.heldOut) {
+      addRow(table, "held out (apart)", select(all, o -> isHeldOut(o) && !isTextSearch(o)));
+    }
     addRow(table, "text searches (apart)", select(peak, BusyHourReport::isTextSearch));
     addRow(table, "all but text searches", headline);
     terminal.println("");
@@ -50,7 +66,18 @@ record BusyHourReport(
                 refusals.isEmpty() ? "none" : refusals,
                 outcomes.stream().mapToLong(Outcome::retriedTasks).sum(),
                 outcomes.stream().mapToLong(Outcome::hedgedTasks).sum()));
+    terminal.println(describeWork(select(peak, o -> o.error().isEmpty())));
     terminal.println("busy-hour p99: " + Waits.format(waits(headline).percentile(99)) + " ms");
+  }
+
+  private static String describeWork(List<Outcome> answered) {
+    List<List<Outcome>> byForm = List.copyOf(groups(answered, BusyHourReport::form).values());
+    return "task ms a GB, text searches included: %s; geometric mean of %d forms %s"
+        .formatted(
+            FormReport.figure(work(answered).millisPerGigabyte()),
+            byForm.size(),
+            FormReport.figure(
+                FormReport.geometricMean(byForm, same -> work(same).millisPerGigabyte())));
   }
 
   private String describe(Injected fault) {
@@ -96,9 +123,24 @@ record BusyHourReport(
 
   private static void addGroups(
       TextTable table, List<Outcome> outcomes, Function<Outcome, String> key) {
-    outcomes.stream()
-        .collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()))
-        .forEach((name, group) -> addRow(table, name, group));
+    groups(outcomes, key).forEach((name, group) -> addRow(table, name, group));
+  }
+
+  private static Map<String, List<Outcome>> groups(
+      List<Outcome> outcomes, Function<Outcome, String> key) {
+    return outcomes.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()));
+  }
+
+  private static String form(Outcome outcome) {
+    return outcome.arrival().query().form().name();
+  }
+
+  private static Work work(List<Outcome> outcomes) {
+    return outcomes.stream().map(Outcome::work).reduce(Work.NONE, Work::plus);
+  }
+
+  private static boolean isHeldOut(Outcome outcome) {
+    return outcome.arrival().query().form() instanceof DumpForm form && form.schema().isHeldOut();
   }
 
   private static void addRow(TextTable table, String name, List<Outcome> group) {
@@ -107,6 +149,8 @@ record BusyHourReport(
         name,
         waits.count(),
         select(group, o -> !o.error().isEmpty()).size(),
+        FormReport.figure(work(group).millisPerGigabyte()),
+        work(group).supersteps(),
         Waits.format(waits.median()),
         Waits.format(waits.percentile(90)),
         Waits.format(waits.percentile(99)),

@@ -43,9 +43,9 @@ enum Fault {
     }
   }
 
-  void undo(LocalCluster cluster, NodeProcess victim) throws IOException, InterruptedException {
+  void undo(Testbed testbed, NodeProcess victim) throws IOException, InterruptedException {
     if (kills()) {
-      cluster.restart(victim.id());
+      testbed.restart(victim);
     } else {
       victim.resume();
     }

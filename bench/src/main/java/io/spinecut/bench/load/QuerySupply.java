@@ -3,7 +3,7 @@ package io.spinecut.bench.load;
 import io.spinecut.cli.UsageException;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.CheckedQuery;
-import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Form;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** Hands out queries so that no document is asked the same text twice. */
 public final class QuerySupply {
-  private record Key(String document, QueryClass queryClass) {}
+  private record Key(String document, Form form) {}
 
   private final Map<Key, Iterator<Integer>> unused = new HashMap<>();
   private final long seed;
@@ -25,22 +25,22 @@ public final class QuerySupply {
     this(seed, 0);
   }
 
-  /** Leaves out the first texts of each class. */
+  /** Leaves out the first texts of each form. */
   QuerySupply(long seed, int skipped) {
     this.skipped = skipped;
     this.seed = seed;
   }
 
   /** The reference query first, then its variants in an order that all documents share. */
-  public CheckedQuery next(Specimen specimen, QueryClass queryClass) {
-    int count = specimen.workload().variants(queryClass);
+  public CheckedQuery next(Specimen specimen, Form form) {
+    int count = specimen.workload().variants(form);
     Iterator<Integer> variants =
-        unused.computeIfAbsent(new Key(specimen.name(), queryClass), _ -> shuffled(count));
+        unused.computeIfAbsent(new Key(specimen.name(), form), _ -> shuffled(count));
     if (!variants.hasNext()) {
       throw new UsageException(
-          "this run needs more than the " + count + " distinct texts of " + queryClass);
+          "this run needs more than the " + count + " distinct texts of " + form);
     }
-    return specimen.workload().query(queryClass, variants.next());
+    return specimen.workload().query(form, variants.next());
   }
 
   private Iterator<Integer> shuffled(int count) {

@@ -1,13 +1,18 @@
 package io.spinecut.bench.load;
 
 import io.spinecut.cli.trial.Specimen;
-import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Form;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.SequencedMap;
 
-/** Draws the arrivals of a busy hour before it starts: Poisson in time, Zipf over documents. */
+/**
+ * Draws the arrivals of a busy hour before it starts: Poisson in time, Zipf over documents, and by
+ * each one's mix over forms.
+ */
 public final class Schedule {
   /** At four queries a second a fault could meet none, so these many arrive around each. */
   private static final int WITNESSES = 6;
@@ -30,12 +35,12 @@ public final class Schedule {
     this.random = new Random(seed);
   }
 
-  /** One query of each class on each document. */
+  /** One query of each form on each document. */
   List<Arrival> oneOfEach() {
     List<Arrival> arrivals = new ArrayList<>();
     for (Specimen specimen : byPopularity) {
-      for (QueryClass queryClass : classes(specimen)) {
-        arrivals.add(new Arrival(0, specimen, supply.next(specimen, queryClass)));
+      for (Form form : mix(specimen).keySet()) {
+        arrivals.add(new Arrival(0, specimen, supply.next(specimen, form)));
       }
     }
     return arrivals;
@@ -68,9 +73,12 @@ public final class Schedule {
 
   private Arrival arrival(double time) {
     Specimen specimen = byPopularity.get(zipfRank(random, byPopularity.size()));
-    List<QueryClass> classes = classes(specimen);
-    QueryClass queryClass = classes.get(random.nextInt(classes.size()));
-    return new Arrival(time, specimen, supply.next(specimen, queryClass));
+    SequencedMap<Form, Double> mix = mix(specimen);
+    double left = random.nextDouble(mix.values().stream().mapToDouble(Double::doubleValue).sum());
+    while (mix.size() > 1 && left >= mix.firstEntry().getValue()) {
+      left -= mix.pollFirstEntry().getValue();
+    }
+    return new Arrival(time, specimen, supply.next(specimen, mix.firstEntry().getKey()));
   }
 
   /** Rank r, from 0, in proportion to 1 / (r + 1). */
@@ -83,7 +91,11 @@ public final class Schedule {
     }
   }
 
-  private List<QueryClass> classes(Specimen specimen) {
-    return specimen.workload().classes().stream().filter(options.classes::contains).toList();
+  private SequencedMap<Form, Double> mix(Specimen specimen) {
+    SequencedMap<Form, Double> mix = new LinkedHashMap<>(specimen.workload().mix());
+    if (options.classes != null) {
+      mix.keySet().retainAll(options.classes);
+    }
+    return mix;
   }
 }

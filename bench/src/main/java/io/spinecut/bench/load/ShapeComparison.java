@@ -7,6 +7,7 @@ import io.spinecut.client.DocumentVersion;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.synthetic.Shape;
+import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,11 @@ import java.util.OptionalDouble;
 
 /** Times each class of query on each document, one query at a time. */
 final class ShapeComparison {
-  private record Cell(Specimen specimen, QueryClass queryClass, List<Specimen.Reply> replies) {}
+  private record Cell(Specimen specimen, QueryClass queryClass, List<Specimen.Reply> replies) {
+    Shape shape() {
+      return ((SyntheticDocument) specimen.document()).shape();
+    }
+  }
 
   private final Testbed testbed;
   private final QuerySupply supply;
@@ -81,7 +86,7 @@ final class ShapeComparison {
       OptionalDouble ratio = ratio(cell);
       table.row(
           cell.queryClass(),
-          Testbed.label(cell.specimen()),
+          cell.specimen().document().kind(),
           Waits.format(cell.replies().getFirst().millis()),
           Waits.format(waits.median()),
           Waits.format(waits.worst()),
@@ -104,7 +109,7 @@ final class ShapeComparison {
     var worst =
         cells.stream()
             .filter(cell -> cell.queryClass().compareTo(QueryClass.Q4) <= 0 == firstFour)
-            .filter(cell -> cell.specimen().document().shape().isDeep() && ratio(cell).isPresent())
+            .filter(cell -> cell.shape().isDeep() && ratio(cell).isPresent())
             .max(Comparator.comparingDouble(cell -> ratio(cell).orElseThrow()));
     if (worst.isPresent()) {
       Cell cell = worst.get();
@@ -115,7 +120,7 @@ final class ShapeComparison {
               title,
               ratio(cell).orElseThrow(),
               cell.queryClass(),
-              Testbed.label(cell.specimen())));
+              cell.specimen().document().kind()));
     }
   }
 
@@ -131,7 +136,7 @@ final class ShapeComparison {
     Shape shallow = cell.queryClass().needsRealisticShape() ? Shape.RECORDS : Shape.BALANCED;
     return cells.stream()
         .filter(other -> other.queryClass() == cell.queryClass())
-        .filter(other -> other.specimen().document().shape() == shallow)
+        .filter(other -> other.shape() == shallow)
         .filter(o -> o.specimen().document().notation() == cell.specimen().document().notation())
         .mapToDouble(balanced -> waits(cell).median() / waits(balanced).median())
         .findFirst();

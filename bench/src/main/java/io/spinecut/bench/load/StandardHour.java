@@ -4,7 +4,7 @@ import io.spinecut.cli.trial.Specimen;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.util.List;
 
-/** The busy hour's documents and arrivals, for a benchmark that plays them without a cluster. */
+/** The plain mix's documents and arrivals, for a benchmark that plays them without a cluster. */
 public final class StandardHour {
   /** When the burst starts. */
   public static final int CALM_SECONDS = BusyHourOptions.DEFAULT_SECONDS;
@@ -13,7 +13,7 @@ public final class StandardHour {
 
   /** In order of popularity. */
   public static List<SyntheticDocument> documents(long largestBytes, long seed) {
-    return BusyHour.documents(largestBytes, seed);
+    return BusyHour.plainDocuments(largestBytes, seed);
   }
 
   /** A minute at the usual rate, the burst, and the time to drain it. */

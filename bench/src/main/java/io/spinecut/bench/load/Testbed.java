@@ -1,5 +1,7 @@
 package io.spinecut.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.cli.ByteSize;
 import io.spinecut.cli.ClusterAccess;
 import io.spinecut.cli.Terminal;
@@ -7,54 +9,69 @@ import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.JvmSizing;
 import io.spinecut.cli.launch.LocalCluster;
+import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.launch.TemporaryCluster;
-import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ClientSettings;
-import io.spinecut.client.DocumentVersion;
+import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
-import io.spinecut.synthetic.SyntheticDocument;
+import io.spinecut.synthetic.GeneratedDocument;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under measurement, whether it was started for the purpose or was running. */
 public final class Testbed implements AutoCloseable {
   private final Terminal terminal;
   private final TestbedOptions options;
-  private final @Nullable TemporaryCluster temporary;
+  private final boolean startedHere;
+  private final Runnable cleanUp;
   private final @Nullable LocalCluster local;
+  private final @Nullable OtherBuild otherBuild;
   private final ClientSettings settings;
   private final SpinecutClient client;
-  private final List<String> stored = new ArrayList<>();
+  private final Archivist archivist;
+  private final Map<String, Double> gigabytes = new ConcurrentHashMap<>();
 
   /** Connects, or starts a cluster, and states the hardware. */
   public Testbed(Terminal terminal, TestbedOptions options)
       throws IOException, InterruptedException {
     this.terminal = terminal;
     this.options = options;
+    options.check();
     ClusterPlan plan =
         ClusterPlan.ofWorkers(options.workers)
             .withCoordinators(options.coordinators)
             .withSizing(options.sizing.sizing());
-    if (options.dir != null || terminal.variable("SPINECUT_URL").isPresent()) {
-      temporary = null;
+    startedHere = options.dir == null && terminal.variable("SPINECUT_URL").isEmpty();
+    if (!startedHere) {
+      cleanUp = this::removeStored;
       settings = ClusterAccess.settings(terminal, options.dir);
       local = options.dir == null ? null : new LocalCluster(options.dir, plan.detach());
+      otherBuild =
+          options.dir == null || options.otherBuild == null
+              ? null
+              : new OtherBuild(options.otherBuild, options.dir, options);
     } else if (options.ingestOnly || options.keep || options.await) {
       throw new UsageException("--ingest-only, --await and --keep need --dir or SPINECUT_URL");
     } else {
       terminal.err().println("Starting a cluster in " + options.scratch + "...");
-      temporary = TemporaryCluster.start(options.scratch, plan);
-      local = temporary.cluster();
+      if (options.otherBuild == null) {
+        TemporaryCluster temporary = TemporaryCluster.start(options.scratch, plan);
+        otherBuild = null;
+        cleanUp = temporary::close;
+        local = temporary.cluster();
+      } else {
+        otherBuild = OtherBuild.start(options.otherBuild, options);
+        cleanUp = otherBuild::destroy;
+        local = new LocalCluster(otherBuild.dir(), plan);
+      }
       settings = local.clientSettings();
     }
     client = new SpinecutClient(settings);
+    archivist = new Archivist(client, options, terminal);
     describe();
   }
 
@@ -97,7 +114,7 @@ public final class Testbed implements AutoCloseable {
   public int cores() {
     JvmSizing sizing = options.sizing.sizing();
     int threads = options.workers * sizing.threadsPerWorker(options.workers);
-    return temporary == null ? sizing.cores() : Math.min(threads, JvmSizing.forThisHost().cores());
+    return !startedHere ? sizing.cores() : Math.min(threads, JvmSizing.forThisHost().cores());
   }
 
   /** 100 MB a core, and 1 GB at most. */
@@ -113,91 +130,38 @@ public final class Testbed implements AutoCloseable {
     return local;
   }
 
-  /**
-   * Stores those of the documents that aren't there yet, one at a time, and then works out their
-   * answers, so that neither that nor another ingest disturbs a measurement.
-   */
-  public List<Specimen> store(List<SyntheticDocument> documents)
+  /** Starts a killed node again, on the build that it had. */
+  void restart(NodeProcess node) throws IOException, InterruptedException {
+    if (otherBuild != null) {
+      otherBuild.up();
+    } else {
+      processes().restart(node.id());
+    }
+  }
+
+  /** Stores those of the documents that aren't there yet, and works out their answers. */
+  public List<Specimen> store(List<? extends GeneratedDocument> documents)
       throws IOException, InterruptedException {
-    List<Specimen> specimens =
-        chosen(documents).stream()
-            .map(d -> new Specimen("bench-" + d.label(), d, options.answers))
-            .toList();
-    if (options.await) {
-      await(specimens);
-    }
-    Set<String> present = present();
-    var table =
-        new TextTable("document", "source", "nodes", "depth", "chunks", "stored", "ingest MB/s");
+    List<Specimen> specimens = archivist.store(documents);
     for (Specimen specimen : specimens) {
-      String rate = "";
-      if (present.add(specimen.name())) {
-        terminal.err().println("Storing " + label(specimen) + "...");
-        Specimen.Ingest ingest = specimen.ingest(client);
-        stored.add(specimen.name());
-        rate = Long.toString(Math.round(ingest.bytes() / 1e6 / ingest.seconds()));
-      }
-      DocumentVersion version = client.describe(specimen.name(), null);
-      long bytes = version.json().count("sourceBytes");
-      table.row(
-          label(specimen),
-          ByteSize.format(bytes),
-          version.nodes(),
-          version.depth(),
-          version.chunks(),
-          String.format(Locale.ROOT, "%.1f%%", 100.0 * version.json().count("storedBytes") / bytes),
-          rate);
-    }
-    terminal.println("");
-    table.print(terminal);
-    if (!options.ingestOnly) {
-      terminal.err().println("Working out the answers sequentially...");
-      specimens.parallelStream().forEach(Specimen::workload);
+      gigabytes.put(
+          specimen.name(),
+          client.describe(specimen.name(), null).json().count("sourceBytes") / 1e9);
     }
     return specimens;
   }
 
-  private List<SyntheticDocument> chosen(List<SyntheticDocument> documents) {
-    if (options.document == 0) {
-      return documents;
-    }
-    if (!options.ingestOnly || options.document < 0 || options.document > documents.size()) {
-      throw new UsageException("--document needs --ingest-only, and is 1 to " + documents.size());
-    }
-    return List.of(documents.get(options.document - 1));
-  }
-
-  private void await(List<Specimen> specimens) throws InterruptedException {
-    terminal.err().println("Working out the answers while others store the documents...");
-    specimens.parallelStream().forEach(Specimen::workload);
-    terminal.err().println("Waiting for the documents...");
-    while (!present().containsAll(specimens.stream().map(Specimen::name).toList())) {
-      Thread.sleep(Duration.ofSeconds(1));
-    }
-  }
-
-  private Set<String> present() {
-    return client.documents().stream().map(DocumentVersion::document).collect(Collectors.toSet());
-  }
-
-  public static String label(Specimen specimen) {
-    return specimen.document().shape() + "." + specimen.document().notation();
+  Work work(Specimen specimen, QueryResult result) {
+    return Work.of(result, requireNonNull(gigabytes.get(specimen.name())));
   }
 
   /** Removes the documents that this run stored, unless it was told to leave them. */
   public void removeStored() {
-    if (!options.keep && !options.ingestOnly) {
-      stored.forEach(client::remove);
-    }
-    stored.clear();
+    archivist.removeStored();
   }
 
   @Override
   public void close() {
-    if (temporary != null) {
-      temporary.close();
-    } else {
-      removeStored();
-    }
+    cleanUp.run();
   }
 }

@@ -1,9 +1,12 @@
 package io.spinecut.bench.load;
 
+import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.SizingOptions;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.client.Parts;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -33,6 +36,12 @@ public final class TestbedOptions {
       description = "Where a new cluster lives until the end. Default: $TMPDIR.")
   Path scratch = TemporaryCluster.defaultParent();
 
+  @Option(
+      names = "--spinecut",
+      paramLabel = "COMMAND",
+      description = "Start the nodes with this command, of another checkout or release.")
+  @Nullable Path otherBuild;
+
   @Mixin SizingOptions sizing;
 
   @Option(
@@ -50,8 +59,28 @@ public final class TestbedOptions {
   @Option(
       names = "--document",
       paramLabel = "N",
-      description = "With --ingest-only: store only the run's Nth document, counting from 1.")
-  int document;
+      split = ",",
+      description = "With --ingest-only: store only these of the run's documents, counting from 1.")
+  List<Integer> documents = List.of();
+
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description =
+          "N machines store each document together, and share the answers to a deep plain one.")
+  int parts = 1;
+
+  @Option(
+      names = "--part",
+      paramLabel = "K",
+      description = "With --ingest-only: which of them this is, from 1.")
+  int part = 1;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "By which a machine sends a realistic document, or a part. Default: 4.")
+  int connections = 4;
 
   @Option(
       names = "--await",
@@ -61,7 +90,7 @@ public final class TestbedOptions {
   @Option(
       names = "--answers",
       paramLabel = "DIR",
-      description = "Keep the sequential evaluator's answers there, for later runs of this seed.")
+      description = "Keep the expected answers there, for later runs of this seed.")
   @Nullable Path answers;
 
   @Option(
@@ -72,4 +101,19 @@ public final class TestbedOptions {
 
   @Option(names = "--keep", description = "Leave the documents that this run stores.")
   boolean keep;
+
+  void check() {
+    if (part < 1
+        || part > parts
+        || parts > Parts.MAX_UPLOADERS
+        || connections < 1
+        || connections > Parts.MAX_CONNECTIONS) {
+      throw new UsageException(
+          "--part is 1 to --parts, which is at most %d, and --connections is 1 to %d"
+              .formatted(Parts.MAX_UPLOADERS, Parts.MAX_CONNECTIONS));
+    }
+    if (parts > 1 && !ingestOnly && !await) {
+      throw new UsageException("--parts needs --ingest-only or --await");
+    }
+  }
 }

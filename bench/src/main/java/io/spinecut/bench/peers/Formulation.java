@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.reference.workload.CheckedQuery;
-import io.spinecut.reference.workload.QueryClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,13 +20,21 @@ import java.util.regex.Pattern;
  * --} are comments. {@code $1} to {@code $3} stand for the names and thresholds of Spinecut's
  * query, from left to right, and {@code \$} for a dollar sign.
  */
-record Formulation(QueryClass queryClass, String name, String template) {
-  private static final Map<QueryClass, Pattern> PARAMETERS =
+record Formulation(String form, String name, String template) {
+  private static final Map<String, Pattern> PARAMETERS =
       Map.of(
-          QueryClass.Q1, Pattern.compile(".*//(.)/(.)\\[@w > (\\d+).*"),
-          QueryClass.Q2, Pattern.compile(".*//(.)\\[@w > (\\d+)]//(.).*"),
-          QueryClass.Q3, Pattern.compile(".* or @w > (\\d+).*"),
-          QueryClass.Q4, Pattern.compile(".*//(.)\\[\\.//(.)\\[@w > (\\d+).*"));
+          "Q1", Pattern.compile(".*//(.)/(.)\\[@w > (\\d+).*"),
+          "Q2", Pattern.compile(".*//(.)\\[@w > (\\d+)]//(.).*"),
+          "Q3", Pattern.compile(".* or @w > (\\d+).*"),
+          "Q4", Pattern.compile(".*//(.)\\[\\.//(.)\\[@w > (\\d+).*"));
+
+  /**
+   * In any other form, the parameters are the one or two literals that something is compared with.
+   */
+  private static final String LITERAL = "(?:[<>=,] '?((?<=')[^']*|[-0-9.]+))";
+
+  private static final Pattern LITERALS =
+      Pattern.compile(".*?" + LITERAL + "(?:.*?" + LITERAL + ")?.*");
 
   static List<Formulation> load(String resource) {
     try (InputStream in = requireNonNull(Formulation.class.getResourceAsStream(resource))) {
@@ -35,18 +42,16 @@ record Formulation(QueryClass queryClass, String name, String template) {
       return Arrays.stream(text.split("(?m)^== "))
           .skip(1)
           .map(block -> block.split("\n", 2))
-          .map(parts ->
-              new Formulation(
-                  QueryClass.valueOf(parts[0].substring(0, 2)), parts[0].substring(3), parts[1]))
+          .map(parts -> new Formulation(parts[0].substring(0, 2), parts[0].substring(3), parts[1]))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** The peer's text for one of Spinecut's queries on plain XML, other than variant 0 of Q3. */
+  /** The peer's text for one of Spinecut's queries, other than variant 0 of Q3. */
   String translate(CheckedQuery query) {
-    Matcher parameters = requireNonNull(PARAMETERS.get(queryClass)).matcher(query.text());
+    Matcher parameters = PARAMETERS.getOrDefault(form, LITERALS).matcher(query.text());
     if (!parameters.matches()) {
       throw new IllegalArgumentException("can't translate " + query.text());
     }

@@ -13,17 +13,18 @@ import io.spinecut.cli.launch.TemporaryCluster;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Workload;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,8 +32,9 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "bench/peers.sh",
-    description = "Time Q1 to Q4 through Spinecut's API and on other engines, one at a time.",
+    description = "Time queries through Spinecut's API and on other engines, one at a time.",
     footer = {
+      "  taskset -c 0-7 bench/peers.sh --records 8GB",
       "  taskset -c 0-7 bench/peers.sh --items 300000000 --peers duckdb",
       "  taskset -c 0-7 bench/peers.sh --items 5000000 --depth 1000"
     })
@@ -46,9 +48,6 @@ public final class PeersCommand extends BaseCommand {
   private static final long SAXON_HEAP_PER_ITEM = 150;
   private static final long BASEX_HEAP_PER_ITEM = 900;
 
-  /** New nodes need some queries to compile their code, whatever the size of the document. */
-  private static final int SPINECUT_WARMUPS = 30;
-
   enum Engine {
     DUCKDB,
     SAXON,
@@ -60,6 +59,13 @@ public final class PeersCommand extends BaseCommand {
       paramLabel = "N",
       description = "Elements a document. Default: 5000000.")
   long items = 5_000_000;
+
+  @Option(
+      names = "--records",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "In place of the shapes: C1 to E5 on flat records of this size, beside DuckDB.")
+  @Nullable Long recordBytes;
 
   @Mixin DepthOption depth = new DepthOption();
 
@@ -112,6 +118,13 @@ public final class PeersCommand extends BaseCommand {
     if (limitSeconds < 1 || shapes.stream().anyMatch(Shape::isRealistic)) {
       throw new UsageException("--limit is at least 1, and shapes are of the first six");
     }
+    if (recordBytes != null) {
+      try (Testbed testbed = new Testbed(terminal, cluster)) {
+        new RecordsComparison(testbed, terminal, runs.count(), limitSeconds, duckDbBytes)
+            .run(recordBytes);
+      }
+      return;
+    }
     double bandwidth = MemoryBandwidth.bytesPerSecond();
     try (Testbed testbed = new Testbed(terminal, cluster)) {
       terminal.println("These cores read memory at " + ByteSize.format((long) bandwidth) + "/s.");
@@ -128,24 +141,16 @@ public final class PeersCommand extends BaseCommand {
   private void compare(Testbed testbed, Specimen specimen, double bandwidth) throws IOException {
     Race race = new Race(specimen.workload(), runs.count(), limitSeconds);
     var table = new TextTable("engine", "query", "ms", "M nodes/s", "× Spinecut", "note");
-    Map<QueryClass, Double> ours = new EnumMap<>(QueryClass.class);
-    for (QueryClass queryClass : CLASSES) {
-      for (int i = 1; i <= SPINECUT_WARMUPS; i++) {
-        int unused = specimen.workload().variants(queryClass) - i;
-        specimen.ask(testbed.client(), specimen.workload().query(queryClass, unused));
-      }
-      double millis =
-          race.median(queryClass, query -> specimen.ask(testbed.client(), query).millis());
-      ours.put(queryClass, millis);
-      addRow(table, "spinecut", queryClass, millis, millis, "through the API");
-    }
+    Map<QueryClass, Double> ours = race.spinecut(testbed.client(), specimen, CLASSES);
+    ours.forEach((queryClass, millis) ->
+        addRow(table, "spinecut", queryClass, millis, millis, "through the API"));
     long stored = testbed.client().describe(specimen.name(), null).json().count("storedBytes");
     double floor = 1e3 * stored / bandwidth;
     table.row(
         "memory", "any", round(floor), round(items / floor / 1e3), "", "reading one stored copy");
     for (Engine engine : engines) {
       String name = engine.name().toLowerCase(Locale.ROOT);
-      Optional<String> obstacle = obstacle(engine, specimen.workload().depth());
+      Optional<String> obstacle = obstacle(engine, levels(specimen));
       if (obstacle.isPresent()) {
         table.row(name, "any", "", "", "", obstacle.get());
         continue;
@@ -166,6 +171,10 @@ public final class PeersCommand extends BaseCommand {
     table.print(terminal);
   }
 
+  private static long levels(Specimen specimen) {
+    return ((Workload) specimen.workload()).depth();
+  }
+
   private Optional<String> obstacle(Engine engine, long levels) {
     if (engine == Engine.DUCKDB) {
       return Optional.empty();
@@ -183,11 +192,11 @@ public final class PeersCommand extends BaseCommand {
   }
 
   private Peer load(Engine engine, Specimen specimen, Path folder) {
+    var document = (SyntheticDocument) specimen.document();
     return switch (engine) {
-      case DUCKDB ->
-          new DuckDbPeer(specimen.document(), specimen.workload().depth(), folder, duckDbBytes);
-      case SAXON -> new SaxonPeer(specimen.document());
-      case BASEX -> new BaseXPeer(specimen.document());
+      case DUCKDB -> new DuckDbPeer(document, levels(specimen), folder, duckDbBytes);
+      case SAXON -> new SaxonPeer(document);
+      case BASEX -> new BaseXPeer(document);
     };
   }
 

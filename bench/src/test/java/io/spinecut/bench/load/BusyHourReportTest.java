@@ -25,7 +25,13 @@ class BusyHourReportTest {
 
   private static Outcome outcome(double time, QueryClass queryClass, double millis) {
     var arrival = new Arrival(time, CHAIN, new CheckedQuery(queryClass, "", ""));
-    return new Outcome(arrival, millis, 0, 0, Double.isInfinite(millis) ? "OVERLOADED" : "");
+    return new Outcome(
+        arrival,
+        millis,
+        0,
+        0,
+        new Work(millis / 2, 2, 4),
+        Double.isInfinite(millis) ? "OVERLOADED" : "");
   }
 
   private static List<String> report(List<Injected> faults, Outcome... outcomes)

@@ -8,7 +8,7 @@ import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.reference.workload.CheckedQuery;
-import io.spinecut.reference.workload.QueryClass;
+import io.spinecut.reference.workload.Form;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
@@ -48,7 +48,7 @@ final class DemoCommand extends BaseCommand {
       Specimen deep = ingest(client, Shape.CATERPILLAR);
       Specimen balanced = ingest(client, Shape.BALANCED);
       var table = new TextTable("", "deep answer", "ms", "balanced answer", "ms", "query");
-      for (QueryClass kind : deep.workload().classes()) {
+      for (Form kind : deep.workload().mix().keySet()) {
         CheckedQuery shown = deep.workload().query(kind, 0);
         double[] deepMillis = new double[RUNS];
         double[] balancedMillis = new double[RUNS];
@@ -92,8 +92,7 @@ final class DemoCommand extends BaseCommand {
     return specimen;
   }
 
-  private static double millis(
-      SpinecutClient client, Specimen specimen, QueryClass kind, int variant) {
+  private static double millis(SpinecutClient client, Specimen specimen, Form kind, int variant) {
     return specimen.ask(client, specimen.workload().query(kind, variant)).millis();
   }
 

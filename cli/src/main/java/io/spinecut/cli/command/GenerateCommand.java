@@ -89,6 +89,11 @@ final class GenerateCommand extends BaseCommand {
       description = "Start at this byte of the document.")
   long offset;
 
+  @Option(
+      names = "--padded",
+      description = "Add 1%% of spaces to a deep plain shape, so that --offset takes no time.")
+  boolean padded;
+
   GenerateCommand(Terminal terminal) {
     super(terminal);
   }
@@ -96,7 +101,12 @@ final class GenerateCommand extends BaseCommand {
   @Override
   protected void run() throws IOException {
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
-    try (InputStream text = document().open(offset, threads)) {
+    GeneratedDocument document = document();
+    if (padded && !(document instanceof SyntheticDocument plain && plain.spines() > 0)) {
+      throw new UsageException("--padded is for chain, caterpillar, left-comb and right-comb");
+    }
+    try (InputStream text =
+        padded ? document.seekable().open(offset, threads) : document.open(offset, threads)) {
       text.transferTo(terminal.out());
     }
   }

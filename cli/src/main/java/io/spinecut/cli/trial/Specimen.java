@@ -2,22 +2,28 @@ package io.spinecut.cli.trial;
 
 import io.spinecut.client.Answer;
 import io.spinecut.client.DocumentVersion;
+import io.spinecut.client.Parts;
 import io.spinecut.client.QueryRequest;
 import io.spinecut.client.QueryResult;
 import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.Upload;
 import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.QuerySet;
 import io.spinecut.reference.workload.Workload;
+import io.spinecut.synthetic.GeneratedDocument;
+import io.spinecut.synthetic.SeekableText;
 import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.tree.SpinecutException;
-import java.nio.file.Path;
+import java.io.InputStream;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A synthetic document under a name, and the right answers to its queries. It is thread-safe. */
+/** A generated document under a name, and the right answers to its queries. It is thread-safe. */
 public final class Specimen {
   public static final String WRONG_ANSWER = "WRONG_ANSWER";
 
@@ -28,16 +34,16 @@ public final class Specimen {
   public record Reply(QueryResult result, double millis) {}
 
   private final String name;
-  private final SyntheticDocument document;
-  private final @Nullable Path answers;
-  private @Nullable Workload workload;
+  private final GeneratedDocument document;
+  private final Supplier<QuerySet> answers;
+  private @Nullable QuerySet workload;
+  private @Nullable SeekableText seekable;
 
   public Specimen(String name, SyntheticDocument document) {
-    this(name, document, null);
+    this(name, document, () -> Workload.of(document));
   }
 
-  /** {@code answers} is a folder in which to keep them between runs. */
-  public Specimen(String name, SyntheticDocument document, @Nullable Path answers) {
+  public Specimen(String name, GeneratedDocument document, Supplier<QuerySet> answers) {
     this.answers = answers;
     this.name = name;
     this.document = document;
@@ -47,26 +53,58 @@ public final class Specimen {
     return name;
   }
 
-  public SyntheticDocument document() {
+  public GeneratedDocument document() {
     return document;
   }
 
-  /** The first call evaluates the queries sequentially, in a pass over the document. */
-  public synchronized Workload workload() {
+  /** The first call works out the answers. */
+  public synchronized QuerySet workload() {
     if (workload == null) {
-      workload = Workload.of(document, answers);
+      workload = answers.get();
     }
     return workload;
   }
 
-  /** Stores a new version straight from the generator. */
+  /** Stores a new version straight from the generator, as a stream of unknown length. */
   public Ingest ingest(SpinecutClient client) {
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
-    Source source = offset -> document.open(offset, threads);
+    return ingest(client, upload(offset -> document.open(offset, threads(1))));
+  }
+
+  /**
+   * An upload that knows its size, and so can be split. The first may take a pass over the text.
+   */
+  public synchronized Upload uploadInParts(Parts parts) {
+    if (seekable == null) {
+      seekable = document.seekable();
+    }
+    SeekableText text = seekable;
+    Source source =
+        new Source() {
+          @Override
+          public InputStream open(long offset) {
+            return text.open(offset, threads(parts.connections()));
+          }
+
+          @Override
+          public OptionalLong size() {
+            return OptionalLong.of(text.size());
+          }
+        };
+    return upload(source).withParts(parts);
+  }
+
+  private Upload upload(Source source) {
+    return Upload.of(name, document.notation().toString(), source);
+  }
+
+  private static int threads(int connections) {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2 / connections, 1, 8);
+  }
+
+  public static Ingest ingest(SpinecutClient client, Upload upload) {
     AtomicLong bytes = new AtomicLong();
     long start = System.nanoTime();
-    DocumentVersion version =
-        client.ingest(Upload.of(name, document.notation().toString(), source), bytes::set);
+    DocumentVersion version = client.ingest(upload, bytes::set);
     return new Ingest(version, bytes.get(), (System.nanoTime() - start) / 1e9);
   }
 

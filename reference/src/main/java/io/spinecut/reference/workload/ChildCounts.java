@@ -1,5 +1,8 @@
 package io.spinecut.reference.workload;
 
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
 /** Q1: items by their parent's name, their own name and their weight. */
 final class ChildCounts implements Family {
   private static final int NAMES = 8;
@@ -45,5 +48,13 @@ final class ChildCounts implements Family {
 
   private static int threshold(int variant) {
     return 500 - variant / 9;
+  }
+
+  void save(LongConsumer out) {
+    counts.save(out);
+  }
+
+  void absorb(LongSupplier in) {
+    counts.absorb(in);
   }
 }

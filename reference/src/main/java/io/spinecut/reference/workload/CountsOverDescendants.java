@@ -1,5 +1,8 @@
 package io.spinecut.reference.workload;
 
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
 /**
  * Q4: items by their name, and by the weight of their heaviest descendant called c, and called d.
  */
@@ -70,5 +73,19 @@ final class CountsOverDescendants implements Family {
 
   private static int threshold(int variant) {
     return LEAST_THRESHOLD + Math.floorMod(190 - variant / 6, 200);
+  }
+
+  void save(LongConsumer out) {
+    counts.save(out);
+    for (Staircase stairs : found) {
+      out.accept(stairs.depth() > 0 ? stairs.weight() : WeightHistogram.NONE);
+    }
+  }
+
+  void absorb(LongSupplier in) {
+    counts.absorb(in);
+    for (Staircase stairs : found) {
+      note(stairs, 1, (int) in.getAsLong());
+    }
   }
 }

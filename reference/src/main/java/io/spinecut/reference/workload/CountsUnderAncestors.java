@@ -1,5 +1,8 @@
 package io.spinecut.reference.workload;
 
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
 /** Q2: items by their name, and by the weight of their heaviest ancestor called a, and called b. */
 final class CountsUnderAncestors implements Family {
   private static final int NAMES = 8;
@@ -59,5 +62,13 @@ final class CountsUnderAncestors implements Family {
 
   private static int threshold(int variant) {
     return 600 + (300 + variant / 6) % 400;
+  }
+
+  void save(LongConsumer out) {
+    counts.save(out);
+  }
+
+  void absorb(LongSupplier in) {
+    counts.absorb(in);
   }
 }

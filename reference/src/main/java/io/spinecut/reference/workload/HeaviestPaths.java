@@ -2,6 +2,8 @@ package io.spinecut.reference.workload;
 
 import io.spinecut.synthetic.Fields;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Q3: the heaviest path to a leaf. Variants also let it end at any item above a threshold. */
 final class HeaviestPaths implements Family {
@@ -41,5 +43,15 @@ final class HeaviestPaths implements Family {
       heaviest = Math.max(heaviest, byLastWeight[byLastWeight.length - i]);
     }
     return Long.toString(heaviest);
+  }
+
+  void save(LongConsumer out) {
+    Arrays.stream(byLastWeight).forEachOrdered(out);
+    out.accept(toLeaf);
+  }
+
+  void absorb(LongSupplier in) {
+    Arrays.setAll(byLastWeight, slot -> Math.max(byLastWeight[slot], in.getAsLong()));
+    toLeaf = Math.max(toLeaf, in.getAsLong());
   }
 }

@@ -7,6 +7,8 @@ public interface QuerySet {
   /** The forms that a busy hour may ask, each with its share of the queries on this document. */
   SequencedMap<Form, Double> mix();
 
+  boolean has(Form form);
+
   /** How many distinct texts a form has: at least 500. */
   int variants(Form form);
 

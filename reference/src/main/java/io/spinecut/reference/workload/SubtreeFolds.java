@@ -1,6 +1,9 @@
 package io.spinecut.reference.workload;
 
 import io.spinecut.synthetic.Fields;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Q5 and Q6, which need totals over the finished children of every open item.
@@ -43,6 +46,10 @@ final class SubtreeFolds {
       childDepth -= stack.pop();
     }
     margins.add(0, Math.clamp(below - sumAbove, -Fields.MAX_WEIGHT, Fields.MAX_WEIGHT), 1);
+    addChildren(depth, below + weight, skip, Math.max(take, skip));
+  }
+
+  private void addChildren(long depth, long theirWeights, long withoutThem, long theirBest) {
     if (childDepth != depth) {
       stack.push(depth - childDepth);
       stack.push(weights);
@@ -53,9 +60,19 @@ final class SubtreeFolds {
       bestWithoutThem = 0;
       best = 0;
     }
-    weights += below + weight;
-    bestWithoutThem += skip;
-    best += Math.max(take, skip);
+    weights += theirWeights;
+    bestWithoutThem += withoutThem;
+    best += theirBest;
+  }
+
+  void save(LongConsumer out) {
+    margins.save(out);
+    LongStream.of(weights, bestWithoutThem, best).forEachOrdered(out);
+  }
+
+  void absorb(LongSupplier in) {
+    margins.absorb(in);
+    addChildren(1, in.getAsLong(), in.getAsLong(), in.getAsLong());
   }
 
   Family balance() {

@@ -1,6 +1,9 @@
 package io.spinecut.reference.workload;
 
 import io.spinecut.synthetic.Fields;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Rows of totals by weight, which answer "how much lies above this threshold" for any threshold.
@@ -31,5 +34,13 @@ final class WeightHistogram {
       total += totals[row * WIDTH + weight - NONE];
     }
     return total;
+  }
+
+  void save(LongConsumer out) {
+    Arrays.stream(totals).forEachOrdered(out);
+  }
+
+  void absorb(LongSupplier in) {
+    Arrays.setAll(totals, slot -> totals[slot] + in.getAsLong());
   }
 }

@@ -2,8 +2,6 @@ package io.spinecut.reference.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.synthetic.Fields;
-import io.spinecut.synthetic.ItemVisitor;
 import io.spinecut.synthetic.SyntheticDocument;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -11,8 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The benchmark queries of one synthetic document. Once made, any thread may use it. */
@@ -23,10 +24,13 @@ public final class Workload implements QuerySet {
   private long depth;
   private @Nullable Map<QueryClass, Family> further;
 
-  private Workload(SyntheticDocument document, @Nullable Path folder) {
+  private Workload(
+      SyntheticDocument document,
+      @Nullable Path folder,
+      Function<Workload, Map<QueryClass, Family>> pass) {
     this.document = document;
     this.folder = folder;
-    families = saved("standard", this::standard);
+    families = saved("standard", () -> pass.apply(this));
   }
 
   private Map<QueryClass, Family> saved(String pass, Supplier<Map<QueryClass, Family>> answers) {
@@ -41,29 +45,69 @@ public final class Workload implements QuerySet {
   }
 
   private Map<QueryClass, Family> standard() {
-    Map<QueryClass, Family> families = new EnumMap<>(QueryClass.class);
-    Dialect dialect = Dialect.of(document.shape(), document.notation());
-    try (SpillingStack stack = new SpillingStack()) {
-      Pass pass = new Pass(document, dialect, stack);
-      document.walk(pass);
-      depth = pass.deepest + 1;
-      families.put(QueryClass.Q1, pass.children);
-      families.put(QueryClass.Q2, pass.ancestors);
-      families.put(QueryClass.Q3, pass.paths);
-      families.put(QueryClass.Q4, pass.descendants);
-      families.put(QueryClass.Q5, pass.subtrees.balance());
-      families.put(QueryClass.Q6, pass.subtrees.independentSet());
-      if (pass.realistic) {
-        families.putAll(pass.details.families());
-      }
+    if (document.spines() > 1) {
+      return combine(List.of(partial(document, 0, 1)));
     }
-    return families;
+    try (StandardPass pass = new StandardPass(document)) {
+      document.walk(pass);
+      return finish(pass);
+    }
+  }
+
+  private Map<QueryClass, Family> combine(List<long[]> partials) {
+    try (StandardPass pass = atRoot(document)) {
+      partials.forEach(pass::absorb);
+      pass.close(0, 0, false);
+      return finish(pass);
+    }
+  }
+
+  private Map<QueryClass, Family> finish(StandardPass pass) {
+    depth = pass.levels();
+    return pass.families();
+  }
+
+  private static StandardPass atRoot(SyntheticDocument document) {
+    StandardPass pass = new StandardPass(document);
+    pass.open(0, -1, 0, true, false);
+    return pass;
   }
 
   /**
-   * Evaluates the standard classes in one pass on this thread. A deep document spills about five
-   * bytes a level to a temporary file; a bare chain spills nothing. The first query of any other
-   * class takes a second pass, which spills about fifteen.
+   * What one of {@code parts} machines contributes to Q1 to Q6, from its share of a document's
+   * {@linkplain SyntheticDocument#spines spines}, on all its cores. Parts count from 0.
+   */
+  public static long[] partial(SyntheticDocument document, int part, int parts) {
+    AtomicLong next = new AtomicLong(document.spines() * part / parts);
+    long end = document.spines() * (part + 1) / parts;
+    try (StandardPass all = atRoot(document)) {
+      LongStream.range(0, Math.min(end - next.get(), Runtime.getRuntime().availableProcessors()))
+          .parallel()
+          .mapToObj(_ -> takeSpines(document, next, end))
+          .toList()
+          .forEach(all::absorb);
+      return all.save();
+    }
+  }
+
+  private static long[] takeSpines(SyntheticDocument document, AtomicLong next, long end) {
+    try (StandardPass pass = atRoot(document)) {
+      for (long spine; (spine = next.getAndIncrement()) < end; ) {
+        document.walkSpine(spine, pass);
+      }
+      return pass.save();
+    }
+  }
+
+  /** From every part's {@link #partial}, in any order. */
+  public static Workload ofPartials(SyntheticDocument document, List<long[]> partials) {
+    return new Workload(document, null, workload -> workload.combine(partials));
+  }
+
+  /**
+   * Evaluates the standard classes in one pass, on one thread for each spine. A deep document
+   * spills about five bytes a level to a temporary file; a bare chain spills nothing. The first
+   * query of any other class takes a second pass, which spills about fifteen.
    */
   public static Workload of(SyntheticDocument document) {
     return of(document, null);
@@ -71,7 +115,7 @@ public final class Workload implements QuerySet {
 
   /** With a folder, the answers are saved there, and a pass that is found there isn't repeated. */
   public static Workload of(SyntheticDocument document, @Nullable Path folder) {
-    return new Workload(document, folder);
+    return new Workload(document, folder, Workload::standard);
   }
 
   /**
@@ -82,8 +126,10 @@ public final class Workload implements QuerySet {
   }
 
   /** Whether a class, standard or not, applies to the document. */
-  public boolean has(QueryClass queryClass) {
-    return document.shape().isRealistic() || !queryClass.needsRealisticShape();
+  @Override
+  public boolean has(Form form) {
+    return form instanceof QueryClass queryClass
+        && (document.shape().isRealistic() || !queryClass.needsRealisticShape());
   }
 
   /** The standard classes, evenly. */
@@ -126,66 +172,5 @@ public final class Workload implements QuerySet {
       further = saved("further", () -> FurtherPass.families(document));
     }
     return further;
-  }
-
-  /** Hands each item, with its fields and the sum of the weights above it, to every family. */
-  private static final class Pass implements ItemVisitor {
-    final ChildCounts children;
-    final CountsUnderAncestors ancestors;
-    final HeaviestPaths paths;
-    final CountsOverDescendants descendants;
-    final SubtreeFolds subtrees;
-    final DetailCounts details;
-    final boolean realistic;
-    long deepest;
-    private final Fields fields;
-    private final long topDepth;
-    private long above;
-
-    Pass(SyntheticDocument document, Dialect dialect, SpillingStack stack) {
-      fields = document.fields();
-      realistic = document.shape().isRealistic();
-      topDepth = document.shape().isList() ? 1 : 0;
-      children = new ChildCounts(dialect);
-      ancestors = new CountsUnderAncestors(dialect);
-      paths = new HeaviestPaths(dialect);
-      descendants = new CountsOverDescendants(dialect);
-      subtrees = new SubtreeFolds(dialect, stack);
-      details = new DetailCounts(dialect, fields, realistic);
-    }
-
-    @Override
-    public void open(long id, long parent, long depth, boolean first, boolean leaf) {
-      if (depth < topDepth) {
-        return;
-      }
-      int name = fields.name(id);
-      int weight = fields.weight(id);
-      deepest = Math.max(deepest, depth);
-      above += weight;
-      if (depth > topDepth) {
-        children.add(fields.name(parent), name, weight);
-      }
-      ancestors.open(depth, name, weight);
-      paths.add(weight, leaf, above);
-      descendants.open(depth, name, weight);
-      if (realistic) {
-        details.add(id, weight);
-      }
-    }
-
-    @Override
-    public void close(long id, long depth, boolean leaf) {
-      if (depth < topDepth) {
-        return;
-      }
-      int weight = fields.weight(id);
-      above -= weight;
-      if (!leaf) {
-        descendants.close(depth, fields.name(id));
-      }
-      ancestors.close(depth);
-      subtrees.close(depth, weight, above);
-    }
   }
 }

@@ -61,6 +61,11 @@ public final class DumpWorkload implements QuerySet {
   }
 
   @Override
+  public boolean has(Form form) {
+    return families.containsKey(form.name());
+  }
+
+  @Override
   public int variants(Form form) {
     return family(form).variants();
   }

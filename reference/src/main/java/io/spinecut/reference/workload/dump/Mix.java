@@ -1,7 +1,9 @@
 package io.spinecut.reference.workload.dump;
 
+import io.spinecut.synthetic.dump.Dump;
 import io.spinecut.synthetic.dump.DumpSchema;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The busy hour's documents. It is frozen, so that nobody can tune it: see the journal. */
 public final class Mix {
@@ -25,6 +27,19 @@ public final class Mix {
           new Member(DumpSchema.CLADES, 0.25));
 
   private Mix() {}
+
+  /** The documents by popularity, followed on request by those that are held out. */
+  public static List<Dump> documents(long largestBytes, long seed, boolean withHeldOut) {
+    Stream<Member> heldOut =
+        Stream.of(DumpSchema.values())
+            .filter(schema -> withHeldOut && schema.isHeldOut())
+            .map(schema -> new Member(schema, BY_POPULARITY.getLast().size()));
+    // Another seed than the timing of forms has, so that none of its queries repeats here.
+    return Stream.concat(BY_POPULARITY.stream(), heldOut)
+        .map(member ->
+            Dump.ofSize(member.schema(), Math.round(largestBytes * member.size()), seed + 1))
+        .toList();
+  }
 
   /** In proportion to the bytes that the form is asked about in a busy hour; 0 if held out. */
   public static double weight(DumpForm form) {
