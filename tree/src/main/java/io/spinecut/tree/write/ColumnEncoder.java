@@ -4,7 +4,6 @@ import io.spinecut.tree.Numeral;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.ByteWriter;
-import io.spinecut.tree.bits.Marks;
 import io.spinecut.tree.bits.PlaneWriter;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.census.Tally;
@@ -24,14 +23,10 @@ final class ColumnEncoder {
 
   private static final int PROSE_SAMPLE_BYTES = 32 * PROSE_SAMPLE;
 
-  /** With fewer rows than this to a value, the mask of the rows is built from {@link Marks}. */
-  private static final int SPARSE = 16;
-
   private final Numeral numeral = new Numeral();
   private final ByteTable dictionary = new ByteTable();
   private final ByteWriter strings = new ByteWriter();
   private final PlaneWriter planes = new PlaneWriter();
-  private final Marks marks = new Marks();
   private final SortedCells cells;
   private int first;
   private int count;
@@ -42,8 +37,6 @@ final class ColumnEncoder {
   private int[] codes = {};
   private byte[] scales = {};
   private long[] numeric = {};
-
-  private long[] present = {};
 
   private int numbers;
   private int scale;
@@ -88,11 +81,15 @@ final class ColumnEncoder {
     findRange();
   }
 
-  /**
-   * Writes the numbers section, after which there is nothing to tally. Without a first row (-1),
-   * value n is on row n.
-   */
-  void writeNumbers(int firstRow, int rowCount, ByteWriter out) {
+  /** Writes the column, given the mask of its values' rows. Then there is nothing to tally. */
+  void write(long[] present, int rowCount, boolean alphabets, ColumnOutput out) {
+    writeNumbers(present, rowCount, out.header(), out.body());
+    out.endSection();
+    writeText(alphabets, out.body());
+    out.endSection();
+  }
+
+  private void writeNumbers(long[] present, int rowCount, ByteWriter headerOut, ByteWriter out) {
     boolean padded = !hasText && count < rowCount && 4L * count >= 3L * rowCount;
     int texts = hasDictionary ? dictionary.size() : hasText ? count : 0;
     ColumnHeader header =
@@ -108,13 +105,9 @@ final class ColumnEncoder {
             narrow,
             hasDictionary,
             padded);
-    header.write(out);
-    if (count < rowCount) {
-      markRows(firstRow, rowCount);
-      RowSets.write(present, count, rowCount, out);
-    }
+    header.write(headerOut);
     if (padded) {
-      pad(rowCount);
+      pad(present, rowCount);
     } else {
       RowSets.write(numeric, numbers, count, out);
     }
@@ -124,7 +117,7 @@ final class ColumnEncoder {
   }
 
   /** Writes the text section: any codes, then packed, the strings' lengths and the strings. */
-  void writeText(boolean alphabets, ByteWriter out) {
+  private void writeText(boolean alphabets, ByteWriter out) {
     if (!hasText) {
       return;
     }
@@ -367,29 +360,10 @@ final class ColumnEncoder {
         : slot == DICTIONARY_SAMPLE && dictionary.size() > slot - slot / 16;
   }
 
-  private void markRows(int firstRow, int rowCount) {
-    if (present.length < Bits.words(rowCount)) {
-      present = new long[2 * Bits.words(rowCount)];
-    }
-    int[] owners = cells.rows;
-    if (SPARSE * count < rowCount) {
-      Bits.clearAll(present, rowCount);
-      for (int cell = first; cell < first + count; cell++) {
-        Bits.set(present, owners[cell] - firstRow);
-      }
-      return;
-    }
-    byte[] marked = marks.begin(rowCount);
-    for (int cell = first; cell < first + count; cell++) {
-      marked[owners[cell] - firstRow] = 1;
-    }
-    marks.finish(rowCount, present);
-  }
-
   /**
    * Moves each slot's number and spelling to its row, one stretch between absent rows at a time.
    */
-  private void pad(int rowCount) {
+  private void pad(long[] present, int rowCount) {
     int end = rowCount;
     int absent = rowCount - count;
     for (int word = Bits.words(rowCount) - 1; absent > 0; word--) {

@@ -17,6 +17,8 @@ import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobWriter;
 import io.spinecut.tree.file.Packing;
 import io.spinecut.tree.file.Tags;
+import io.spinecut.tree.format.v3.ColumnHeader;
+import io.spinecut.tree.format.v3.RowSets;
 import io.spinecut.tree.format.v3.TileHeader;
 import io.spinecut.tree.format.v3.TileLabels;
 import java.util.Arrays;
@@ -326,14 +328,50 @@ final class TileEncoder {
       } else {
         tallyPool(column, count, starts[header.columns()]);
       }
-      if (header.isPool(column)) {
-        columnEncoder.writeNumbers(-1, count, out);
-      } else {
-        columnEncoder.writeNumbers(firstRow, header.rows(), out);
+      int rowCount = header.isPool(column) ? count : header.rows();
+      long[] present = new long[Bits.words(rowCount) + PlaneWriter.SPARE];
+      for (int slot = 0; slot < count; slot++) {
+        Bits.set(
+            present, header.isPool(column) ? slot : sorted.rows[starts[column] + slot] - firstRow);
       }
-      endSection();
-      columnEncoder.writeText(alphabets, out);
-      endSection();
+      int headerAt = out.size();
+      out.reserve(ColumnHeader.BYTES);
+      out.resize(headerAt + ColumnHeader.BYTES);
+      RowSets.write(present, count, rowCount, out);
+      Output output = new Output();
+      int firstSection = section;
+      int firstStart = sectionStart;
+      columnEncoder.write(present, rowCount, alphabets, output);
+      System.arraycopy(output.header.array(), 0, out.array(), headerAt, ColumnHeader.BYTES);
+      int entry = TileHeader.entry(firstSection);
+      Bytes.setInt(
+          out.array(),
+          entry + 4,
+          Bytes.checksum(out.array(), firstStart, Bytes.getInt(out.array(), entry)));
+    }
+  }
+
+  private final class Output implements ColumnOutput {
+    final ByteWriter header = new ByteWriter();
+
+    @Override
+    public ByteWriter body() {
+      return out;
+    }
+
+    @Override
+    public void endSection() {
+      TileEncoder.this.endSection();
+    }
+
+    @Override
+    public void endPart(int start) {
+      out.writeInt(Bytes.checksum(out.array(), start, out.size()));
+    }
+
+    @Override
+    public ByteWriter header() {
+      return header;
     }
   }
 

@@ -5,12 +5,11 @@ import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 
 /**
- * The start of a column's numbers section. A column keeps its values in <i>slots</i>: one for each
- * row that has a value or, if it is padded, for every row. After the header come the set of rows
- * that have a value; unless padded, the set of slots that hold a number; the numbers less the
- * minimum, as planes; and each slot's spelling less the lowest, as planes. A <i>spelling</i> is 0
- * for a value that is in the text section, and otherwise one more than the decimals it was written
- * with.
+ * What a tile's synopsis says of a column. A column keeps its values in <i>slots</i>: one for each
+ * row that has a value or, if it is padded, for every row. The numbers section holds, unless
+ * padded, the set of slots that hold a number; the numbers less the minimum, as planes; and each
+ * slot's spelling less the lowest, as planes. A <i>spelling</i> is 0 for a value that is in the
+ * text section, and otherwise one more than the decimals it was written with.
  *
  * @param texts how many strings the text section holds
  * @param dictionary whether that section starts with each slot's code; if not, string n is slot n's
@@ -28,7 +27,13 @@ public record ColumnHeader(
     boolean narrow,
     boolean dictionary,
     boolean padded) {
-  static final int BYTES = 32;
+  public static final int BYTES = 32;
+
+  static final int NUMBERS_SECTION = 0;
+  static final int TEXT_SECTION = 1;
+  public static final int SECTIONS = 2;
+
+  public static final int PART_CHECKSUM_BYTES = 4;
 
   /** No unscaled number of a narrow column has this magnitude. */
   private static final long NARROW_LIMIT = 1L << 62;

@@ -33,12 +33,12 @@ final class ColumnStrings {
   private final byte[] digits;
   private final boolean hasSpelledNumbers;
 
-  ColumnStrings(TileSections sections, int column, ColumnHeader header, Planes numbers) {
+  ColumnStrings(ColumnSections sections, ColumnHeader header, Planes numbers) {
     this.header = header;
     scratch = sections.scratch;
     slots = numbers.count();
     Scratch.Pool kept = scratch.kept;
-    byte[] section = sections.read(TileHeader.textSection(column), kept);
+    byte[] section = sections.read(ColumnHeader.TEXT_SECTION, kept);
     codePlanes =
         new Planes(section, 0, slots, header.dictionary() ? Planes.bitsFor(header.texts() - 1) : 0);
     ByteReader in =

@@ -16,8 +16,7 @@ final class StoredColumn implements ValueColumn {
   /** With one value in this many wanted, one search of all the text is quicker than one of each. */
   private static final int SEARCH_ALL_ABOVE = 4;
 
-  private final TileSections sections;
-  private final int number;
+  private final ColumnSections sections;
   private final int rows;
   private final Scratch.Pool kept;
   private final Scratch.Pool temporary;
@@ -30,18 +29,16 @@ final class StoredColumn implements ValueColumn {
   private int @Nullable [] slotsBeforeWord;
   private int @Nullable [] valueRows;
 
-  StoredColumn(TileSections sections, int number, int rows) {
+  StoredColumn(ColumnSections sections) {
     this.sections = sections;
-    this.number = number;
-    this.rows = rows;
+    rows = sections.rows();
     kept = sections.scratch.kept;
     temporary = sections.scratch.temporary;
-    byte[] bytes = sections.read(TileHeader.numbersSection(number), kept);
-    header = ColumnHeader.read(bytes);
+    byte[] bytes = sections.read(ColumnHeader.NUMBERS_SECTION, kept);
+    header = ColumnHeader.read(sections.header());
     slots = header.padded() ? rows : header.values();
-    presentRows = kept.mask(rows);
-    RowSets.read(bytes, ColumnHeader.BYTES, header.values(), rows, presentRows);
-    int at = ColumnHeader.BYTES + RowSets.bytes(header.values(), rows);
+    presentRows = sections.present();
+    int at = 0;
     if (header.numbers() == header.values()) {
       numericRows = presentRows;
     } else {
@@ -281,7 +278,7 @@ final class StoredColumn implements ValueColumn {
 
   private ColumnStrings strings() {
     if (strings == null) {
-      strings = new ColumnStrings(sections, number, header, numbers);
+      strings = new ColumnStrings(sections, header, numbers);
     }
     return strings;
   }

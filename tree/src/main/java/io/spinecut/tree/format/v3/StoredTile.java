@@ -262,7 +262,10 @@ final class StoredTile implements Tile {
   StoredColumn column(int number) {
     StoredColumn column = columns[number];
     if (column == null) {
-      column = new StoredColumn(sections, number, header.isPool(number) ? header.pooled() : rows());
+      column =
+          new StoredColumn(
+              new ColumnSections(
+                  sections, number, header.isPool(number) ? header.pooled() : rows()));
       columns[number] = column;
     }
     return column;

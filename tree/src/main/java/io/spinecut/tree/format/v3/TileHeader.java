@@ -33,11 +33,7 @@ public record TileHeader(
   private static final int COLUMNS_FIELD = 24;
 
   static int numbersSection(int column) {
-    return FIXED_SECTIONS + 2 * column;
-  }
-
-  static int textSection(int column) {
-    return numbersSection(column) + 1;
+    return FIXED_SECTIONS + ColumnHeader.SECTIONS * column;
   }
 
   /** Where a section's end and checksum stand in the header. */

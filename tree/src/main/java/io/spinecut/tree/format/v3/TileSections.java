@@ -36,6 +36,17 @@ final class TileSections {
         start(section), length(section), Bytes.getInt(table, TileHeader.entry(section) + 4), pool);
   }
 
+  /** The same for a part of it that is followed by its own checksum. */
+  byte[] readPart(int section, int from, int length, Scratch.Pool pool) {
+    int start = start(section) + from;
+    byte[] bytes = pool.bytes(length + ColumnHeader.PART_CHECKSUM_BYTES);
+    file.copy(offset + start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
+    if (Bytes.checksum(bytes, 0, length) != Bytes.getInt(bytes, length)) {
+      throw damaged(start);
+    }
+    return bytes;
+  }
+
   private int start(int section) {
     return section == 0 ? header.bytes() : Bytes.getInt(table, TileHeader.entry(section - 1));
   }
