@@ -7,6 +7,7 @@ import io.spinecut.formats.Exporter;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayOutputStream;
@@ -43,7 +44,7 @@ class StoredVersionTest {
     for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
       var bytes = MemorySegment.ofArray(Files.readAllBytes(folder.resolve(chunk + ".chunk")));
       assertThat(ChunkFile.verify(bytes)).isEqualTo(manifest.chunkChecksum(chunk));
-      chunks.add(ChunkFile.open(bytes));
+      chunks.add(Chunks.open(bytes));
     }
   }
 

@@ -12,7 +12,7 @@ import io.spinecut.formats.Exporter;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -103,7 +103,7 @@ public final class Exports {
       Placement placement = peers.view().placement(version);
       FileName file = Manifests.chunkFile(manifest, chunk);
       var sources = Groups.sources(peers.view(), placement, placement.getChunkGroups(chunk));
-      return ChunkFile.open(MemorySegment.ofArray(new Copies(peers.network()).read(file, sources)));
+      return Chunks.open(MemorySegment.ofArray(new Copies(peers.network()).read(file, sources)));
     }
 
     private void renew() {

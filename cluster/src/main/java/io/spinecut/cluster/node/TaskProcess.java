@@ -6,7 +6,7 @@ import io.spinecut.cluster.scheduler.proto.Failure;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.format.Chunks;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -155,7 +155,7 @@ final class TaskProcess implements AutoCloseable {
             return;
           }
         }
-        answer(() -> runner.run(shared, ChunkFile.open(chunk), input, () -> false), out);
+        answer(() -> runner.run(shared, Chunks.open(chunk), input, () -> false), out);
       } catch (EOFException workerIsGone) {
         return;
       }

@@ -80,7 +80,7 @@ final class Worker {
         byte[] input = task.getInput().toByteArray();
         return WorkerStore.readMapping(() ->
             task.getSuspect()
-                ? apart.run(shared, copy.chunk().bytes(), input)
+                ? apart.run(shared, copy.bytes(), input)
                 : runner.run(shared, copy.chunk(), input, cancelled));
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {

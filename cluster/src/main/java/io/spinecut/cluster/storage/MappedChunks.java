@@ -1,8 +1,10 @@
 package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.format.Chunks;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,9 +34,13 @@ final class MappedChunks {
 
   private record Location(Holding holding, FileName file) {}
 
-  private record Mapped(
-      Location location, Disk.Mapping mapping, ChunkFile chunk, AtomicInteger users)
+  private record Mapped(Location location, Disk.Mapping mapping, Chunk chunk, AtomicInteger users)
       implements OpenChunk {
+    @Override
+    public MemorySegment bytes() {
+      return mapping.bytes();
+    }
+
     @Override
     public void close() {
       if (users.decrementAndGet() == 0) {
@@ -85,7 +91,7 @@ final class MappedChunks {
       if (mapping.bytes().byteSize() != location.file.length()) {
         throw WorkerStore.corrupt(location.file);
       }
-      ChunkFile chunk = WorkerStore.readMapping(() -> ChunkFile.open(mapping.bytes()));
+      Chunk chunk = WorkerStore.readMapping(() -> Chunks.open(mapping.bytes()));
       return new Mapped(location, mapping, chunk, new AtomicInteger(1));
     } catch (RuntimeException e) {
       mapping.close();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Sealer {
   private final BlobWriter out;
   private final Tiler tiler;
-  private final Workspace workspace = Workspace.take();
+  final Workspace workspace = Workspace.take();
   private final PackedColumns columns = new PackedColumns();
   private final Census census = new Census();
   private final DepthProfile depths = new DepthProfile();
@@ -95,7 +95,7 @@ final class Sealer {
     }
   }
 
-  private void addPiece(TileForest tiles, long depth) {
+  void addPiece(TileForest tiles, long depth) {
     List<TileForest.Part> parts = tiles.preorder();
     long[] holeDepths = new long[parts.size()];
     for (int i = 0; i < parts.size(); i++) {

@@ -8,7 +8,6 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.BlobFile;
-import io.spinecut.tree.file.StoredFormat;
 
 /** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
 final class StoredPiece implements Piece {
@@ -39,7 +38,7 @@ final class StoredPiece implements Piece {
       hole = lengths[part] == 0 ? part : hole;
     }
     skeleton = new Skeleton(parents, extents, hole);
-    rim = StoredFormat.versionOf(index) > 2 ? Rim.read(index) : Rim.UNKNOWN;
+    rim = Rim.read(index);
   }
 
   @Override

@@ -1,0 +1,2 @@
+/** Opens a chunk of any version as one of the newest. */
+package io.spinecut.tree.format;

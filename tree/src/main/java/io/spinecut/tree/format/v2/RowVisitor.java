@@ -1,0 +1,24 @@
+package io.spinecut.tree.format.v2;
+
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
+
+/**
+ * Receives the rows of an old tile in preorder. A row is an open, its namespace declarations, its
+ * attributes, its own value or its child rows, and a close. A slice is valid only during the call.
+ */
+public interface RowVisitor {
+  void open(NodeKind kind, JsonType type, Slice name);
+
+  void namespace(Slice name, Slice value);
+
+  void attribute(Slice name, Slice value);
+
+  void value(Slice value);
+
+  void close();
+
+  /** The hole, which has no open and no close. */
+  void hole();
+}
