@@ -7,7 +7,6 @@ import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.PlaneWriter;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.census.Tally;
-import io.spinecut.tree.file.Packing;
 import io.spinecut.tree.format.v3.ColumnHeader;
 import io.spinecut.tree.format.v3.RowSets;
 import java.util.function.IntFunction;
@@ -15,17 +14,8 @@ import java.util.function.IntFunction;
 /** Encodes the values of one column of a tile. {@link ColumnHeader} gives the layout. */
 final class ColumnEncoder {
 
-  private static final int MAX_DICTIONARY_STRING_BYTES = 256;
-  private static final int DICTIONARY_SAMPLE = 1024;
-
-  /** So many values without a repeat, which have this many bytes, are taken for prose. */
-  private static final int PROSE_SAMPLE = 128;
-
-  private static final int PROSE_SAMPLE_BYTES = 32 * PROSE_SAMPLE;
-
   private final Numeral numeral = new Numeral();
-  private final ByteTable dictionary = new ByteTable();
-  private final ByteWriter strings = new ByteWriter();
+  private final TextEncoder text;
   private final PlaneWriter planes = new PlaneWriter();
   private final SortedCells cells;
   private int first;
@@ -34,7 +24,6 @@ final class ColumnEncoder {
   // By slot.
   private long[] unscaled = {};
   private int[] spellings = {};
-  private int[] codes = {};
   private byte[] scales = {};
   private long[] numeric = {};
 
@@ -54,6 +43,7 @@ final class ColumnEncoder {
 
   ColumnEncoder(SortedCells cells) {
     this.cells = cells;
+    text = new TextEncoder(cells);
   }
 
   /** Reads the values of some cells, and chooses how to store them. */
@@ -65,10 +55,10 @@ final class ColumnEncoder {
       int capacity = count + count / 2 + 2 * PlaneWriter.SPARE;
       unscaled = new long[capacity];
       spellings = new int[capacity];
-      codes = new int[capacity];
       scales = new byte[capacity];
       numeric = new long[Bits.words(capacity)];
     }
+    text.load(first, count);
     narrow = true;
     hasOtherText = false;
     hasDictionary = false;
@@ -91,7 +81,7 @@ final class ColumnEncoder {
 
   private void writeNumbers(long[] present, int rowCount, ByteWriter headerOut, ByteWriter out) {
     boolean padded = !hasText && count < rowCount && 4L * count >= 3L * rowCount;
-    int texts = hasDictionary ? dictionary.size() : hasText ? count : 0;
+    int texts = hasText ? text.strings() : 0;
     ColumnHeader header =
         new ColumnHeader(
             count,
@@ -116,29 +106,11 @@ final class ColumnEncoder {
     planes.write(spellings, slots, lowestSpelling, PlaneWriter.lowest(header.spellingBits()), out);
   }
 
-  /** Writes the text section: any codes, then packed, the strings' lengths and the strings. */
+  /** Writes the text section, if any value needs it. */
   private void writeText(boolean alphabets, ByteWriter out) {
-    if (!hasText) {
-      return;
+    if (hasText) {
+      text.write(this::isSpelled, alphabets, out);
     }
-    strings.clear();
-    if (hasDictionary) {
-      planes.write(codes, count, 0, PlaneWriter.lowest(Planes.bitsFor(dictionary.size() - 1)), out);
-      for (int code = 0; code < dictionary.size(); code++) {
-        strings.writeVarint(dictionary.length(code));
-      }
-      strings.write(dictionary.bytes(), 0, dictionary.totalBytes());
-    } else {
-      for (int slot = 0; slot < count; slot++) {
-        strings.writeVarint(isSpelled(slot) ? 0 : cells.length(first + slot));
-      }
-      for (int slot = 0; slot < count; slot++) {
-        if (!isSpelled(slot)) {
-          cells.write(first + slot, strings);
-        }
-      }
-    }
-    Packing.pack(strings, hasDictionary ? dictionary.size() : count, alphabets, out);
   }
 
   /** Adds all of the values to a tally. */
@@ -212,7 +184,7 @@ final class ColumnEncoder {
     hasText = true;
     lowestSpelling = 0;
     highestSpelling = 0;
-    hasDictionary = startsWithText && buildDictionary();
+    hasDictionary = startsWithText && text.buildDictionary();
     if (startsWithText && (hasDictionary ? dictionaryHasNoNumber() : slotsHaveNoNumber())) {
       Bits.clearAll(numeric, count);
       numbers = 0;
@@ -220,13 +192,14 @@ final class ColumnEncoder {
     }
     int plainNumbers = parse();
     hasText = !narrow || plainNumbers < count;
-    hasDictionary |= hasText && !startsWithText && buildDictionary();
+    hasDictionary |= hasText && !startsWithText && text.buildDictionary();
     if (narrow && !hasDictionary) {
       findSpellings();
     }
   }
 
   private boolean dictionaryHasNoNumber() {
+    ByteTable dictionary = text.dictionary();
     for (int code = 0; code < dictionary.size(); code++) {
       if (isNumber(
           numeral.scan(dictionary.bytes(), dictionary.start(code), dictionary.end(code)))) {
@@ -330,34 +303,6 @@ final class ColumnEncoder {
     }
     minimum = low;
     maximum = high;
-  }
-
-  /** Codes the values if they are short and, on average, each occurs at least twice. */
-  private boolean buildDictionary() {
-    dictionary.clear(Math.min(4 * count, DICTIONARY_SAMPLE));
-    int most = Math.max(1, count / 2);
-    for (int slot = 0; slot < count; slot++) {
-      long value = cells.values[first + slot];
-      int length = Cells.textBytes(value);
-      if (length > MAX_DICTIONARY_STRING_BYTES) {
-        return false;
-      }
-      int start = cells.textStarts[first + slot];
-      codes[slot] =
-          length == 0
-              ? dictionary.internShort(0, Cells.key(value))
-              : dictionary.intern(0, cells.text, start, start + length);
-      if (dictionary.size() > most || isHopeless(slot)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean isHopeless(int slot) {
-    return slot == PROSE_SAMPLE
-        ? dictionary.size() > slot && dictionary.totalBytes() > PROSE_SAMPLE_BYTES
-        : slot == DICTIONARY_SAMPLE && dictionary.size() > slot - slot / 16;
   }
 
   /**

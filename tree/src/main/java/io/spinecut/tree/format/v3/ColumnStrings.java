@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
@@ -9,14 +8,20 @@ import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.Packing;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a {@link StoredColumn} as strings, by slot: its text, and its numbers spelled. */
+/** The values of a {@link StoredColumn} as strings: its text, and its numbers spelled. */
 final class ColumnStrings {
   private static final int MAX_LONE_READS = 16;
 
+  /** With one value in this many wanted, one search of all the text is quicker than one of each. */
+  private static final int SEARCH_ALL_ABOVE = 4;
+
   private final ColumnHeader header;
+  private final Slots places;
+  private final SpelledNumbers spelled;
   private final Scratch scratch;
   private final int slots;
   private final Planes codePlanes;
@@ -26,17 +31,13 @@ final class ColumnStrings {
   private final byte[] text;
   private final int[] starts;
 
-  /** Empty unless some value is spelled from its number. Each slot has its own room in digits. */
-  private final long[] unscaled;
-
-  private final int[] spellings;
-  private final byte[] digits;
-  private final boolean hasSpelledNumbers;
-
-  ColumnStrings(ColumnSections sections, ColumnHeader header, Planes numbers) {
+  ColumnStrings(
+      ColumnSections sections, ColumnHeader header, Slots places, SpelledNumbers spelled) {
+    this.places = places;
+    this.spelled = spelled;
     this.header = header;
     scratch = sections.scratch;
-    slots = numbers.count();
+    slots = places.count;
     Scratch.Pool kept = scratch.kept;
     byte[] section = sections.read(ColumnHeader.TEXT_SECTION, kept);
     codePlanes =
@@ -51,59 +52,95 @@ final class ColumnStrings {
     for (int i = 0; i <= header.texts(); i++) {
       starts[i] += in.position();
     }
-
-    hasSpelledNumbers = header.lowestSpelling() > 0 || header.spellingBits() > 0;
-    int spelled = hasSpelledNumbers ? slots : 0;
-    unscaled = kept.longs(spelled);
-    spellings = kept.ints(spelled);
-    digits = kept.bytes(spelled * Numeral.MAX_PLAIN_BYTES);
-    if (hasSpelledNumbers) {
-      numbers.unpack(header.minimum(), unscaled);
-      new Planes(numbers.bytes(), numbers.end(), slots, header.spellingBits())
-          .unpack(spellings, scratch.temporary);
-    }
   }
 
-  void read(int slot, Slice into) {
-    int decimals = decimals(slot);
-    if (decimals < 0) {
-      readText(textOf(slot), into);
+  void read(int row, Slice into) {
+    int slot = places.slotOf(row);
+    if (spelled.has(slot)) {
+      spelled.read(slot, into);
     } else {
-      int end = (slot + 1) * Numeral.MAX_PLAIN_BYTES;
-      into.set(digits, Numeral.format(number(slot, decimals), decimals, digits, end), end);
+      readText(textOf(slot), into);
     }
   }
 
-  int length(int slot) {
-    int decimals = decimals(slot);
-    if (decimals >= 0) {
-      return Numeral.formattedLength(number(slot, decimals), decimals);
+  void lengths(long[] chosen, int[] into) {
+    int[] listed = places.valueRows();
+    for (int value = 0; value < places.values; value++) {
+      int row = listed[value];
+      if (Bits.get(chosen, row)) {
+        into[row] = length(slots == places.rows ? row : value);
+      }
+    }
+  }
+
+  void copy(long[] chosen, int[] rowStarts, byte[] into) {
+    int[] listed = places.valueRows();
+    for (int value = 0; value < places.values; value++) {
+      int row = listed[value];
+      if (Bits.get(chosen, row)) {
+        copy(slots == places.rows ? row : value, into, rowStarts[row + 1]);
+      }
+    }
+  }
+
+  void retain(Predicate<Slice> test, long[] chosen) {
+    int rows = places.rows;
+    Bits.and(places.present, chosen, rows);
+    int candidates = Bits.count(chosen, rows);
+    if (header.dictionary() && candidates >= header.texts()) {
+      retainSlots(bySlot -> select(test, bySlot), chosen);
+      return;
+    }
+    if (test instanceof WordTest sought
+        && !sought.words().isEmpty()
+        && !header.dictionary()
+        && header.texts() > 0
+        && candidates >= slots / SEARCH_ALL_ABOVE) {
+      retainSlots(bySlot -> selectWith(sought.words(), bySlot), chosen);
+    }
+    Slice value = new Slice();
+    for (int word = 0; word < Bits.words(rows); word++) {
+      for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+        int row = word << 6 | Long.numberOfTrailingZeros(bits);
+        read(row, value);
+        chosen[word] ^= test.test(value) ? 0 : 1L << row;
+      }
+    }
+  }
+
+  /** Writes each present row's code in the dictionary, and returns the dictionary's size. */
+  int codes(int[] into) {
+    places.spread(codes(), into);
+    return header.texts();
+  }
+
+  private void retainSlots(Consumer<long[]> selection, long[] chosen) {
+    int mark = scratch.temporary.mark();
+    long[] bySlot = scratch.temporary.mask(slots);
+    long[] byRow = scratch.temporary.mask(places.rows);
+    selection.accept(bySlot);
+    places.toRows(bySlot, byRow);
+    Bits.and(byRow, chosen, places.rows);
+    scratch.temporary.release(mark);
+  }
+
+  private int length(int slot) {
+    if (spelled.has(slot)) {
+      return spelled.length(slot);
     }
     int index = textOf(slot);
     return starts[index + 1] - starts[index];
   }
 
   /** Writes a value so that it ends at {@code end}. */
-  void copy(int slot, byte[] into, int end) {
-    int decimals = decimals(slot);
-    if (decimals >= 0) {
-      var _ = Numeral.format(number(slot, decimals), decimals, into, end);
+  private void copy(int slot, byte[] into, int end) {
+    if (spelled.has(slot)) {
+      spelled.copy(slot, into, end);
     } else {
       int index = textOf(slot);
       int length = starts[index + 1] - starts[index];
       System.arraycopy(text, starts[index], into, end - length, length);
     }
-  }
-
-  /** How many decimals a slot's number is spelled with, or -1 if it has a text. */
-  private int decimals(int slot) {
-    return hasSpelledNumbers ? header.lowestSpelling() + spellings[slot] - 1 : -1;
-  }
-
-  private long number(int slot, int decimals) {
-    return decimals == header.scale()
-        ? unscaled[slot]
-        : unscaled[slot] / Numeral.powerOfTen(header.scale() - decimals);
   }
 
   private int textOf(int slot) {
@@ -123,7 +160,7 @@ final class ColumnStrings {
   }
 
   /** Each slot's code in the dictionary. */
-  int[] codes() {
+  private int[] codes() {
     if (codes == null) {
       codes = scratch.kept.ints(slots);
       codePlanes.unpack(codes, scratch.temporary);
@@ -132,7 +169,7 @@ final class ColumnStrings {
   }
 
   /** Tests each string of the dictionary once, and writes the mask of the slots that pass. */
-  void select(Predicate<Slice> test, long[] into) {
+  private void select(Predicate<Slice> test, long[] into) {
     int mark = scratch.temporary.mark();
     long[] passing = scratch.temporary.mask(header.texts());
     Bits.clearAll(passing, header.texts());
@@ -151,7 +188,7 @@ final class ColumnStrings {
    * Writes a mask of the slots in which a word may be: all whose text has one, and those that are
    * spelled from their numbers. The column has no dictionary.
    */
-  void selectWith(List<? extends WordTest.Word> words, long[] into) {
+  private void selectWith(List<? extends WordTest.Word> words, long[] into) {
     Bits.clearAll(into, slots);
     int end = starts[header.texts()];
     for (WordTest.Word word : words) {
@@ -165,8 +202,8 @@ final class ColumnStrings {
         Bits.set(into, slot);
       }
     }
-    for (int slot = 0; hasSpelledNumbers && slot < slots; slot++) {
-      if (decimals(slot) >= 0) {
+    for (int slot = 0; spelled.any() && slot < slots; slot++) {
+      if (spelled.has(slot)) {
         Bits.set(into, slot);
       }
     }

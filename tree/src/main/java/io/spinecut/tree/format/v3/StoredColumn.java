@@ -2,20 +2,15 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
-import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a {@link StoredTile}, laid out as {@link ColumnHeader} says. */
 final class StoredColumn implements ValueColumn {
-  /** With one value in this many wanted, one search of all the text is quicker than one of each. */
-  private static final int SEARCH_ALL_ABOVE = 4;
-
   private final ColumnSections sections;
   private final int rows;
   private final Scratch.Pool kept;
@@ -25,9 +20,8 @@ final class StoredColumn implements ValueColumn {
   private final long[] presentRows;
   private final long[] numericRows;
   private final Planes numbers;
+  private final Slots places;
   private @Nullable ColumnStrings strings;
-  private int @Nullable [] slotsBeforeWord;
-  private int @Nullable [] valueRows;
 
   StoredColumn(ColumnSections sections) {
     this.sections = sections;
@@ -51,6 +45,7 @@ final class StoredColumn implements ValueColumn {
       at += RowSets.bytes(header.numbers(), slots);
     }
     numbers = new Planes(bytes, at, slots, header.numberBits());
+    places = new Slots(rows, slots, header.values(), presentRows, sections.scratch);
   }
 
   int rows() {
@@ -77,11 +72,7 @@ final class StoredColumn implements ValueColumn {
 
   /** The row of each value. */
   int[] valueRows() {
-    if (valueRows == null) {
-      valueRows = kept.ints(header.values());
-      var _ = Bits.list(presentRows, rows, valueRows);
-    }
-    return valueRows;
+    return places.valueRows();
   }
 
   @Override
@@ -193,54 +184,22 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public void read(int row, Slice into) {
-    strings().read(slotOf(row), into);
+    strings().read(row, into);
   }
 
   @Override
   public void lengths(long[] chosen, int[] into) {
-    int[] listed = valueRows();
-    for (int value = 0; value < header.values(); value++) {
-      int row = listed[value];
-      if (Bits.get(chosen, row)) {
-        into[row] = strings().length(slots == rows ? row : value);
-      }
-    }
+    strings().lengths(chosen, into);
   }
 
   @Override
   public void copy(long[] chosen, int[] starts, byte[] into) {
-    int[] listed = valueRows();
-    for (int value = 0; value < header.values(); value++) {
-      int row = listed[value];
-      if (Bits.get(chosen, row)) {
-        strings().copy(slots == rows ? row : value, into, starts[row + 1]);
-      }
-    }
+    strings().copy(chosen, starts, into);
   }
 
   @Override
   public void retain(Predicate<Slice> test, long[] chosen) {
-    Bits.and(presentRows, chosen, rows);
-    int candidates = Bits.count(chosen, rows);
-    if (header.dictionary() && candidates >= header.texts()) {
-      retainSlots(bySlot -> strings().select(test, bySlot), chosen);
-      return;
-    }
-    if (test instanceof WordTest sought
-        && !sought.words().isEmpty()
-        && !header.dictionary()
-        && header.texts() > 0
-        && candidates >= slots / SEARCH_ALL_ABOVE) {
-      retainSlots(bySlot -> strings().selectWith(sought.words(), bySlot), chosen);
-    }
-    Slice value = new Slice();
-    for (int word = 0; word < Bits.words(rows); word++) {
-      for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
-        int row = word << 6 | Long.numberOfTrailingZeros(bits);
-        read(row, value);
-        chosen[word] ^= test.test(value) ? 0 : 1L << row;
-      }
-    }
+    strings().retain(test, chosen);
   }
 
   @Override
@@ -248,52 +207,21 @@ final class StoredColumn implements ValueColumn {
     if (!hasCodes()) {
       return -1;
     }
-    int[] codes;
     if (header.dictionary()) {
-      codes = strings().codes();
-    } else {
-      codes = kept.ints(slots);
-      numbers.unpack(codes, temporary);
+      return strings().codes(into);
     }
-    if (slots == rows) {
-      System.arraycopy(codes, 0, into, 0, rows);
-    } else {
-      int[] slotRows = valueRows();
-      for (int slot = 0; slot < slots; slot++) {
-        into[slotRows[slot]] = codes[slot];
-      }
-    }
-    return header.dictionary() ? header.texts() : (int) (maximum() - minimum()) + 1;
-  }
-
-  private void retainSlots(Consumer<long[]> selection, long[] chosen) {
-    int mark = temporary.mark();
-    long[] bySlot = temporary.mask(slots);
-    long[] byRow = temporary.mask(rows);
-    selection.accept(bySlot);
-    Bits.deposit(bySlot, presentRows, rows, byRow);
-    Bits.and(byRow, chosen, rows);
-    temporary.release(mark);
+    int[] codes = kept.ints(slots);
+    numbers.unpack(codes, temporary);
+    places.spread(codes, into);
+    return (int) (maximum() - minimum()) + 1;
   }
 
   private ColumnStrings strings() {
     if (strings == null) {
-      strings = new ColumnStrings(sections, header, numbers);
+      strings =
+          new ColumnStrings(
+              sections, header, places, new SpelledNumbers(header, numbers, sections.scratch));
     }
     return strings;
-  }
-
-  private int slotOf(int row) {
-    if (slots == rows) {
-      return row;
-    }
-    if (slotsBeforeWord == null) {
-      slotsBeforeWord = kept.ints(Bits.words(rows));
-      for (int word = 0, before = 0; word < Bits.words(rows); word++) {
-        slotsBeforeWord[word] = before;
-        before += Long.bitCount(presentRows[word]);
-      }
-    }
-    return slotsBeforeWord[row >>> 6] + Long.bitCount(presentRows[row >>> 6] & ((1L << row) - 1));
   }
 }

@@ -1,0 +1,80 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/** Which row each slot of a column belongs to: there is one for every value, or for every row. */
+final class Slots {
+  final int rows;
+  final int count;
+  final int values;
+
+  /** The rows that have a value. */
+  final long[] present;
+
+  private final Scratch scratch;
+  private int @Nullable [] slotsBeforeWord;
+  private int @Nullable [] valueRows;
+
+  Slots(int rows, int count, int values, long[] present, Scratch scratch) {
+    this.rows = rows;
+    this.count = count;
+    this.values = values;
+    this.present = present;
+    this.scratch = scratch;
+  }
+
+  /** The row of each value. */
+  int[] valueRows() {
+    if (valueRows == null) {
+      valueRows = scratch.kept.ints(values);
+      var _ = Bits.list(present, rows, valueRows);
+    }
+    return valueRows;
+  }
+
+  int slotOf(int row) {
+    if (count == rows) {
+      return row;
+    }
+    if (slotsBeforeWord == null) {
+      slotsBeforeWord = scratch.kept.ints(Bits.words(rows));
+      for (int word = 0, before = 0; word < Bits.words(rows); word++) {
+        slotsBeforeWord[word] = before;
+        before += Long.bitCount(present[word]);
+      }
+    }
+    return slotsBeforeWord[row >>> 6] + Long.bitCount(present[row >>> 6] & ((1L << row) - 1));
+  }
+
+  /** Writes the mask of the slots of the given rows that have a value. */
+  void toSlots(long[] byRow, long[] into) {
+    if (count == rows) {
+      var _ = Bits.and(present, byRow, into, rows);
+    } else {
+      Bits.extract(byRow, present, rows, into);
+    }
+  }
+
+  /** Writes the mask of the rows that have a value in one of the given slots. */
+  void toRows(long[] bySlot, long[] into) {
+    if (count == rows) {
+      var _ = Bits.and(present, bySlot, into, rows);
+    } else {
+      Bits.deposit(bySlot, present, rows, into);
+    }
+  }
+
+  /** Gives each row that has a value its slot's number. */
+  void spread(int[] bySlot, int[] into) {
+    if (count == rows) {
+      System.arraycopy(bySlot, 0, into, 0, rows);
+      return;
+    }
+    int[] listed = valueRows();
+    for (int slot = 0; slot < count; slot++) {
+      into[listed[slot]] = bySlot[slot];
+    }
+  }
+}
