@@ -90,7 +90,6 @@
     <dependency>
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-synthetic</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.networknt</groupId>

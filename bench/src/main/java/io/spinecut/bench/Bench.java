@@ -6,8 +6,10 @@ import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FormsCommand;
+import io.spinecut.bench.load.FloodCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
+import io.spinecut.bench.scale.CallsCommand;
 import io.spinecut.bench.scale.FullSizeCommand;
 import io.spinecut.bench.scale.HealerCommand;
 import io.spinecut.bench.scale.ModelCommand;
@@ -35,6 +37,8 @@ public final class Bench {
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
             .addSubcommand("healer", new HealerCommand(terminal))
+            .addSubcommand("calls", new CallsCommand(terminal))
+            .addSubcommand("flood", new FloodCommand(terminal))
             .addSubcommand("model", new ModelCommand(terminal))
             .addSubcommand("designs", DesignsCommand.of(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))

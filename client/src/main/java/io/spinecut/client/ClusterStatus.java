@@ -26,6 +26,11 @@ public record ClusterStatus(JsonObject json) {
     return json.object("catalog").optionalText("leader").filter(id -> !id.isEmpty());
   }
 
+  /** Whether some worker has just started, and is not yet at its full speed. */
+  public boolean isWarming() {
+    return json.objects("nodes").stream().anyMatch(node -> node.flag("warming"));
+  }
+
   public List<Member> nodes() {
     return json.objects("nodes").stream()
         .map(n -> new Member(n.text("id"), n.text("role"), n.text("machine"), n.text("state")))

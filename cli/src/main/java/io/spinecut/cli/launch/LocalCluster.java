@@ -40,6 +40,8 @@ public final class LocalCluster {
   private static final String BOOTSTRAPPED = "config/bootstrapped";
   private static final Duration STALLED_AFTER = Duration.ofMinutes(3);
 
+  private static final long MANY_NODES = 1_000_000;
+
   private final NodeGroup group;
   private final ClusterPlan plan;
 
@@ -78,7 +80,20 @@ public final class LocalCluster {
         renewToken();
       }
       awaitReady();
+      if (plan.warmup() && !isNew) {
+        awaitWarmth();
+      }
       return started;
+    }
+  }
+
+  /** Cold workers would take seconds over a large document. A warm-up has its own time limit. */
+  private void awaitWarmth() throws IOException, InterruptedException {
+    SpinecutClient client = client();
+    if (client.documents().stream().anyMatch(each -> each.nodes() > MANY_NODES)) {
+      while (client.status().isWarming()) {
+        Thread.sleep(200);
+      }
     }
   }
 

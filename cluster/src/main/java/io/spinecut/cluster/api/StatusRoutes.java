@@ -102,6 +102,7 @@ public final class StatusRoutes {
           .put("rack", seen.member().getRack())
           .put("address", seen.member().getAddress())
           .put("state", status.state(seen))
+          .put("warming", seen.heartbeat().map(Heartbeat::getWarming).orElse(false))
           .put("freeBytes", seen.heartbeat().map(Heartbeat::getFreeBytes).orElse(0L));
     }
     Json.reply(context, 200, body);

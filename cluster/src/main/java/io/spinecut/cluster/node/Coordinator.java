@@ -77,7 +77,7 @@ final class Coordinator {
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
     if (config.warmup()) {
-      parts.add(Warmup.start(identity, Warmup.Course.COORDINATOR));
+      parts.add(new Warmup(Warmup.Course.COORDINATOR, () -> {})).start(identity);
       parts.add(Warmup.startOnLedger(catalog));
     }
 

@@ -206,7 +206,7 @@ final class Monitor {
       failingNanos = failing;
       last = heartbeat;
       if (equals(watches.get(member.getId()))) {
-        dispatcher.setReachable(member.getId(), heartbeat != null);
+        dispatcher.pinged(member.getId(), heartbeat);
       }
       pending = false;
     }

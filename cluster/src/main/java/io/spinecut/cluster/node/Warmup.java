@@ -21,11 +21,13 @@ import io.spinecut.tree.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,16 +36,21 @@ import org.slf4j.LoggerFactory;
  * Runs queries of each common kind on a small document, through the real scheduler and a loopback
  * connection, so that classes are loaded and hot loops compiled before an analyst waits for them.
  */
-final class Warmup {
+final class Warmup implements AutoCloseable {
   private static final Duration LONGEST = Duration.ofSeconds(60);
   private static final int LEDGER_CALLS = 400;
   private static final int SLICE_BYTES = 16 << 10;
+
+  /** It is over once the compilers have had less than this share of the time of a few rounds. */
+  private static final double QUIET_SHARE = 0.15;
+
+  private static final int QUIET_ROUNDS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
-  /** How large a document to query, and how often. */
+  /** How large the documents are, and the most rounds. */
   enum Course {
     /** Enough nodes for the kernels to be compiled. */
-    WORKER(40_000, 256 << 10, 40),
+    WORKER(40_000, 1 << 20, 100),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
     COORDINATOR(120, 512, 10);
 
@@ -58,28 +65,40 @@ final class Warmup {
     }
   }
 
-  private Warmup() {}
+  private final Course course;
+  private final Runnable giveWay;
+  private volatile boolean running;
+  private volatile boolean closed;
+
+  /** {@code giveWay} holds it back while real queries need the cores. */
+  Warmup(Course course, Runnable giveWay) {
+    this.course = course;
+    this.giveWay = giveWay;
+  }
 
   /**
    * Returns after one round, which loads the classes. The other rounds, which are for the JIT, go
-   * on in the background until they are done or the result is closed. A failure costs only speed,
-   * so it is logged and the node starts all the same.
+   * on in the background. A failure costs only speed, so it is logged and the node starts all the
+   * same.
    */
-  static AutoCloseable start(NodeIdentity identity, Course course) {
+  void start(NodeIdentity identity) {
     CompletableFuture<Boolean> loaded = new CompletableFuture<>();
-    AtomicBoolean closed = new AtomicBoolean();
     long start = System.nanoTime();
+    List<Clocks> history = new ArrayList<>();
     IntPredicate goOn =
         rounds -> {
           loaded.complete(true);
+          history.add(Clocks.now());
           return rounds < course.rounds
-              && !closed.get()
-              && System.nanoTime() - start < LONGEST.toNanos();
+              && !closed
+              && System.nanoTime() - start < LONGEST.toNanos()
+              && !(rounds > QUIET_ROUNDS
+                  && history.getLast().isQuietSince(history.get(rounds - 1 - QUIET_ROUNDS)));
         };
     Runnable warm =
         () -> {
           try {
-            int rounds = exercise(identity, course, goOn);
+            int rounds = exercise(identity, goOn);
             LOG.atInfo()
                 .addKeyValue("rounds", rounds)
                 .addKeyValue("millis", (System.nanoTime() - start) / 1_000_000)
@@ -87,12 +106,35 @@ final class Warmup {
           } catch (RuntimeException e) {
             LOG.warn("the warm-up failed", e);
           } finally {
+            running = false;
             loaded.complete(true);
           }
         };
+    running = true;
     Thread.ofPlatform().daemon().name("warm-up").start(warm);
     loaded.join();
-    return () -> closed.set(true);
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private record Clocks(long millis, long compilerMillis) {
+    static Clocks now() {
+      CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+      return new Clocks(
+          System.nanoTime() / 1_000_000,
+          compilers == null ? 0 : compilers.getTotalCompilationTime());
+    }
+
+    boolean isQuietSince(Clocks earlier) {
+      return compilerMillis - earlier.compilerMillis < QUIET_SHARE * (millis - earlier.millis);
+    }
   }
 
   /**
@@ -114,10 +156,11 @@ final class Warmup {
   }
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
-  static int exercise(NodeIdentity identity, Course course, IntPredicate goOn) {
+  int exercise(NodeIdentity identity, IntPredicate goOn) {
     List<WarmupSample> samples = WarmupSample.ofSize(course.elements);
     List<LocalDocument> documents = samples.stream().map(each -> ingest(each, course)).toList();
-    List<WarmupSample> uploads = WarmupSample.ofSize(Course.WORKER.elements);
+    List<WarmupSample> uploads =
+        course == Course.WORKER ? samples : WarmupSample.ofSize(Course.WORKER.elements / 4);
     TaskRunner runner = new TaskRunner();
     TaskService.Engine engine =
         (upload, task, shared, cancelled) -> {
@@ -132,14 +175,15 @@ final class Warmup {
       int round = 0;
       do {
         if (round > 0) {
-          uploads.forEach(upload -> rehearseUpload(upload, course));
+          rehearseUpload(uploads.get(round % uploads.size()), course);
         }
         for (int sample = 0; sample < samples.size(); sample++) {
           for (String template : samples.get(sample).queries()) {
+            giveWay.run();
             var executor =
                 dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
             var _ =
-                Query.parse(template.formatted(990 - 47 * round))
+                Query.parse(template.formatted(990 - 47 * round % 1_000))
                     .run(documents.get(sample).manifest(), Page.FIRST, executor);
           }
         }

@@ -1,6 +1,13 @@
 package io.spinecut.cluster.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.formats.Format;
+import io.spinecut.synthetic.dump.Dump;
+import io.spinecut.synthetic.dump.DumpSchema;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -8,14 +15,79 @@ import java.util.SplittableRandom;
 
 /**
  * A document for the {@link Warmup}, and queries of each common kind with a place for a number.
- * Fields are attributes in one sample and child elements in the other, and take different code.
+ * Attributes and child elements, flat and nested records, and each type of value take different
+ * code.
  */
 record WarmupSample(Format format, String source, List<String> queries) {
   private static final String LETTERS = "     eeeettaaooiinnsshrdlcumwfgypbvk";
 
   /** Each is bushy at first and then deep, because the kernels treat spines apart. */
   static List<WarmupSample> ofSize(int elements) {
-    return List.of(xml(elements), json(elements / 3));
+    int records = elements / 10;
+    return List.of(
+        xml(elements),
+        json(elements / 3),
+        flatJson(records),
+        nestedJson(records),
+        xmlElements(records / 2),
+        xmlAttributes(records / 2));
+  }
+
+  private static WarmupSample flatJson(int records) {
+    return dump(
+        Format.JSONL,
+        new Dump(DumpSchema.COMMENTS, records, 1),
+        "count(/json/_[score > %d - 500][edited = false()])",
+        "avg(//_[toxicity > 0.%d]/score) + max(//_/toxicity)",
+        "/json/_[id = 55077619797359%d or uuid = '34ce28e4']/author",
+        "count(/json/_[created >= '2023-06-14T10:%d'][starts-with(author, 'u1')])",
+        "count(distinct-values(/json/_[score < %d]/thread_id))",
+        "count(/json/_[contains(lower-case(body), 'the') and string-length(body) < %d])",
+        "count(/json/_[parent_id = /json/_[score + 500 > %d]/id])",
+        "for $c in /json/_[score < %d] order by $c/toxicity descending return [$c/id, $c/body]",
+        "for $c in /json/_[score < %d] group by $a := $c/author order by count($c) descending"
+            + " return [$a, count($c), sum($c/score)]");
+  }
+
+  private static WarmupSample nestedJson(int records) {
+    return dump(
+        Format.JSON,
+        new Dump(DumpSchema.THREADS, records, 2),
+        "count(//threads/_[locked = false()]//replies/_[score * 100 > %d])",
+        "max(//replies/_/sum(ancestor-or-self::_/score)) + %d",
+        "max(//_[author != 'u%d']/count(ancestor::_))",
+        "count(//_[count(.//_) * 100 > %d])",
+        "for $t in //threads/_ group by $f := $t/forum return [$f, sum($t/sum(.//score)) + %d]");
+  }
+
+  private static WarmupSample xmlElements(int records) {
+    return dump(
+        Format.XML,
+        new Dump(DumpSchema.WIKI, records, 3),
+        "count(//page[ns = 0]/revision[minor][text/@bytes > %d])",
+        "string(//page[id = %d]/title)",
+        "count(//revision[contributor/username = 'U%d' or not(comment)])",
+        "max(//page/sum(revision/text/@bytes)) + %d",
+        "count(//page[revision[last()]/id - revision[1]/id > %d])",
+        "count(//revision[contains(text, 'which')][matches(comment, '[a-f]+ .?%d')])");
+  }
+
+  private static WarmupSample xmlAttributes(int records) {
+    return dump(
+        Format.XML,
+        new Dump(DumpSchema.POSTS, records, 4),
+        "sum(//row[@PostTypeId = 1][@ViewCount > %d]/@Score)",
+        "count(//row[contains(@Body, 'quer%d')])",
+        "for $p in //row[@Score < %d] group by $y := year-from-dateTime($p/@CreationDate)"
+            + " return [$y, avg($p/@Score), count($p)]");
+  }
+
+  private static WarmupSample dump(Format format, Dump dump, String... queries) {
+    try (InputStream source = dump.open()) {
+      return new WarmupSample(format, new String(source.readAllBytes(), UTF_8), List.of(queries));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static WarmupSample xml(int elements) {

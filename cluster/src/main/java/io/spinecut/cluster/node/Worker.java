@@ -42,8 +42,9 @@ final class Worker {
                 StorageSettings.fromSystemProperties(),
                 rightOfWay));
     WorkerStore store = storage.store();
+    Warmup warmup = parts.add(new Warmup(Warmup.Course.WORKER, rightOfWay::giveWay));
     if (config.warmup()) {
-      parts.add(Warmup.start(identity, Warmup.Course.WORKER));
+      warmup.start(identity);
     }
     Presence presence =
         new Presence(
@@ -53,6 +54,7 @@ final class Worker {
             () ->
                 Heartbeat.newBuilder()
                     .setFreeBytes(store.freeBytes())
+                    .setWarming(warmup.isRunning())
                     .setCorruptCopies(store.corruptCopies())
                     .build());
     TaskRunner runner = new TaskRunner();

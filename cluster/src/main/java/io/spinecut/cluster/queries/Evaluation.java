@@ -22,7 +22,7 @@ final class Evaluation {
   /** A search reads all of a document's text, where other queries read a column or two. */
   private static final Duration SEARCH_SETBACK = Duration.ofSeconds(1);
 
-  private final String label;
+  private final Execution.Key key;
   private final Query query;
   private final Page page;
   private final Version version;
@@ -30,8 +30,8 @@ final class Evaluation {
   private final CompletableFuture<QueryOutcome> outcome = new CompletableFuture<>();
   private volatile @Nullable ClusterExecutor executor;
 
-  Evaluation(String label, Query query, Page page, Version version) {
-    this.label = label;
+  Evaluation(Execution.Key key, Query query, Page page, Version version) {
+    this.key = key;
     this.query = query;
     this.page = page;
     this.version = version;
@@ -79,8 +79,9 @@ final class Evaluation {
 
   private void run(Evaluator evaluator) {
     try {
-      Evaluator.Opened opened = evaluator.open(label, version);
+      Evaluator.Opened opened = evaluator.open(key.label(), version);
       executor = opened.executor();
+      opened.executor().chargeTo(key.user());
       if (query.searchesText()) {
         opened.executor().yieldFor(SEARCH_SETBACK);
       }

@@ -162,7 +162,7 @@ public final class QueryService implements AutoCloseable {
       // only if the pin then names the version that they read.
       Version guess = queued ? null : likelyVersion(asked);
       if (guess != null) {
-        evaluation = new Evaluation(key.label(), query, page, guess);
+        evaluation = new Evaluation(key, query, page, guess);
         evaluation.start(evaluator, drivers);
       }
       QueryEntry entry = pin.get();
@@ -174,7 +174,7 @@ public final class QueryService implements AutoCloseable {
       }
       if (evaluation == null || !evaluation.reads(entry.getVersion())) {
         stop(evaluation);
-        evaluation = new Evaluation(key.label(), query, page, entry.getVersion());
+        evaluation = new Evaluation(key, query, page, entry.getVersion());
       }
       Execution fresh = new Execution(key, entry, evaluation, ticket, timeout, startNanos);
       Execution rival = executions.putIfAbsent(key, fresh);

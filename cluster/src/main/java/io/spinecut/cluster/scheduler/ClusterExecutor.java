@@ -96,6 +96,11 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     }
   }
 
+  /** Workers share their time among users. Queries with none named count as one user's. */
+  public void chargeTo(String user) {
+    job.user = user;
+  }
+
   /** Lets the queries that start within this time after it go first. */
   public void yieldFor(Duration setback) {
     job.setbackNanos = setback.toNanos();

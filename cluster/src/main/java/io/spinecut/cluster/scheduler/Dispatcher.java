@@ -4,6 +4,7 @@ import io.grpc.Channel;
 import io.grpc.Context;
 import io.spinecut.cluster.scheduler.proto.CallName;
 import io.spinecut.cluster.scheduler.proto.Deferral;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
@@ -17,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,9 +58,14 @@ public final class Dispatcher implements AutoCloseable {
         this, new Job(queryId, locations, System.nanoTime()), ClusterExecutor.MAX_WAITING_BYTES);
   }
 
-  /** See {@link Scheduler#setReachable}. */
-  public void setReachable(String worker, boolean reachable) {
-    run(scheduler -> scheduler.setReachable(worker, reachable));
+  /** What a ping brought: null if the worker didn't answer. */
+  public void pinged(String worker, @Nullable Heartbeat heartbeat) {
+    run(scheduler -> {
+      if (heartbeat != null) {
+        scheduler.setWarming(worker, heartbeat.getWarming());
+      }
+      scheduler.setReachable(worker, heartbeat != null);
+    });
   }
 
   public boolean isSuspect(String worker) {

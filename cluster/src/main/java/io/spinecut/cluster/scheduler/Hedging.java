@@ -76,8 +76,10 @@ final class Hedging {
    * Whether to send a late task to {@code helper} too. If so, it is paid for.
    *
    * @param costUpTo of the call's tasks that nobody else has taken, up to and with this one
+   * @param isolated whether few workers are silent. Their tasks then need no budget: they are so
+   *     small a share of the work, and each query in line needs them at once
    */
-  boolean allows(Call call, Slot slot, Share helper, long costUpTo, long now) {
+  boolean allows(Call call, Slot slot, Share helper, long costUpTo, boolean isolated, long now) {
     Lateness lateness = slot.lateness();
     if (helper.worker.suspect) {
       // It may be back by now, but is worth a try only when the alternative is to give up.
@@ -89,7 +91,7 @@ final class Hedging {
     return switch (lateness) {
       case ON_TIME -> false;
       case SLOW -> isSooner(call, slot, helper, costUpTo, now) && budget.spend(tasks, false);
-      case SILENT -> budget.spend(tasks, true);
+      case SILENT -> isolated || budget.spend(tasks, true);
       case LOST, HOPELESS -> true;
     };
   }

@@ -12,6 +12,8 @@ public final class Job {
   /** On the workers it takes the place in line of a query that started this much later. */
   volatile long setbackNanos;
 
+  volatile String user = "";
+
   private @Nullable WorkerState[] lastWorkers = {};
 
   public Job(String queryId, Locations locations, long startNanos) {

@@ -188,6 +188,11 @@ public final class Scheduler {
     worker(worker).suspect = !reachable;
   }
 
+  /** A worker that is warming up gets tasks only where the other copies are far behind. */
+  public void setWarming(String worker, boolean warming) {
+    worker(worker).setWarming(warming, clock.getAsLong());
+  }
+
   public boolean isSuspect(String worker) {
     WorkerState state = workers.get(worker);
     return state != null && state.suspect;
@@ -309,6 +314,7 @@ public final class Scheduler {
         call.slots.stream()
             .filter(slot -> slot.outcome == null && slot.lateness() != Lateness.ON_TIME)
             .toList();
+    boolean isolated = !late.isEmpty() && run.hasFewSuspects();
     long costUpTo = late.stream().mapToLong(slot -> slot.cost).sum();
     List<Integer> taken = new ArrayList<>();
     for (Slot slot : late.reversed()) {
@@ -317,7 +323,7 @@ public final class Scheduler {
         run.fail(slot.outOfReach(policy.giveUp()), now);
         return;
       }
-      if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, now)) {
+      if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, isolated, now)) {
         SuperstepStats.Worker.Builder stats = attempt(run, slot, next, now);
         stats.setHedges(stats.getHedges() + 1);
         taken.add(slot.index);

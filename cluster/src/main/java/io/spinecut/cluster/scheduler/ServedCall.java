@@ -87,7 +87,7 @@ final class ServedCall {
       if (!over.isDone()) {
         shared = sharedBytes;
         tasks = all;
-        entry = queue.add(this, all.size(), sinceNanos);
+        entry = queue.add(this, request.getUser(), all.size(), sinceNanos, System.nanoTime());
         entry.held = held;
       }
     });
@@ -125,15 +125,21 @@ final class ServedCall {
     }
   }
 
-  /** Runs one task, on a thread of the pool. */
-  void run(TaskQueue.Turn<ServedCall> turn) {
+  /** Runs a turn on a thread of the pool, and returns how many of its tasks it got to. */
+  int run(TaskQueue.Turn<ServedCall> turn) {
     runningTasks.incrementAndGet();
-    Result result = execute(tasks.get(turn.task()));
-    List<Result> due = add(result, turn.entry().isUrgent());
+    List<Result> results = new ArrayList<>(turn.count());
+    long nanos = 0;
+    do {
+      results.add(execute(tasks.get(turn.task() + results.size())));
+      nanos += results.getLast().getNanos();
+    } while (results.size() < turn.count() && nanos < 2 * TaskQueue.TURN_NANOS);
+    List<Result> due = add(results, turn.entry().isUrgent());
     if (!due.isEmpty()) {
       send(request.getMergeable() && !over.isDone() ? merger.mergeBatch(shared, due) : due);
     }
     runningTasks.decrementAndGet();
+    return results.size();
   }
 
   private Result execute(TaskRequest.Task task) {
@@ -160,13 +166,16 @@ final class ServedCall {
   }
 
   /** Returns the results to send now, if any. */
-  private synchronized List<Result> add(Result result, boolean urgent) {
-    ended.add(result);
-    endedBytes += result.getOutput().size();
+  private synchronized List<Result> add(List<Result> results, boolean urgent) {
+    boolean failed = false;
+    for (Result result : results) {
+      ended.add(result);
+      endedBytes += result.getOutput().size();
+      failed |= result.hasFailure();
+    }
+    unended -= results.size();
     boolean enough = endedBytes >= (request.getMergeable() ? MERGED_BYTES : Parcels.INLINE_BYTES);
-    return --unended == 0 || urgent || enough || mergeIsDue || result.hasFailure()
-        ? takeEnded()
-        : List.of();
+    return unended == 0 || urgent || enough || mergeIsDue || failed ? takeEnded() : List.of();
   }
 
   private List<Result> takeEnded() {

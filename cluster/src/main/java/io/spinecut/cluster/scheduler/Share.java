@@ -35,7 +35,7 @@ final class Share {
 
   /** Whether it is sound, and has nothing of this superstep left. */
   boolean isDone() {
-    return openCalls == 0 && !worker.suspect;
+    return openCalls == 0 && worker.canHelp();
   }
 
   /**

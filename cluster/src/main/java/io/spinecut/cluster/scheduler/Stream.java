@@ -25,6 +25,11 @@ final class Stream extends ClientCall.Listener<TaskResults> {
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
   private static final ThreadFactory MOVERS = Thread.ofVirtual().name("parcels").factory();
 
+  /** Every call ends with this, and it counts only for those that left something undone. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final SpinecutException ENDED_EARLY =
+      SpinecutException.unavailable("NODE_UNREACHABLE", "the call ended early");
+
   private interface Transfer {
     void over(Channel channel) throws InterruptedException;
   }
@@ -111,6 +116,7 @@ final class Stream extends ClientCall.Listener<TaskResults> {
     }
     return request
         .setQueryId(job.queryId())
+        .setUser(job.user)
         .setUpload(job.locations().upload())
         .setSender(name.getSender())
         .setNumber(name.getNumber())
@@ -185,7 +191,7 @@ final class Stream extends ClientCall.Listener<TaskResults> {
       if (mover != null && !cancelled) {
         if (status.isOk()) {
           // Its last part may still be on the way.
-          mover.execute(() -> end(endedEarly()));
+          mover.execute(() -> end(ENDED_EARLY));
           mover.shutdown();
           return;
         }
@@ -194,12 +200,8 @@ final class Stream extends ClientCall.Listener<TaskResults> {
     }
     end(
         status.isOk() || status.getCode() == Status.Code.CANCELLED
-            ? endedEarly()
+            ? ENDED_EARLY
             : RpcErrors.fromStatus(status.asRuntimeException(trailers)));
-  }
-
-  private static SpinecutException endedEarly() {
-    return SpinecutException.unavailable("NODE_UNREACHABLE", "the call ended early");
   }
 
   private void end(SpinecutException cause) {

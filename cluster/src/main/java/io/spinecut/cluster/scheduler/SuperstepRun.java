@@ -117,6 +117,12 @@ public final class SuperstepRun {
     }
   }
 
+  /** Whether silence is a machine's fault, and no sign that the whole cluster is starved. */
+  boolean hasFewSuspects() {
+    long suspects = shares.values().stream().filter(share -> share.worker.suspect).count();
+    return suspects <= Math.max(1, shares.size() / 8);
+  }
+
   /** Hands over the results, or the error of the first task that has one. */
   void complete(long now) {
     endNanos = now;

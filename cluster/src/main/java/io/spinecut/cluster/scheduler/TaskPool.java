@@ -39,17 +39,18 @@ final class TaskPool implements AutoCloseable {
   }
 
   private void work() {
-    for (var turn = take(null); turn != null; turn = take(turn)) {
-      turn.entry().call.run(turn);
+    for (var turn = take(null, 0); turn != null; ) {
+      turn = take(turn, turn.entry().call.run(turn));
     }
   }
 
   /** Ends the previous turn and waits for the next; null once the pool is closed. */
-  private TaskQueue.@Nullable Turn<ServedCall> take(TaskQueue.@Nullable Turn<ServedCall> previous) {
+  private TaskQueue.@Nullable Turn<ServedCall> take(
+      TaskQueue.@Nullable Turn<ServedCall> previous, int done) {
     lock.lock();
     try {
       if (previous != null) {
-        queue.ended(previous, System.nanoTime());
+        queue.ended(previous, done, System.nanoTime());
       }
       while (!closed) {
         TaskQueue.Turn<ServedCall> turn = queue.next(System.nanoTime());

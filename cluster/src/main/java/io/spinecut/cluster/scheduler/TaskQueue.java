@@ -2,14 +2,17 @@ package io.spinecut.cluster.scheduler;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which task a worker starts next. It has no thread or clock, and its caller makes one call at a
  * time.
  *
- * <p>Calls are served in the order of their queries' starts. Every worker sees the same order, so
+ * <p>A user who has had more than his share goes after all others: see {@link Usage}. Otherwise
+ * calls are served in the order of their queries' starts. Every worker sees the same order, so
  * equal queries finish one after another instead of all late. There are three exceptions. A new
  * call runs one task at once, to learn what its tasks cost. A call with next to nothing left goes
  * first. And a call that has had much time and needs much more counts as having started later, in
@@ -27,6 +30,11 @@ final class TaskQueue<C> {
   private static final long DEFERRAL_NANOS = 200_000_000;
   private static final int WEIGHT_OF_WORK = 10;
 
+  /** A thread takes about this much work at once, so that quick tasks share the cost of a turn. */
+  static final long TURN_NANOS = 500_000;
+
+  private static final long FORGETTING_NANOS = 10_000_000_000L;
+
   /** One call's tasks, which start in order, the deferred ones last. */
   static final class Entry<C> {
     final C call;
@@ -34,18 +42,21 @@ final class TaskQueue<C> {
     /** While this is set, none of its tasks starts. */
     boolean held;
 
+    private final Usage user;
     private final int tasks;
     private final long sinceNanos;
     private final BitSet own = new BitSet();
     private final BitSet deferred = new BitSet();
     private volatile boolean urgent;
+    private boolean dropped;
     private int started;
     private int ended;
     private long spentNanos;
     private long firstStartNanos;
 
-    private Entry(C call, int tasks, long sinceNanos) {
+    private Entry(C call, Usage user, int tasks, long sinceNanos) {
       this.call = call;
+      this.user = user;
       this.tasks = tasks;
       this.sinceNanos = sinceNanos;
       own.set(0, tasks);
@@ -68,13 +79,27 @@ final class TaskQueue<C> {
       return urgent;
     }
 
-    private int start() {
+    private Turn<C> start(int threads, long now) {
       BitSet from = own.isEmpty() ? deferred : own;
       int task = from.nextSetBit(0);
-      from.clear(task);
+      // Turns shrink toward the end, so that the threads end together.
+      long wanted =
+          ended == 0 || own.isEmpty()
+              ? 1
+              : Math.min(TURN_NANOS / (1 + taskNanos(now)), (tasks - started) / (2 * threads));
+      int count = Math.clamp(wanted, 1, from.nextClearBit(task) - task);
+      from.clear(task, task + count);
       urgent |= own.isEmpty() && !deferred.isEmpty();
-      started++;
-      return task;
+      if (started == 0) {
+        firstStartNanos = now;
+      }
+      started += count;
+      return new Turn<>(this, task, count, now);
+    }
+
+    private void giveBack(int from, int to) {
+      own.set(from, to);
+      started -= to - from;
     }
 
     private long taskNanos(long now) {
@@ -82,27 +107,47 @@ final class TaskQueue<C> {
     }
   }
 
-  record Turn<C>(Entry<C> entry, int task, long startNanos) {}
+  /** {@code count} tasks from {@code task} on, for one thread. */
+  record Turn<C>(Entry<C> entry, int task, int count, long startNanos) {}
 
   private final int threads;
   private final List<Entry<C>> waiting = new ArrayList<>();
   private final List<Turn<C>> running = new ArrayList<>();
+  private final Map<String, Usage> users = new HashMap<>();
   private long movedNanos;
+  private long forgotNanos;
 
   TaskQueue(int threads) {
     this.threads = threads;
   }
 
   /** {@code tasks} is at least 1. */
-  Entry<C> add(C call, int tasks, long sinceNanos) {
-    Entry<C> entry = new Entry<>(call, tasks, sinceNanos);
-    waiting.add(entry);
+  Entry<C> add(C call, String user, int tasks, long sinceNanos, long now) {
+    if (Math.abs(now - forgotNanos) > FORGETTING_NANOS) {
+      users.values().removeIf(each -> each.isForgotten(now));
+      forgotNanos = now;
+    }
+    Usage usage = users.computeIfAbsent(user, _ -> new Usage(now));
+    Entry<C> entry = new Entry<>(call, usage, tasks, sinceNanos);
+    join(entry);
     return entry;
   }
 
   /** Drops the tasks that have not started. */
   void remove(Entry<C> entry) {
-    waiting.remove(entry);
+    entry.dropped = true;
+    leave(entry);
+  }
+
+  private void join(Entry<C> entry) {
+    waiting.add(entry);
+    entry.user.waitingCalls++;
+  }
+
+  private void leave(Entry<C> entry) {
+    if (waiting.remove(entry)) {
+      entry.user.waitingCalls--;
+    }
   }
 
   /** The task to start now, if any may. */
@@ -112,25 +157,28 @@ final class TaskQueue<C> {
     }
     boolean onlyShort = isFull();
     Entry<C> best = null;
+    double leastExcess = Double.POSITIVE_INFINITY;
     double bestRank = Double.POSITIVE_INFINITY;
     for (Entry<C> entry : waiting) {
+      double excess = entry.user.excess(now);
+      if (excess > leastExcess
+          || entry.held
+          || (onlyShort && entry.taskNanos(now) >= LONG_TASK_NANOS)) {
+        continue;
+      }
       double rank = rank(entry, now);
-      if (!entry.held
-          && (best == null || rank < bestRank)
-          && !(onlyShort && entry.taskNanos(now) >= LONG_TASK_NANOS)) {
+      if (excess < leastExcess || rank < bestRank) {
         best = entry;
+        leastExcess = excess;
         bestRank = rank;
       }
     }
     if (best == null) {
       return null;
     }
-    if (best.started == 0) {
-      best.firstStartNanos = now;
-    }
-    Turn<C> turn = new Turn<>(best, best.start(), now);
+    Turn<C> turn = best.start(threads, now);
     if (best.started == best.tasks) {
-      waiting.remove(best);
+      leave(best);
     }
     if (running.isEmpty()) {
       movedNanos = now;
@@ -139,10 +187,18 @@ final class TaskQueue<C> {
     return turn;
   }
 
-  void ended(Turn<C> turn, long now) {
+  /** {@code done} of the turn's tasks have run. A thread gives up the rest if they prove slow. */
+  void ended(Turn<C> turn, int done, long now) {
+    if (done < turn.count && !turn.entry.dropped) {
+      if (turn.entry.started == turn.entry.tasks) {
+        join(turn.entry);
+      }
+      turn.entry.giveBack(turn.task + done, turn.task + turn.count);
+    }
     running.remove(turn);
     movedNanos = now;
-    turn.entry.ended++;
+    turn.entry.user.charge((double) (now - turn.startNanos) / threads, now);
+    turn.entry.ended += done;
     turn.entry.spentNanos += now - turn.startNanos;
   }
 

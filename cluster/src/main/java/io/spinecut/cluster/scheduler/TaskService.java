@@ -194,15 +194,18 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   }
 
   private void sendBatches() {
+    long wait = BATCH_NANOS;
     while (awaitCalls()) {
+      // No batch of a new call is due yet, and most calls end before one is.
+      LockSupport.parkNanos(wait);
       // Running tasks may have become long enough to let the extra thread in.
       pool.with(_ -> {});
-      long wait = BATCH_NANOS;
+      wait = BATCH_NANOS;
       Map<Long, Long> paceBySender = new HashMap<>();
       for (ServedCall call : unfinished()) {
         wait = Math.min(wait, call.sendIfDue(paceBySender));
       }
-      LockSupport.parkNanos(Math.max(wait, BATCH_NANOS / 4));
+      wait = Math.max(wait, BATCH_NANOS / 4);
     }
   }
 

@@ -17,6 +17,14 @@ final class WorkerState {
 
   private static final double GAP_FADE_NANOS = 5e9;
 
+  /** About what a vector kernel loses until it has been compiled. */
+  private static final double COLD_SLOWNESS = 50;
+
+  /** Real documents still take it through some code that the warm-up left cold. */
+  private static final double FRESH_SLOWNESS = 3;
+
+  private static final double FRESH_FADE_NANOS = 5e9;
+
   final String id;
   int openCalls;
 
@@ -26,6 +34,9 @@ final class WorkerState {
   /** It gets a task only when no other copy will do. Any word from it ends that. */
   volatile boolean suspect;
 
+  private volatile boolean warming;
+  private volatile boolean wasWarming;
+  private volatile long warmedNanos;
   private volatile double logSlowness;
   private volatile long observedNanos;
   private boolean everHeard;
@@ -39,7 +50,13 @@ final class WorkerState {
 
   /** Its time for a unit of cost on one thread, where the median worker takes 1. */
   double slowness(long now) {
+    if (warming) {
+      return COLD_SLOWNESS;
+    }
     double log = logSlowness(now);
+    if (wasWarming) {
+      log += Math.log(FRESH_SLOWNESS) * Math.exp((warmedNanos - now) / FRESH_FADE_NANOS);
+    }
     return Math.abs(log) < NOISE ? 1 : Math.exp(log);
   }
 
@@ -54,8 +71,21 @@ final class WorkerState {
         : longestGapNanos * Math.exp((longestGapEndNanos - now) / GAP_FADE_NANOS);
   }
 
+  void setWarming(boolean isWarming, long now) {
+    if (warming) {
+      warmedNanos = now;
+      wasWarming = true;
+    }
+    warming = isWarming;
+  }
+
+  /** Whether it may be asked to help one that is merely late. */
+  boolean canHelp() {
+    return !suspect && !warming;
+  }
+
   boolean isIdle() {
-    return openCalls == 0 && !busy && !suspect;
+    return openCalls == 0 && !busy && canHelp();
   }
 
   long silentNanos(long now) {
@@ -72,6 +102,9 @@ final class WorkerState {
   }
 
   void observe(double slowness, long now) {
+    if (warming) {
+      return;
+    }
     double before = logSlowness(now);
     logSlowness = before + LEARNING_RATE * (Math.clamp(Math.log(slowness), -MOST, MOST) - before);
     observedNanos = now;

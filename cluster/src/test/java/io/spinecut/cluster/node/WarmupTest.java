@@ -10,7 +10,8 @@ class WarmupTest {
   @Test
   void everyQueryRuns() {
     for (Warmup.Course course : Warmup.Course.values()) {
-      assertThat(Warmup.exercise(TestIdentity.NODE, course, rounds -> rounds < 2)).isEqualTo(2);
+      assertThat(new Warmup(course, () -> {}).exercise(TestIdentity.NODE, rounds -> rounds < 2))
+          .isEqualTo(2);
     }
   }
 }

@@ -106,6 +106,52 @@ class SchedulerTest {
   }
 
   @Test
+  void aWarmingWorkerGetsNoTasksAndThenMoreAndMore() {
+    cluster.scheduler.setWarming("w2", true);
+    cluster.at(1_000 * MILLIS, () -> cluster.scheduler.setWarming("w2", false));
+    for (long millis : new long[] {0, 1_100, 60_000}) {
+      cluster.submit(millis * MILLIS, document, 1);
+    }
+    cluster.runToEnd();
+    assertThat(tasksOf(stats(cluster.queries.get(0), 0), "w2")).isZero();
+    assertThat(tasksOf(stats(cluster.queries.get(1), 0), "w2")).isBetween(3, 9);
+    assertThat(tasksOf(stats(cluster.queries.get(2), 0), "w2")).isGreaterThan(12);
+  }
+
+  @Test
+  void aSmallQueryInALineOfLargeOnesIsHedgedAsSoonAsTheyAre() {
+    cluster.worker(2).pausedUntil = 5_000 * MILLIS;
+    Document large = cluster.document(1_600, MILLIS / 50);
+    for (int query = 0; query < 8; query++) {
+      cluster.submit(0, large, 1);
+    }
+    SimulatedQuery small = cluster.submit(MILLIS, cluster.document(32, MILLIS / 50), 1);
+    cluster.runToEnd();
+    assertThat(small.waitMillis()).isLessThan(150);
+  }
+
+  @Test
+  void aFloodSlowsOnlyItsOwnAuthor() {
+    for (long taskNanos : new long[] {MILLIS / 20, 3 * MILLIS}) {
+      SimulatedCluster flooded = new SimulatedCluster(1, 4, 2, HedgePolicy.DEFAULT);
+      Document asked = flooded.document(128, taskNanos);
+      Document heavy = flooded.document(128, 3 * MILLIS);
+      SimulatedQuery idle = flooded.submit(0, asked, 2);
+      for (int query = 0; query < 240; query++) {
+        flooded.submit(1_000 * MILLIS, heavy, 1).job.user = "heavy";
+      }
+      List<SimulatedQuery> light = new ArrayList<>();
+      for (long time = 2_000 * MILLIS; time < 10_000 * MILLIS; time += 250 * MILLIS) {
+        light.add(flooded.submit(time, asked, 2));
+      }
+      flooded.runToEnd();
+      // Each superstep may find a task of the flood on every thread.
+      assertThat(light).allMatch(each -> each.waitMillis() < 1.2 * idle.waitMillis() + 2 * 4.5);
+      assertThat(flooded.queries).noneMatch(SimulatedQuery::failed);
+    }
+  }
+
+  @Test
   void aLoneTaskOnAPausedWorkerIsHedged() {
     Document tiny = cluster.document(1, MILLIS);
     cluster.worker(tiny.holders(0).getFirst().worker()).pausedUntil = 60_000 * MILLIS;

@@ -175,7 +175,7 @@ final class SimulatedCluster implements Network {
     final List<SuperstepRun> runs = new ArrayList<>();
     long ended = -1;
     Consumer<SuperstepRun> onSuperstep = _ -> {};
-    private final Job job;
+    final Job job;
 
     SimulatedQuery(String id, Document document, int supersteps, long submitted) {
       this.id = id;
@@ -432,7 +432,8 @@ final class SimulatedCluster implements Network {
       if (dead) {
         serving.breakOff();
       } else if (!serving.over) {
-        serving.entry = queue.add(serving, serving.tasks.length, serving.call.job().startNanos());
+        Job job = serving.call.job();
+        serving.entry = queue.add(serving, job.user, serving.tasks.length, job.startNanos(), now);
         calls.add(serving);
         serving.keepSending();
         startTasks();
@@ -443,17 +444,24 @@ final class SimulatedCluster implements Network {
       for (var turn = queue.next(now); turn != null; turn = queue.next(now)) {
         TaskQueue.Turn<Served> started = turn;
         Served serving = turn.entry().call;
-        serving.started++;
-        int slot = serving.tasks[turn.task()];
-        long cost = serving.call.job().locations().cost(slot);
-        long nanos = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
-        busyNanos += nanos;
-        at(now + nanos, () -> whenAwake(() -> endTask(started, slot, nanos)));
+        long end = now;
+        for (int task = turn.task(); task < turn.task() + turn.count(); task++) {
+          serving.started++;
+          int slot = serving.tasks[task];
+          long cost = serving.call.job().locations().cost(slot);
+          long nanos = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
+          busyNanos += nanos;
+          end += nanos;
+          boolean last = task == turn.task() + turn.count() - 1;
+          at(end, () -> whenAwake(() -> endTask(started, slot, nanos, last)));
+        }
       }
     }
 
-    private void endTask(TaskQueue.Turn<Served> turn, int slot, long nanos) {
-      queue.ended(turn, now);
+    private void endTask(TaskQueue.Turn<Served> turn, int slot, long nanos, boolean last) {
+      if (last) {
+        queue.ended(turn, turn.count(), now);
+      }
       Served serving = turn.entry().call;
       if (!serving.over) {
         Call call = serving.call;

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TaskServiceTest {
@@ -60,6 +61,21 @@ class TaskServiceTest {
       deferred.release(2);
       assertThat(results(batches)).isEqualTo(2);
     }
+  }
+
+  @Test
+  void tasksThatATurnGivesBackRunOnce() {
+    TaskQueue<String> queue = new TaskQueue<>(1);
+    var _ = queue.add("call", "user", TASKS, 0, 0);
+    List<Integer> run = new ArrayList<>();
+    int longest = 0;
+    for (var turn = queue.next(0); turn != null; turn = queue.next(0)) {
+      longest = Math.max(longest, turn.count());
+      run.add(turn.task());
+      queue.ended(turn, 1, 0);
+    }
+    assertThat(longest).isGreaterThan(10);
+    assertThat(run).isEqualTo(IntStream.range(0, TASKS).boxed().toList());
   }
 
   @Test
