@@ -6,12 +6,14 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.grpc.Status;
+import io.spinecut.cluster.scheduler.proto.Order;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.tree.SpinecutException;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -41,10 +43,10 @@ final class SimulatedWorker extends Channel {
   @Override
   @SuppressWarnings("unchecked")
   public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-    if (!method.equals(TasksGrpc.getRunMethod())) {
-      throw SpinecutException.unavailable("NOT_SIMULATED", "a simulated worker takes no hints");
+    if (!method.equals(TasksGrpc.getServeMethod())) {
+      throw SpinecutException.unavailable("NOT_SIMULATED", "a simulated worker takes no parcels");
     }
-    return (ClientCall<Q, R>) new Call();
+    return (ClientCall<Q, R>) new Link();
   }
 
   @Override
@@ -59,12 +61,10 @@ final class SimulatedWorker extends Channel {
     return start;
   }
 
-  private final class Call extends ClientCall<TaskRequest, TaskResults> {
+  /** It ignores hints. */
+  private final class Link extends ClientCall<Order, TaskResults> {
+    private final Set<Long> open = ConcurrentHashMap.newKeySet();
     private @Nullable Listener<TaskResults> listener;
-    private TaskRequest request = TaskRequest.getDefaultInstance();
-    private volatile boolean cancelled;
-    private long startNanos;
-    private int sent;
 
     @Override
     public void start(Listener<TaskResults> listener, Metadata headers) {
@@ -76,18 +76,35 @@ final class SimulatedWorker extends Channel {
 
     @Override
     public void cancel(@Nullable String message, @Nullable Throwable cause) {
-      cancelled = true;
+      open.clear();
     }
 
     @Override
-    public void sendMessage(TaskRequest message) {
-      request = message;
+    public void sendMessage(Order order) {
+      if (order.hasRequest()) {
+        open.add(order.getRequest().getNumber());
+        new Call(order.getRequest(), open, Objects.requireNonNull(listener)).scheduleBatch();
+      } else if (order.hasCancelled()) {
+        open.remove(order.getCancelled());
+      }
     }
 
     @Override
-    public void halfClose() {
-      startNanos = enqueue(request.getTasksCount());
-      scheduleBatch();
+    public void halfClose() {}
+  }
+
+  private final class Call {
+    private final TaskRequest request;
+    private final Set<Long> open;
+    private final ClientCall.Listener<TaskResults> coordinator;
+    private final long startNanos;
+    private int sent;
+
+    Call(TaskRequest request, Set<Long> open, ClientCall.Listener<TaskResults> coordinator) {
+      this.request = request;
+      this.open = open;
+      this.coordinator = coordinator;
+      this.startNanos = enqueue(request.getTasksCount());
     }
 
     private long endNanos(int task) {
@@ -102,9 +119,7 @@ final class SimulatedWorker extends Channel {
     }
 
     private void sendBatch() {
-      Listener<TaskResults> coordinator = Objects.requireNonNull(listener);
-      if (cancelled) {
-        coordinator.onClose(Status.CANCELLED, new Metadata());
+      if (!open.contains(request.getNumber())) {
         return;
       }
       Miniature.Outputs outputs =
@@ -121,11 +136,12 @@ final class SimulatedWorker extends Channel {
                 .setOutput(UnsafeByteOperations.unsafeWrap(outputs.of(task.getChunk())))
                 .setNanos(taskNanos));
       }
-      coordinator.onMessage(batch.build());
+      coordinator.onMessage(
+          batch.setNumber(request.getNumber()).setLast(sent == request.getTasksCount()).build());
       if (sent < request.getTasksCount()) {
         scheduleBatch();
       } else {
-        coordinator.onClose(Status.OK, new Metadata());
+        open.remove(request.getNumber());
       }
     }
   }

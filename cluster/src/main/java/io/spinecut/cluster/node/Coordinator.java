@@ -1,6 +1,5 @@
 package io.spinecut.cluster.node;
 
-import io.grpc.ClientInterceptors;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.DocumentRoutes;
@@ -57,9 +56,7 @@ final class Coordinator {
     channels = parts.add(new Channels(identity));
     dispatcher =
         parts.add(
-            new Dispatcher(
-                id -> ClientInterceptors.intercept(channels.get(address(id)), guard),
-                HedgePolicy.DEFAULT));
+            new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT, guard::arrived));
     transfers = parts.add(Channels.forTransfers(identity));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }

@@ -1,16 +1,7 @@
 package io.spinecut.cluster.queries;
 
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.Comparator;
@@ -24,7 +15,7 @@ import java.util.function.Supplier;
  * A superstep's summaries are held until the last has come. This watches results arrive from the
  * workers, and when the heap is nearly full it stops the query that has received the most.
  */
-public final class ResultGuard implements ClientInterceptor {
+public final class ResultGuard {
   /** A query that has received less is not what filled the heap. */
   private static final long BLAMELESS_BYTES = 1 << 20;
 
@@ -54,32 +45,8 @@ public final class ResultGuard implements ClientInterceptor {
         .allMatch(each -> each.equals(executor) == received(each) > BLAMELESS_BYTES);
   }
 
-  @Override
-  public <Q, R> ClientCall<Q, R> interceptCall(
-      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-    return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
-      @Override
-      public void start(Listener<R> listener, Metadata headers) {
-        super.start(
-            new SimpleForwardingClientCallListener<>(listener) {
-              @Override
-              public void onMessage(R message) {
-                if (message instanceof TaskResults batch) {
-                  makeRoom(batch);
-                }
-                super.onMessage(message);
-              }
-            },
-            headers);
-      }
-    };
-  }
-
-  private void makeRoom(TaskResults batch) {
-    long bytes = 0;
-    for (TaskResults.Result result : batch.getResultsList()) {
-      bytes += result.getOutput().size();
-    }
+  /** Outputs of this size have come for a running query. */
+  public void arrived(long bytes) {
     if (bytes > 0 && !admits.test(bytes)) {
       running.stream()
           .map(executor -> Map.entry(executor, received(executor)))

@@ -1,23 +1,21 @@
 package io.spinecut.cluster.scheduler;
 
 import io.grpc.Channel;
-import io.grpc.Context;
 import io.spinecut.cluster.scheduler.proto.CallName;
-import io.spinecut.cluster.scheduler.proto.Deferral;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
-import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.SpinecutException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,23 +27,32 @@ import org.slf4j.LoggerFactory;
  */
 public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(1);
 
   final Parcels parcels = new Parcels();
+  final LongConsumer arrived;
 
   private final long sender = new SecureRandom().nextLong();
   private final Function<String, Channel> channels;
   private final ReentrantLock lock = new ReentrantLock();
   private final Scheduler scheduler;
-  private final Map<Call, Stream> streams = new HashMap<>();
+  private final Map<Call, SentCall> sentCalls = new HashMap<>();
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final List<Runnable> outbox = new ArrayList<>();
   private final Thread ticker;
   private volatile boolean closed;
   private boolean tickerIdle;
   private long calls;
 
-  /** {@code channels} gives the channel to a worker by its ID, or throws. */
   public Dispatcher(Function<String, Channel> channels, HedgePolicy policy) {
+    this(channels, policy, _ -> {});
+  }
+
+  /**
+   * @param channels gives the channel to a worker by its ID, or throws
+   * @param arrived is told the size of the outputs in each batch that a query waits for
+   */
+  public Dispatcher(Function<String, Channel> channels, HedgePolicy policy, LongConsumer arrived) {
+    this.arrived = arrived;
     this.channels = channels;
     this.scheduler = new Scheduler(System::nanoTime, new Outbox(), policy);
     this.ticker = Thread.ofPlatform().daemon().name("scheduler").unstarted(this::tickUntilClosed);
@@ -81,9 +88,21 @@ public final class Dispatcher implements AutoCloseable {
     return channels.apply(call.worker());
   }
 
+  Link link(Call call) {
+    Channel channel = channel(call);
+    Link known = links.get(call.worker());
+    if (known != null && known.serves(channel)) {
+      return known;
+    }
+    if (known != null && links.remove(call.worker(), known)) {
+      known.close();
+    }
+    return links.computeIfAbsent(call.worker(), _ -> new Link(channel));
+  }
+
   void ended(Call call, SpinecutException cause) {
     run(scheduler -> {
-      streams.remove(call);
+      sentCalls.remove(call);
       scheduler.ended(call, cause);
     });
   }
@@ -137,51 +156,35 @@ public final class Dispatcher implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    links.values().forEach(Link::close);
     LockSupport.unpark(ticker);
-  }
-
-  private void sendDeferral(Call call, List<Integer> slots) {
-    Deferral deferral =
-        Deferral.newBuilder()
-            .setSender(sender)
-            .setQueryId(call.job().queryId())
-            .addAllSlots(
-                slots.stream().flatMap(slot -> call.run.bundles.places(slot).boxed()).toList())
-            .build();
-    try {
-      Context.ROOT.run(() -> {
-        var _ =
-            TasksGrpc.newFutureStub(channel(call))
-                .withDeadlineAfter(DEFERRAL_TIMEOUT)
-                .defer(deferral);
-      });
-    } catch (SpinecutException e) {
-      LOG.debug("a deferral was not sent", e);
-    }
   }
 
   private final class Outbox implements Network {
     @Override
     public void send(Call call) {
-      Stream stream =
-          new Stream(
+      SentCall sent =
+          new SentCall(
               Dispatcher.this,
               call,
               CallName.newBuilder().setSender(sender).setNumber(++calls).build());
-      streams.put(call, stream);
-      outbox.add(stream::start);
+      sentCalls.put(call, sent);
+      outbox.add(sent::start);
     }
 
     @Override
     public void defer(Call call, List<Integer> slots) {
-      outbox.add(() -> sendDeferral(call, slots));
+      SentCall sent = sentCalls.get(call);
+      if (sent != null) {
+        outbox.add(() -> sent.defer(slots));
+      }
     }
 
     @Override
     public void cancel(Call call) {
-      Stream stream = streams.remove(call);
-      if (stream != null) {
-        outbox.add(stream::cancel);
+      SentCall sent = sentCalls.remove(call);
+      if (sent != null) {
+        outbox.add(sent::cancel);
       }
     }
   }

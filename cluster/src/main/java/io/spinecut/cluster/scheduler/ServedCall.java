@@ -2,7 +2,6 @@ package io.spinecut.cluster.scheduler;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
@@ -42,7 +41,7 @@ final class ServedCall {
 
   volatile @Nullable LargeRequest arriving;
 
-  private final ServerCallStreamObserver<TaskResults> observer;
+  private final Session session;
   private final TaskService.Engine engine;
   private final Merger merger;
   private final TaskPool pool;
@@ -65,22 +64,20 @@ final class ServedCall {
 
   ServedCall(
       TaskRequest request,
-      ServerCallStreamObserver<TaskResults> observer,
+      Session session,
       TaskService.Engine engine,
       Merger merger,
       TaskPool pool) {
     this.request = request;
-    this.observer = observer;
+    this.session = session;
     this.engine = engine;
     this.merger = merger;
     this.pool = pool;
-    observer.setOnCancelHandler(this::end);
-    observer.setOnReadyThreshold(Parcels.INLINE_BYTES);
-    observer.setOnReadyHandler(this::followFlowControl);
   }
 
   /** Puts the tasks in line. {@code sinceNanos} is when their query began. */
   synchronized void enqueue(byte[] sharedBytes, List<TaskRequest.Task> all, long sinceNanos) {
+    held = !session.isReady();
     unended = all.size();
     unsent = all.size();
     pool.with(queue -> {
@@ -95,6 +92,7 @@ final class ServedCall {
 
   void end() {
     if (over.complete(true)) {
+      session.remove(this);
       pool.with(queue -> {
         if (entry != null) {
           queue.remove(entry);
@@ -104,10 +102,7 @@ final class ServedCall {
   }
 
   synchronized void refuse(SpinecutException error) {
-    if (!over.isDone()) {
-      end();
-      observer.onError(RpcErrors.toStatus(error));
-    }
+    write(TaskResults.newBuilder().setLast(true).setRefusal(Failures.encode(error)));
   }
 
   void defer(Set<Integer> slots) {
@@ -189,18 +184,12 @@ final class ServedCall {
   /**
    * Returns the time until the next batch is due.
    *
-   * @param paceBySender how often each coordinator hears from the calls before this one
+   * @param vouches whether no older call shows its coordinator as often that the worker is alive
    */
-  synchronized long sendIfDue(Map<Long, Long> paceBySender) {
-    if (over.isDone() || !observer.isReady()) {
-      return TaskService.BATCH_NANOS;
-    }
-    long interval = Math.max(TaskService.BATCH_NANOS, request.getBatchNanos());
-    long sender = request.getSender();
-    boolean running = runningTasks.get() > 0;
-    boolean inLine = ended.isEmpty() && !running;
-    if (sender == 0 || paceBySender.getOrDefault(sender, Long.MAX_VALUE) > interval) {
-      paceBySender.put(sender, interval);
+  synchronized long sendIfDue(boolean vouches) {
+    long interval = paceNanos();
+    boolean inLine = ended.isEmpty() && runningTasks.get() == 0;
+    if (vouches) {
       interval = inLine ? Math.max(interval, TaskService.VOUCHING_BATCH_NANOS) : interval;
     } else if (inLine) {
       // They all fall due at the same moment, and so share a write.
@@ -213,6 +202,10 @@ final class ServedCall {
       send(mergeIsDue ? List.of() : takeEnded());
     }
     return sentNanos + interval - System.nanoTime();
+  }
+
+  long paceNanos() {
+    return Math.max(TaskService.BATCH_NANOS, request.getBatchNanos());
   }
 
   /** Sends at least one batch. */
@@ -236,8 +229,8 @@ final class ServedCall {
       bytes += size;
     }
     unsent -= results.size();
-    write(batch);
-    endIfAllIsSent();
+    write(batch.setLast(isAllSent()));
+    followFlowControl();
   }
 
   /** Tells the coordinator that there is room for the rest of the request. */
@@ -255,22 +248,20 @@ final class ServedCall {
     if (to == parcel.size()) {
       parcels.remove(slot);
       parcelBytes -= to;
-      endIfAllIsSent();
+      if (isAllSent()) {
+        send(List.of());
+      }
+      followFlowControl();
     }
     return Part.newBuilder().setBytes(parcel.substring(from, to)).build();
   }
 
-  private void endIfAllIsSent() {
-    if (unsent != 0 || !parcels.isEmpty()) {
-      followFlowControl();
-    } else if (!over.isDone()) {
-      end();
-      observer.onCompleted();
-    }
+  private boolean isAllSent() {
+    return unsent == 0 && parcels.isEmpty();
   }
 
-  private synchronized void followFlowControl() {
-    if (held != (!observer.isReady() || parcelBytes >= UNFETCHED_BYTES)) {
+  synchronized void followFlowControl() {
+    if (held != (!session.isReady() || parcelBytes >= UNFETCHED_BYTES)) {
       held = !held;
       pool.with(_ -> {
         if (entry != null) {
@@ -291,7 +282,10 @@ final class ServedCall {
       }
     });
     try {
-      observer.onNext(batch.build());
+      session.send(batch.setNumber(request.getNumber()).build());
+      if (batch.getLast()) {
+        end();
+      }
     } catch (RuntimeException | OutOfMemoryError e) {
       // The call falls silent, and the coordinator turns to other copies.
       end();

@@ -6,8 +6,7 @@ import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.CallName;
-import io.spinecut.cluster.scheduler.proto.Deferral;
-import io.spinecut.cluster.scheduler.proto.Deferred;
+import io.spinecut.cluster.scheduler.proto.Order;
 import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.Supplied;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
@@ -17,15 +16,11 @@ import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /** A worker's end of a call: runs its tasks on a fixed pool and streams the results in batches. */
@@ -55,10 +50,10 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private final Runnable dropCaches;
   private final TaskPool pool;
   private final Allowance largeRequests = new Allowance(16);
-  private final ReentrantLock lock = new ReentrantLock();
-  private final Condition hasCalls = lock.newCondition();
-  private final Set<ServedCall> calls = new LinkedHashSet<>();
-  private boolean closed;
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+  private final Thread batches;
+  private volatile boolean batchesAreIdle;
+  private volatile boolean closed;
 
   /** For a worker with no background work. */
   public TaskService(Engine engine, int threads) {
@@ -72,21 +67,25 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     this.merger = merger;
     this.dropCaches = dropCaches;
     this.pool = new TaskPool(threads, rightOfWay);
-    Thread.ofPlatform().daemon().name("task-batches").start(this::sendBatches);
+    this.batches = Thread.ofPlatform().daemon().name("task-batches").unstarted(this::sendBatches);
+    batches.start();
   }
 
   @Override
-  public void run(TaskRequest request, StreamObserver<TaskResults> observer) {
-    if (request.getTasksCount() == 0 && !request.hasRest()) {
-      observer.onCompleted();
-      return;
-    }
+  public StreamObserver<Order> serve(StreamObserver<TaskResults> replies) {
+    var session = new Session((ServerCallStreamObserver<TaskResults>) replies, this::accept);
+    sessions.add(session);
+    var _ = session.over.thenRun(() -> sessions.remove(session));
+    return session;
+  }
+
+  private void accept(Session session, TaskRequest request) {
     long sinceNanos = System.nanoTime() - request.getAgeNanos();
-    var call =
-        new ServedCall(
-            request, (ServerCallStreamObserver<TaskResults>) observer, engine, merger, pool);
-    changeCalls(() -> calls.add(call));
-    var _ = call.over.thenRun(() -> changeCalls(() -> calls.remove(call)));
+    var call = new ServedCall(request, session, engine, merger, pool);
+    session.add(call);
+    if (batchesAreIdle) {
+      LockSupport.unpark(batches);
+    }
     if (request.hasRest() || request.getWatched()) {
       Thread preparing = Thread.ofVirtual().name("request").start(() -> prepare(call, sinceNanos));
       var _ = call.over.thenRun(preparing::interrupt);
@@ -121,19 +120,6 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   }
 
   @Override
-  public void defer(Deferral deferral, StreamObserver<Deferred> observer) {
-    Set<Integer> slots = Set.copyOf(deferral.getSlotsList());
-    for (ServedCall call : unfinished()) {
-      if (call.request.getSender() == deferral.getSender()
-          && call.request.getQueryId().equals(deferral.getQueryId())) {
-        call.defer(slots);
-      }
-    }
-    observer.onNext(Deferred.getDefaultInstance());
-    observer.onCompleted();
-  }
-
-  @Override
   public void supply(Part part, StreamObserver<Supplied> observer) {
     Replies.unary(
         observer,
@@ -150,9 +136,9 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   }
 
   private ServedCall named(CallName name) {
-    return unfinished().stream()
+    return sessions.stream()
+        .flatMap(session -> session.call(name.getNumber()).stream())
         .filter(call -> call.request.getSender() == name.getSender())
-        .filter(call -> call.request.getNumber() == name.getNumber())
         .findFirst()
         .orElseThrow(TaskService::unknownCall);
   }
@@ -161,58 +147,28 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     return SpinecutException.unavailable("CALL_ENDED", "the call ended early");
   }
 
-  private void changeCalls(Runnable change) {
-    lock.lock();
-    try {
-      change.run();
-      hasCalls.signal();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private List<ServedCall> unfinished() {
-    lock.lock();
-    try {
-      return List.copyOf(calls);
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** False once the service is closed. */
-  private boolean awaitCalls() {
-    lock.lock();
-    try {
-      while (calls.isEmpty() && !closed) {
-        hasCalls.awaitUninterruptibly();
-      }
-      return !closed;
-    } finally {
-      lock.unlock();
-    }
-  }
-
   private void sendBatches() {
-    long wait = BATCH_NANOS;
-    while (awaitCalls()) {
-      // No batch of a new call is due yet, and most calls end before one is.
-      LockSupport.parkNanos(wait);
+    while (!closed) {
       // Running tasks may have become long enough to let the extra thread in.
       pool.with(_ -> {});
-      wait = BATCH_NANOS;
-      Map<Long, Long> paceBySender = new HashMap<>();
-      for (ServedCall call : unfinished()) {
-        wait = Math.min(wait, call.sendIfDue(paceBySender));
+      long wait = BATCH_NANOS;
+      for (Session session : sessions) {
+        wait = Math.min(wait, session.sendDueBatches());
       }
-      wait = Math.max(wait, BATCH_NANOS / 4);
+      batchesAreIdle = true;
+      if (sessions.stream().allMatch(session -> session.calls().isEmpty())) {
+        LockSupport.park();
+      }
+      batchesAreIdle = false;
+      LockSupport.parkNanos(Math.max(wait, BATCH_NANOS / 4));
     }
   }
 
   @Override
   public void close() {
-    changeCalls(() -> closed = true);
-    unfinished().forEach(ServedCall::end);
+    closed = true;
+    LockSupport.unpark(batches);
+    sessions.forEach(Session::end);
     pool.close();
   }
 }

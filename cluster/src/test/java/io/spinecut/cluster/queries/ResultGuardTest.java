@@ -3,7 +3,6 @@ package io.spinecut.cluster.queries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.ClientInterceptors;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
@@ -31,8 +30,7 @@ class ResultGuardTest {
         Channels channels = new Channels(TestIdentity.NODE);
         Dispatcher dispatcher =
             new Dispatcher(
-                _ -> ClientInterceptors.intercept(channels.get(server.address()), guard),
-                HedgePolicy.DEFAULT)) {
+                _ -> channels.get(server.address()), HedgePolicy.DEFAULT, guard::arrived)) {
       ClusterExecutor small = dispatcher.executor("small", new OnOneWorker("upload"));
       ClusterExecutor large = dispatcher.executor("large", new OnOneWorker("upload"));
 

@@ -8,8 +8,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.StreamObserver;
-import io.spinecut.cluster.scheduler.proto.TaskRequest;
-import io.spinecut.cluster.scheduler.proto.TaskResults;
+import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.KeyFiles;
@@ -38,7 +37,7 @@ class RpcServerTest {
         List.of(
             new TasksGrpc.TasksImplBase() {
               @Override
-              public void run(TaskRequest request, StreamObserver<TaskResults> observer) {
+              public void fetch(Part request, StreamObserver<Part> observer) {
                 served.incrementAndGet();
                 Replies.unary(
                     observer,
@@ -54,8 +53,7 @@ class RpcServerTest {
         catchThrowable(() ->
             TasksGrpc.newBlockingStub(channel)
                 .withDeadlineAfter(60, TimeUnit.SECONDS)
-                .run(TaskRequest.getDefaultInstance())
-                .next()));
+                .fetch(Part.getDefaultInstance())));
   }
 
   @Test

@@ -2,15 +2,18 @@ package io.spinecut.cluster.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Channel;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.Deferral;
+import io.spinecut.cluster.scheduler.proto.Order;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.cluster.security.TestIdentity;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,24 +23,30 @@ import org.junit.jupiter.api.Test;
 class TaskServiceTest {
   private static final int TASKS = 100;
 
-  private static TaskRequest request(String upload) {
-    TaskRequest.Builder request = TaskRequest.newBuilder().setUpload(upload);
-    for (int slot = 0; slot < TASKS; slot++) {
-      request.addTasksBuilder().setSlot(slot);
+  /** A coordinator's stream with one call on it, which is read only when asked. */
+  private record Caller(BlockingClientCall<Order, TaskResults> stream) {
+    static Caller of(Channel worker, String upload) throws StatusException, InterruptedException {
+      Order.Builder order = Order.newBuilder();
+      for (int slot = 0; slot < TASKS; slot++) {
+        order.getRequestBuilder().setUpload(upload).addTasksBuilder().setSlot(slot);
+      }
+      Caller caller = new Caller(TasksGrpc.newBlockingV2Stub(worker).serve());
+      caller.stream.write(order.build());
+      return caller;
     }
-    return request.build();
-  }
 
-  private static int results(Iterator<TaskResults> batches) {
-    int results = 0;
-    while (batches.hasNext()) {
-      results += batches.next().getResultsCount();
+    TaskResults next() throws StatusException, InterruptedException {
+      return stream.read();
     }
-    return results;
+
+    int results() throws StatusException, InterruptedException {
+      TaskResults batch = next();
+      return batch.getResultsCount() + (batch.getLast() ? 0 : results());
+    }
   }
 
   @Test
-  void deferredTasksStartLast() {
+  void deferredTasksStartLast() throws Exception {
     Semaphore allowed = new Semaphore(0);
     Semaphore deferred = new Semaphore(0);
     TaskService.Engine engine =
@@ -48,10 +57,19 @@ class TaskServiceTest {
     try (TaskService service = new TaskService(engine, 1);
         RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));
         Channels channels = new Channels(TestIdentity.NODE)) {
-      var stub = TasksGrpc.newBlockingStub(channels.get(server.address()));
-      Iterator<TaskResults> batches = stub.run(request("upload"));
+      Caller batches = Caller.of(channels.get(server.address()), "upload");
       assertThat(batches.next().getResultsCount()).isZero();
-      var _ = stub.defer(Deferral.newBuilder().addSlots(10).addSlots(60).build());
+      var deferral = Deferral.newBuilder();
+      deferral.getTasksBuilder().addSlots(10).addSlots(60);
+      batches.stream.write(Order.newBuilder().setDeferral(deferral).build());
+      // Orders are taken in turn, so an answer to the next shows that it has come.
+      var large = TaskRequest.Rest.newBuilder().setSharedBytes(1);
+      var next = TaskRequest.newBuilder().setNumber(1).setRest(large);
+      batches.stream.write(Order.newBuilder().setRequest(next).build());
+      while (!batches.next().getWantsRest()) {
+        Thread.onSpinWait();
+      }
+      batches.stream.write(Order.newBuilder().setCancelled(1).build());
       allowed.release(TASKS - 2);
       List<Integer> slots = new ArrayList<>();
       while (slots.size() < TASKS - 2) {
@@ -59,7 +77,7 @@ class TaskServiceTest {
       }
       assertThat(slots).doesNotContain(10, 60);
       deferred.release(2);
-      assertThat(results(batches)).isEqualTo(2);
+      assertThat(batches.results()).isEqualTo(2);
     }
   }
 
@@ -79,7 +97,7 @@ class TaskServiceTest {
   }
 
   @Test
-  void aCallThatIsNotReadStopsItsTasksAndHoldsUpNoOther() {
+  void aCoordinatorThatIsNotReadingStopsItsTasksAndHoldsUpNoOther() throws Exception {
     AtomicInteger unreadTasks = new AtomicInteger();
     TaskService.Engine engine =
         (upload, _, _, _) -> {
@@ -89,12 +107,11 @@ class TaskServiceTest {
     try (TaskService service = new TaskService(engine, 1);
         RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));
         Channels channels = new Channels(TestIdentity.NODE)) {
-      var stub = TasksGrpc.newBlockingStub(channels.get(server.address()));
-      Iterator<TaskResults> unread = stub.run(request("unread"));
+      Caller unread = Caller.of(channels.get(server.address()), "unread");
       int first = unread.next().getResultsCount();
-      assertThat(results(stub.run(request("read")))).isEqualTo(TASKS);
+      assertThat(Caller.of(channels.get(server.address()), "read").results()).isEqualTo(TASKS);
       assertThat(unreadTasks.get()).isLessThan(TASKS / 2);
-      assertThat(first + results(unread)).isEqualTo(TASKS);
+      assertThat(first + unread.results()).isEqualTo(TASKS);
     }
   }
 }

@@ -1,17 +1,13 @@
 package io.spinecut.cluster.scheduler;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.Context;
-import io.grpc.Metadata;
-import io.grpc.Status;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.CallName;
+import io.spinecut.cluster.scheduler.proto.Deferral;
+import io.spinecut.cluster.scheduler.proto.Order;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
-import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
@@ -20,14 +16,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
-/** A coordinator's end of one {@link Call} over gRPC. */
-final class Stream extends ClientCall.Listener<TaskResults> {
-  private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
+/** A coordinator's end of one {@link Call}. Its other end is a {@link ServedCall}. */
+final class SentCall {
   private static final ThreadFactory MOVERS = Thread.ofVirtual().name("parcels").factory();
 
   /** Every call ends with this, and it counts only for those that left something undone. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
-  private static final SpinecutException ENDED_EARLY =
+  static final SpinecutException ENDED_EARLY =
       SpinecutException.unavailable("NODE_UNREACHABLE", "the call ended early");
 
   private interface Transfer {
@@ -42,14 +37,14 @@ final class Stream extends ClientCall.Listener<TaskResults> {
   /** The tasks of a request that is too large to carry them. */
   private volatile TaskRequest rest = TaskRequest.getDefaultInstance();
 
-  private @Nullable ClientCall<TaskRequest, TaskResults> started;
+  private @Nullable Link link;
 
   /** Moves the call's parcels one after another, once there are any. */
   private @Nullable ExecutorService mover;
 
   private boolean cancelled;
 
-  Stream(Dispatcher dispatcher, Call call, CallName name) {
+  SentCall(Dispatcher dispatcher, Call call, CallName name) {
     this.dispatcher = dispatcher;
     this.call = call;
     this.name = name;
@@ -57,42 +52,45 @@ final class Stream extends ClientCall.Listener<TaskResults> {
   }
 
   void start() {
-    ClientCall<TaskRequest, TaskResults> grpc;
-    // A retry starts on the thread that ended another call, and must not share that call's fate.
-    Context previous = Context.ROOT.attach();
     try {
-      grpc = dispatcher.channel(call).newCall(TasksGrpc.getRunMethod(), ON_EVENT_LOOP);
-      TaskRequest request = request();
-      grpc.start(this, new Metadata());
-      grpc.request(Integer.MAX_VALUE);
-      grpc.sendMessage(request);
-      grpc.halfClose();
-    } catch (RuntimeException e) {
-      end(RpcErrors.fromStatus(e));
-      return;
-    } finally {
-      Context.ROOT.detach(previous);
-    }
-    synchronized (this) {
-      if (!cancelled) {
-        started = grpc;
-        return;
+      Link way = dispatcher.link(call);
+      way.start(name.getNumber(), this, Order.newBuilder().setRequest(request()).build());
+      synchronized (this) {
+        link = way;
+        if (!cancelled) {
+          return;
+        }
       }
+      way.cancel(name.getNumber());
+    } catch (RuntimeException e) {
+      fail(RpcErrors.fromStatus(e));
     }
-    grpc.cancel("not needed", null);
   }
 
   void cancel() {
-    ClientCall<TaskRequest, TaskResults> grpc;
+    Link way;
     synchronized (this) {
       cancelled = true;
-      grpc = started;
+      way = link;
       if (mover != null) {
         mover.shutdownNow();
       }
     }
-    if (grpc != null) {
-      grpc.cancel("not needed", null);
+    if (way != null) {
+      way.cancel(name.getNumber());
+    }
+  }
+
+  void defer(List<Integer> slots) {
+    Deferral.Builder deferral = Deferral.newBuilder().setNumber(name.getNumber());
+    slots.forEach(
+        slot -> call.run.bundles.places(slot).forEach(deferral.getTasksBuilder()::addSlots));
+    Link way;
+    synchronized (this) {
+      way = link;
+    }
+    if (way != null) {
+      way.send(Order.newBuilder().setDeferral(deferral).build());
     }
   }
 
@@ -128,26 +126,35 @@ final class Stream extends ClientCall.Listener<TaskResults> {
         .build();
   }
 
-  @Override
-  public void onMessage(TaskResults batch) {
+  void receive(TaskResults batch) {
+    if (batch.hasRefusal()) {
+      fail(Failures.decode(batch.getRefusal()));
+      return;
+    }
     if (batch.getWantsRest()) {
       move(channel -> {
         Heap.expect(rest.getSerializedSize());
         dispatcher.parcels.supply(channel, name, call.superstep().shared(), rest.toByteArray());
       });
     }
+    long bytes = 0;
     for (TaskResults.Result result : batch.getResultsList()) {
+      bytes += result.getOutput().size();
       if (result.getParcelBytes() > 0) {
         move(channel -> {
           var whole = dispatcher.parcels.fetch(channel, name, result);
-          receive(batch.toBuilder().clearResults().addResults(whole).build());
+          deliver(batch.toBuilder().clearResults().addResults(whole).build());
         });
       }
     }
-    receive(batch);
+    dispatcher.arrived.accept(bytes);
+    deliver(batch);
+    if (batch.getLast()) {
+      endAfterParcels();
+    }
   }
 
-  private void receive(TaskResults batch) {
+  private void deliver(TaskResults batch) {
     List<Outcome> outcomes;
     try {
       outcomes = replies.add(batch);
@@ -181,30 +188,24 @@ final class Stream extends ClientCall.Listener<TaskResults> {
     if (Heap.isFull(cause)) {
       dispatcher.run(scheduler -> scheduler.abandon(call.run, cause));
     }
-    end(cause);
+    fail(cause);
+  }
+
+  /** Whatever it has not delivered is lost. */
+  void fail(SpinecutException cause) {
+    dispatcher.ended(call, cause);
     cancel();
   }
 
-  @Override
-  public void onClose(Status status, Metadata trailers) {
+  /** The last part of one may still be on the way. */
+  private void endAfterParcels() {
     synchronized (this) {
       if (mover != null && !cancelled) {
-        if (status.isOk()) {
-          // Its last part may still be on the way.
-          mover.execute(() -> end(ENDED_EARLY));
-          mover.shutdown();
-          return;
-        }
-        mover.shutdownNow();
+        mover.execute(() -> dispatcher.ended(call, ENDED_EARLY));
+        mover.shutdown();
+        return;
       }
     }
-    end(
-        status.isOk() || status.getCode() == Status.Code.CANCELLED
-            ? ENDED_EARLY
-            : RpcErrors.fromStatus(status.asRuntimeException(trailers)));
-  }
-
-  private void end(SpinecutException cause) {
-    dispatcher.ended(call, cause);
+    dispatcher.ended(call, ENDED_EARLY);
   }
 }
