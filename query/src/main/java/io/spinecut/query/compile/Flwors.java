@@ -251,7 +251,7 @@ final class Flwors {
     List<SortKey> keys = new ArrayList<>();
     for (Clause.OrderKey key : clause.keys()) {
       Atom value = Singles.single(tuples, translator.translate(tuples, key.value()));
-      keys.add(new SortKey(Keys.toSortBy(tuples, value), key.descending(), key.emptyGreatest()));
+      keys.add(new SortKey(Keys.checked(tuples, value), key.descending(), key.emptyGreatest()));
     }
     return keys;
   }

@@ -7,7 +7,6 @@ import static io.spinecut.tree.JsonType.NUMBER;
 import static io.spinecut.tree.JsonType.OBJECT;
 
 import io.spinecut.query.column.Numbers;
-import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Arranged;
@@ -56,19 +55,6 @@ final class Keys {
         atom instanceof Textual text && text.types().mayBe(NUMBER)
             ? Coercions.nonNumeric(context, Coercions.ofType(text, NUMBER))
             : Mask.NONE);
-  }
-
-  /** A checked value to sort by. Numbers are read where they are stored, and carried as such. */
-  static Atom toSortBy(Context context, Atom atom) {
-    Atom key = checked(context, atom);
-    Set<JsonType> possible = possibleTypes(key);
-    return possible.contains(NUMBER) && Set.of(NUMBER, NULL).containsAll(possible)
-        ? Atoms.apply(context, key, Keys::number)
-        : key;
-  }
-
-  private static Atom number(Context context, Atom atom) {
-    return Numeric.of(Coercions.number(context, (Textual) atom));
   }
 
   /**

@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,14 +89,14 @@ public final class KeyValues {
 
     /** The number that a text spells, or NaN. */
     public int ofNumeral(Slice text) {
-      return switch (numeral.scan(text.bytes(), text.start(), text.end())) {
-        case NARROW -> ofNumber(numeral.unscaled(), numeral.scale());
-        case WIDE ->
-            PlainNumerals.precision(text) > MAX_COMPACT_DIGITS
-                ? of(Form.PRINTED_NUMBER, text)
-                : ofNumber(Objects.requireNonNull(Numeral.parse(text)));
-        case BLANK, NOT_A_NUMBER -> ofNan();
-      };
+      if (text.length() > MAX_COMPACT_DIGITS
+          && PlainNumerals.precision(text) > MAX_COMPACT_DIGITS) {
+        return of(Form.PRINTED_NUMBER, text);
+      }
+      if (numeral.scan(text.bytes(), text.start(), text.end()) == Numeral.Form.NARROW) {
+        return ofNumber(numeral.unscaled(), numeral.scale());
+      }
+      return Numeral.parse(text) instanceof BigDecimal number ? ofNumber(number) : ofNan();
     }
 
     /** The scale is zero or more. */
@@ -217,7 +217,9 @@ public final class KeyValues {
     Heap.expect((long) ENTRY_BYTES * size());
     int shared = sharedPrefix();
     long[] packed = new long[size()];
-    Arrays.setAll(packed, id -> firstBits(id, shared) << ID_BITS | id);
+    Arrays.setAll(packed, id -> firstBits(id, shared));
+    spreadNumbers(packed);
+    Arrays.setAll(packed, id -> (formRank(id) << 39 | packed[id] >>> 25) << ID_BITS | id);
     int[] ids = sortedIds(packed);
     for (int from = 0, to = 1; from < ids.length; from = to++) {
       while (to < ids.length && packed[to] >>> ID_BITS == packed[from] >>> ID_BITS) {
@@ -237,11 +239,20 @@ public final class KeyValues {
   }
 
   private void sortTies(int[] ids, int from, int to) {
-    Comparator<Integer> order =
-        number(ids[from]) != null
-            ? Comparator.comparing(this::number)
-            : (left, right) -> Utf8.compare(bytes(left), bytes(right));
-    int[] sorted = Arrays.stream(ids, from, to).boxed().sorted(order).mapToInt(id -> id).toArray();
+    Slice[] texts = new Slice[to - from];
+    Heap.expect((long) ENTRY_BYTES * texts.length);
+    Arrays.setAll(texts, _ -> new Slice());
+    for (int at = from; at < to; at++) {
+      text(ids[at], texts[at - from]);
+    }
+    Comparator<Slice> byValue =
+        type(ids[from]) == Answer.Type.NUMBER ? PlainNumerals::compare : Utf8::compare;
+    int[] sorted =
+        IntStream.range(0, texts.length)
+            .boxed()
+            .sorted(Comparator.comparing(at -> texts[at], byValue))
+            .mapToInt(at -> ids[from + at])
+            .toArray();
     System.arraycopy(sorted, 0, ids, from, sorted.length);
   }
 
@@ -263,12 +274,35 @@ public final class KeyValues {
     return length;
   }
 
-  /** Three bits of form and 39 of value, which never fall as the value rises. */
+  private boolean isNumber(int id) {
+    return form(id) == Form.COMPACT_NUMBER || form(id) == Form.PRINTED_NUMBER;
+  }
+
+  private long formRank(int id) {
+    return (isNumber(id) ? Form.COMPACT_NUMBER : form(id)).ordinal();
+  }
+
+  /** Drops the bits that all numbers start with, as IDs do, so that fewer tie on the next ones. */
+  private void spreadNumbers(long[] bits) {
+    long inAll = -1;
+    long inAny = 0;
+    for (int id = 0; id < bits.length; id++) {
+      inAll &= isNumber(id) ? bits[id] : -1;
+      inAny |= isNumber(id) ? bits[id] : 0;
+    }
+    int shared = Long.numberOfLeadingZeros(inAll ^ inAny);
+    Arrays.setAll(bits, id -> isNumber(id) ? bits[id] << shared : bits[id]);
+  }
+
+  /** Bits that never fall as the value rises within its form, when read without a sign. */
   private long firstBits(int id, int sharedPrefix) {
-    BigDecimal number = number(id);
     long bits = 0;
-    if (number != null) {
-      long floating = Double.doubleToLongBits(number.doubleValue() + 0.0);
+    if (isNumber(id)) {
+      double nearest =
+          form(id) == Form.COMPACT_NUMBER
+              ? compactNumber(id).doubleValue()
+              : Double.parseDouble(bytes(id).toString());
+      long floating = Double.doubleToLongBits(nearest + 0.0);
       bits = floating ^ (floating >> 63 | Long.MIN_VALUE);
     } else {
       int start = table.start(id) + (form(id) == Form.STRING ? sharedPrefix : 0);
@@ -276,8 +310,7 @@ public final class KeyValues {
         bits = bits << Byte.SIZE | (at < table.end(id) ? table.bytes()[at] & 0xff : 0);
       }
     }
-    long form = (number != null ? Form.COMPACT_NUMBER : form(id)).ordinal();
-    return form << 39 | bits >>> 25;
+    return bits;
   }
 
   void write(DataOutput out) throws IOException {

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first rows of an order, in tiles that hold far more rows than are kept, and many ties. */
 class TopRowsTest {
@@ -61,5 +63,52 @@ class TopRowsTest {
                         .limit(12)
                         .map(item -> "" + item.id)
                         .collect(joining("; "))));
+  }
+
+  /** The keys are listed in ascending order, with equal ones side by side. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "descending", "empty greatest", "descending empty greatest"})
+  void jsonKeysOfEveryTypeCompeteInTheirOrder(String direction) {
+    List<List<String>> spellings =
+        Stream.of(
+                "null",
+                "-10 -1e1",
+                "-0 0 0.0",
+                "0.5 0.50 5e-1",
+                "9",
+                "12345678901234567890",
+                "12345678901234567891",
+                "false",
+                "true",
+                "\"\"",
+                "\"10\"",
+                "\"9\"")
+            .map(equal -> List.of(equal.split(" ")))
+            .toList();
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      int least = random.nextInt(spellings.size());
+      int bound = random.nextInt(least, spellings.size()) + 1;
+      int[] ranks = random.ints(600, least, bound).toArray();
+      StringBuilder json = new StringBuilder();
+      for (int id = 0; id < ranks.length; id++) {
+        List<String> equal = spellings.get(ranks[id]);
+        json.append("{\"id\": %d, \"k\": %s}\n".formatted(id, equal.get(id % equal.size())));
+      }
+      Comparator<Integer> ascending =
+          Comparator.comparingInt(id ->
+              ranks[id] == 0 && direction.contains("greatest") ? spellings.size() : ranks[id]);
+      LocalDocument document =
+          LocalIngest.inMemory(json.toString(), IngestOptions.of(Format.JSONL).withTileRows(150));
+      String sorted = "for $r in /json/_ order by $r/k " + direction + " return data($r/id)";
+      assertThat(Answers.of("(" + sorted + ")[position() <= 12]", document))
+          .isEqualTo(
+              IntStream.range(0, ranks.length)
+                  .boxed()
+                  .sorted(direction.startsWith("descending") ? ascending.reversed() : ascending)
+                  .limit(12)
+                  .map(String::valueOf)
+                  .collect(joining("; ")));
+    }
   }
 }
