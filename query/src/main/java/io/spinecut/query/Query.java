@@ -46,18 +46,20 @@ public final class Query {
     return Explanation.of(new Plan(compiler.forAnyDocument(), Page.FIRST));
   }
 
-  /** What the query takes on one document, whose profile may let it leave out checks and passes. */
-  public String explain(Profile profile) {
-    return Explanation.of(plan(profile, Page.FIRST));
+  /** What the query takes on one document, whose layout may let it leave out checks and passes. */
+  public String explain(Layout layout) {
+    return Explanation.of(plan(layout.profile(), layout, Page.FIRST));
   }
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
-    Recipe recipe = Recipe.write(this, layout.profile(), page);
+    Recipe recipe = Recipe.write(this, layout, page);
     try {
-      Answer answer =
-          Heap.within(() -> new Driver(recipe.plan(), layout).run(recipe.bytes(), executor));
-      return new Result(answer, recipe.plan().supersteps(), recipe.plan().hints());
+      return Heap.within(() -> {
+        Driver driver = new Driver(recipe.plan(), layout);
+        Answer answer = driver.run(recipe.bytes(), executor);
+        return new Result(answer, driver.supersteps(), recipe.plan().hints());
+      });
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
@@ -67,7 +69,7 @@ public final class Query {
     return compiler.givesScalar();
   }
 
-  Plan plan(Profile profile, Page page) {
-    return new Plan(compiler.compile(profile, page.whole()), page);
+  Plan plan(Profile profile, Layout layout, Page page) {
+    return new Plan(compiler.compile(profile, page.whole()), page, layout);
   }
 }

@@ -3,10 +3,12 @@ package io.spinecut.query;
 import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
+import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
 import java.io.ByteArrayInputStream;
@@ -17,13 +19,15 @@ import java.util.function.Predicate;
 
 /**
  * A plan, and the few bytes from which a worker makes the same one: the query's text and form, the
- * page, and the answers that the document's profile gave the compiler, in the order it asked.
+ * page, the answers that the document's profile gave the compiler, in the order it asked, and the
+ * shortcuts.
  */
 record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 4;
+  private static final int ENGINE_VERSION = 5;
 
-  static Recipe write(Query query, Profile profile, Page page) {
+  static Recipe write(Query query, Layout layout, Page page) {
+    Profile profile = layout.profile();
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
     Profile recording =
         profile(question -> {
@@ -31,7 +35,7 @@ record Recipe(Plan plan, byte[] bytes) {
           answers.write(answer ? 1 : 0);
           return answer;
         });
-    Plan plan = query.plan(recording, page);
+    Plan plan = query.plan(recording, layout, page);
     return new Recipe(
         plan,
         Messages.encode(out -> {
@@ -42,6 +46,7 @@ record Recipe(Plan plan, byte[] bytes) {
           Wire.writeLong(out, page.limit());
           out.writeBoolean(page.whole());
           Wire.writeBytes(out, answers.toByteArray());
+          plan.shortcuts().write(out);
         }));
   }
 
@@ -56,7 +61,8 @@ record Recipe(Plan plan, byte[] bytes) {
     ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
     return new Plan(
         Compiler.compileAccepted(text, scalar, page.whole(), profile(_ -> answers.read() == 1)),
-        page);
+        page,
+        Shortcuts.read(in));
   }
 
   /** A profile that hands every question to one function. */

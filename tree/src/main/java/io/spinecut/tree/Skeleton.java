@@ -40,4 +40,9 @@ public final class Skeleton {
   public int hole() {
     return hole;
   }
+
+  /** Whether any part fills this one's hole. */
+  public boolean hasChildren(int part) {
+    return part + 1 < parents.length && parents[part + 1] == part;
+  }
 }

@@ -102,7 +102,7 @@ public final class QueryRoutes {
     String plan;
     if (body.hasNonNull("document")) {
       Version version = catalog.resolve(document(body), Catalog.LATEST, Duration.ZERO);
-      plan = query.explain(manifests.load(version).profile());
+      plan = query.explain(manifests.load(version));
     } else {
       plan = query.explain();
     }

@@ -26,18 +26,23 @@ public record Picks(
    *
    * @param sources if known without positions, the row that each valid row has picked, or else the
    *     complement of an index among the visitors
-   * @param own a row's own node, if that is what each row has picked
+   * @param own a row's own node, if that is what each row has picked and they are in document order
    */
   public record Provenance(
       Supplier<Texts> texts,
       Supplier<Numbers> numbers,
+      RowFinder finder,
       long[] visitors,
       @Nullable IntUnaryOperator sources,
       @Nullable IntFunction<Picked> own) {
 
     /** Each row has picked itself. */
-    public Provenance(Supplier<Texts> texts, Supplier<Numbers> numbers, IntFunction<Picked> own) {
-      this(texts, numbers, new long[0], row -> row, own);
+    public Provenance(
+        Supplier<Texts> texts,
+        Supplier<Numbers> numbers,
+        RowFinder finder,
+        @Nullable IntFunction<Picked> own) {
+      this(texts, numbers, finder, new long[0], row -> row, own);
     }
 
     /** The index among the visitors of the node at a position, or -1. */
@@ -51,12 +56,23 @@ public record Picks(
 
     public Provenance with(LongStream more, @Nullable IntUnaryOperator picked) {
       return new Provenance(
-          texts, numbers, LongStream.concat(LongStream.of(visitors), more).toArray(), picked, null);
+          texts,
+          numbers,
+          finder,
+          LongStream.concat(LongStream.of(visitors), more).toArray(),
+          picked,
+          null);
     }
   }
 
   public Picks(long[] valid, Supplier<Numbers> positions, LongFunction<Picked> lookup) {
     this(valid, positions, lookup, null);
+  }
+
+  /** Finds the row of those columns that has the node at a position. */
+  @FunctionalInterface
+  public interface RowFinder {
+    int rowAt(long position, int near);
   }
 
   /** A node and its values. */

@@ -8,6 +8,7 @@ import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.Crown;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
@@ -17,24 +18,31 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one plan on one version: sends out each pass, then solves the skeleton with what comes back.
  */
 public final class Driver {
+  private static final IntPredicate EVERY_PIECE = _ -> true;
+
   private final Plan plan;
   private final Graph graph;
   private final Skeleton skeleton;
+  private final Crown crown;
   private final Places places;
   private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
   private final @Nullable Object[] results;
   private final DriverFrame constants;
+  private int supersteps;
 
   public Driver(Plan plan, Layout layout) {
     this.plan = plan;
     this.graph = plan.graph();
     this.skeleton = layout.skeleton();
+    this.crown = layout.crown();
     this.places = Places.of(layout);
     this.results = new Object[graph.size()];
     this.constants = DriverFrame.ofConstants(graph, results);
@@ -44,10 +52,15 @@ public final class Driver {
   public Answer run(byte[] recipe, SuperstepExecutor executor) {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
-      List<Superstep.Task> tasks = tasks(pass);
-      Solving solving = new Solving(pass, tasks);
-      executor.stream(
-          new Superstep(2 * index + 1, shared(recipe, index), tasks, solving.mergeable), solving);
+      IntPredicate wanted = piecesFor(pass);
+      List<Superstep.Task> tasks = tasks(pass, wanted);
+      Solving solving = new Solving(pass, wanted, tasks);
+      if (!tasks.isEmpty()) {
+        executor.stream(
+            new Superstep(supersteps + 1, shared(recipe, index), tasks, solving.mergeable),
+            solving);
+        supersteps += 2;
+      }
       solving.finish();
     }
     return plan.answer(constants);
@@ -63,20 +76,52 @@ public final class Driver {
     });
   }
 
-  private List<Superstep.Task> tasks(Pass pass) {
-    if (pass.known().length == 0) {
+  /** How many supersteps have run. */
+  public int supersteps() {
+    return supersteps;
+  }
+
+  /** A pass that only summarizes goes to the pieces whose summaries some node may see. */
+  private IntPredicate piecesFor(Pass pass) {
+    if (pass.summarized().length < pass.targets().length) {
+      return EVERY_PIECE;
+    }
+    boolean[] seenFromAbove = new boolean[crown.lineages().size()];
+    boolean seenFromBelow = false;
+    for (int id : pass.summarized()) {
+      Homomorphism<Object, ?> scan = graph.scan(id);
+      if (scan.looksInside() && scan.looksOutside()) {
+        return EVERY_PIECE;
+      }
+      seenFromBelow |= scan.looksOutside();
+      for (int at = 0; scan.looksInside() && at < seenFromAbove.length; at++) {
+        long ancestors = graph.relevance().classesOf(crown.lineages().get(at).labels());
+        seenFromAbove[at] |= (ancestors & graph.relevance().wanted(id)) != 0;
+      }
+    }
+    boolean holes = seenFromBelow;
+    return piece -> seenFromAbove[crown.lineageOf(piece)] || holes && skeleton.hasChildren(piece);
+  }
+
+  private List<Superstep.Task> tasks(Pass pass, IntPredicate wanted) {
+    int[] sent = IntStream.of(pass.known()).filter(id -> !plan.shortcuts().covers(id)).toArray();
+    if (sent.length == 0 && wanted == EVERY_PIECE) {
       return places.plainTasks();
     }
-    return places.tasks((piece, out) -> {
-      for (int id : pass.known()) {
-        Messages.writeBoundary(graph.scan(id), requireNonNull(boundaries.get(id)).get(piece), out);
-      }
-    });
+    return places.tasks(
+        wanted,
+        (piece, out) -> {
+          for (int id : sent) {
+            Messages.writeBoundary(
+                graph.scan(id), requireNonNull(boundaries.get(id)).get(piece), out);
+          }
+        });
   }
 
   /** The driver's half of a pass. Large partial results are merged as they come. */
   private final class Solving implements SuperstepExecutor.Receiver {
     private final Pass pass;
+    private final IntPredicate wanted;
     private final List<Superstep.Task> tasks;
     private final boolean mergeable;
     private final BitSet received = new BitSet();
@@ -84,8 +129,9 @@ public final class Driver {
     private final Object[][] summaries;
     private final Object[][][] outcomes;
 
-    Solving(Pass pass, List<Superstep.Task> tasks) {
+    Solving(Pass pass, IntPredicate wanted, List<Superstep.Task> tasks) {
       this.pass = pass;
+      this.wanted = wanted;
       this.tasks = tasks;
       mergeable = pass.isMergeable(graph);
       summaries = new Object[pass.summarized().length][skeleton.size()];
@@ -119,6 +165,9 @@ public final class Driver {
     private void read(int chunk, DataInput in) throws IOException {
       for (int place = places.first(chunk); place < places.first(chunk + 1); place++) {
         int piece = places.piece(place);
+        if (!wanted.test(piece)) {
+          continue;
+        }
         for (int at = 0; at < summaries.length; at++) {
           summaries[at][piece] = graph.scan(pass.summarized()[at]).read(in);
         }
@@ -136,8 +185,13 @@ public final class Driver {
       small.forEach(this::readOutput);
       for (int at = 0; at < summaries.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
-        Boundary<Object> nothing = new Boundary<>(scan.hole(), scan.empty());
-        boundaries.put(pass.summarized()[at], Solver.solve(skeleton, scan, summaries[at], nothing));
+        for (int piece = 0; piece < skeleton.size(); piece++) {
+          if (!wanted.test(piece)) {
+            summaries[at][piece] = Solver.blank(skeleton, scan, piece);
+          }
+        }
+        int id = pass.summarized()[at];
+        boundaries.put(id, Solver.solve(skeleton, scan, summaries[at], graph.alone(id)));
       }
       pass.guesses().storeResults(skeleton, outcomes, results);
     }

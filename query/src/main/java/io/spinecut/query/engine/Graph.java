@@ -1,6 +1,6 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
@@ -11,6 +11,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** The distinct operators that some roots need, numbered so that inputs come first. */
 final class Graph {
@@ -32,8 +35,19 @@ final class Graph {
   private final List<List<Integer>> inputs = new ArrayList<>();
   private final List<Integer> heights = new ArrayList<>();
 
+  private final Operator<?>[] byId;
+  private final Relevance relevance;
+  private final List<@Nullable Boundary<Object>> alone = new ArrayList<>();
+  private final AtomicReferenceArray<int @Nullable []> farSighted;
+
   Graph(List<? extends Operator<?>> roots) {
     roots.forEach(root -> add(root, 0));
+    byId = operators.toArray(Operator<?>[]::new);
+    for (int id = 0; id < size(); id++) {
+      alone.add(isScan(id) ? new Boundary<>(scan(id).hole(), scan(id).empty()) : null);
+    }
+    farSighted = new AtomicReferenceArray<>(size());
+    relevance = new Relevance(this);
   }
 
   private int add(Operator<?> operator, int depth) {
@@ -88,7 +102,7 @@ final class Graph {
   }
 
   Operator<?> operator(int id) {
-    return operators.get(id);
+    return byId[id];
   }
 
   List<Integer> inputs(int id) {
@@ -108,9 +122,26 @@ final class Graph {
     return isSink(id) && operators.get(id).scope().isSpread();
   }
 
-  /** Adds what a worker's frame has for a sink. */
-  Object collect(int id, Object partial, Frame frame) {
-    return sink(id).collect(partial, frame.rowsOf(sink(id)));
+  Relevance relevance() {
+    return relevance;
+  }
+
+  /** A scan's boundary for a part that has nothing around it or in it. */
+  Boundary<Object> alone(int scan) {
+    return Objects.requireNonNull(alone.get(scan));
+  }
+
+  /** Of the operators that a scan or a sink is computed from, those that see other rows. */
+  int[] farSightedBelow(int target) {
+    int[] found = farSighted.get(target);
+    if (found == null) {
+      BitSet one = new BitSet();
+      one.set(target);
+      found =
+          below(one).stream().filter(id -> byId[id].sight() != Operator.Sight.OWN_ROW).toArray();
+      farSighted.set(target, found);
+    }
+    return found;
   }
 
   /** The engine only hands summaries and results back to the operator that made them. */

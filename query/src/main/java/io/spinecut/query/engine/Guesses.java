@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Guesses {
   static final int MAX_BITS = 3;
 
+  /** The outcome of a sink that was given nothing, as most checks for errors are. */
+  private static final Object NOTHING = new Object();
+
   private final Graph graph;
   private final int[] scans;
   private final int[] sinks;
@@ -60,7 +63,10 @@ final class Guesses {
         sound &= !late.get(id);
         inherit(id);
       }
-      if (targets.get(id)) {
+      // A scan that takes no pass has to be guessed too, if its input is.
+      boolean follows =
+          needed.get(id) && graph.isScan(id) && (dependence[id] != 0 || shifted.get(id));
+      if (targets.get(id) || follows) {
         cover(id);
       }
     }
@@ -136,7 +142,7 @@ final class Guesses {
     Homomorphism<Object, ?> scan = graph.scan(id);
     return scan instanceof TwoValued<?>
         ? twoValued(id).boundary((world & outsideBit[id]) != 0, (world & insideBit[id]) != 0)
-        : new Boundary<>(scan.hole(), scan.empty());
+        : graph.alone(id);
   }
 
   /**
@@ -163,7 +169,8 @@ final class Guesses {
                   ? shifting(id).summarizeUnshifted(frame)
                   : graph.scan(id).summarize(frame);
         } else {
-          outcomes[world][at][part] = graph.collect(id, graph.sink(id).start(), frame);
+          outcomes[world][at][part] =
+              frame.isAbsent(id) ? NOTHING : frame.collect(id, graph.sink(id).start());
         }
       }
     }
@@ -180,7 +187,10 @@ final class Guesses {
         scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
       }
       for (int at = 0; at < sinks.length; at++) {
-        graph.sink(sinks[at]).write(totals[at], out);
+        out.writeBoolean(totals[at] != NOTHING);
+        if (totals[at] != NOTHING) {
+          graph.sink(sinks[at]).write(totals[at], out);
+        }
       }
     }
   }
@@ -192,7 +202,8 @@ final class Guesses {
         inWorld[at][part] = graph.scan(scans[at]).read(in);
       }
       for (int at = 0; at < sinks.length; at++) {
-        inWorld[scans.length + at][part] = graph.sink(sinks[at]).read(in);
+        inWorld[scans.length + at][part] =
+            in.readBoolean() ? graph.sink(sinks[at]).read(in) : NOTHING;
       }
     }
   }
@@ -201,7 +212,7 @@ final class Guesses {
   void storeResults(Skeleton skeleton, Object[][][] parts, @Nullable Object[] results) {
     Object[] totals = resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()]);
     for (int at = 0; at < sinks.length; at++) {
-      results[sinks[at]] = totals[at];
+      results[sinks[at]] = totals[at] == NOTHING ? graph.sink(sinks[at]).start() : totals[at];
     }
   }
 
@@ -230,13 +241,14 @@ final class Guesses {
     Object[] totals = new Object[sinks.length];
     for (int at = 0; at < sinks.length; at++) {
       Sink<Object> sink = graph.sink(sinks[at]);
-      Object total = sink.start();
+      Object total = NOTHING;
       for (int part = 0; part < size; part++) {
-        if (part != skeleton.hole()) {
-          Object partial = parts[worlds[part]][scans.length + at][part];
+        Object partial = parts[worlds[part]][scans.length + at][part];
+        if (part != skeleton.hole() && partial != NOTHING) {
           total =
               sink.merge(
-                  total, shifted.get(sinks[at]) ? sink.shift(partial, shifts[part]) : partial);
+                  total == NOTHING ? sink.start() : total,
+                  shifted.get(sinks[at]) ? sink.shift(partial, shifts[part]) : partial);
         }
       }
       totals[at] = total;

@@ -5,40 +5,60 @@ import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Parts;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates operators on demand and remembers them, apart for the worlds that they tell apart. */
 abstract class MemoFrame implements Frame {
+  private static final byte UNKNOWN = 0;
+  private static final byte EMPTY = 1;
+  private static final byte POSSIBLE = 2;
+
   /** The rows that a filter has been asked about, and those of them that passed. */
   private record Answered(long[] asked, long[] passed) {}
 
   final Graph graph;
+  final Relevance relevance;
   private final Guesses guesses;
   private final Scratch scratch;
   private final @Nullable Object[] columns;
   private final @Nullable Answered[] answered;
-  private final @Nullable Boolean[] ruledOut;
-  private final @Nullable Boolean[] never;
-  int world;
+  private final byte[] ruledOut;
+  private final byte[] never;
+  private final IntPredicate isRuledOut = this::isRuledOut;
+  private final IntPredicate isNever = this::isNever;
+
+  /** Whether any column or answer is remembered. A tile that is skipped leaves none. */
+  private boolean evaluated;
 
   MemoFrame(Graph graph, Guesses guesses, Scratch scratch) {
     this.graph = graph;
+    this.relevance = graph.relevance();
     this.guesses = guesses;
     this.scratch = scratch;
     this.columns = new Object[graph.size() * guesses.worlds()];
     this.answered = new Answered[columns.length];
-    this.ruledOut = new Boolean[columns.length];
-    this.never = new Boolean[graph.size()];
+    this.ruledOut = new byte[columns.length];
+    this.never = new byte[graph.size()];
   }
 
-  /** Forgets everything, and moves on to this many other rows. */
-  final void reset(int rows) {
-    scratch.reset(rows);
-    Arrays.fill(columns, null);
-    Arrays.fill(answered, null);
-    Arrays.fill(ruledOut, null);
+  /** The values that the guessed bits have. */
+  abstract int world();
+
+  /** The classes of {@link Relevance} that the rows may be in. */
+  abstract long classes();
+
+  /** Forgets all that depends on the rows. */
+  final void forget() {
+    if (evaluated) {
+      Arrays.fill(columns, null);
+      Arrays.fill(answered, null);
+      evaluated = false;
+    }
+    Arrays.fill(ruledOut, UNKNOWN);
   }
 
   @Override
@@ -47,7 +67,8 @@ abstract class MemoFrame implements Frame {
   }
 
   private int slot(int id) {
-    return id * guesses.worlds() + (world & guesses.dependence(id));
+    int dependence = guesses.dependence(id);
+    return dependence == 0 ? id : id + graph.size() * (world() & dependence);
   }
 
   @Override
@@ -59,12 +80,14 @@ abstract class MemoFrame implements Frame {
     if (column == null) {
       column = graph.operator(id).evaluate(this);
       columns[slot] = column;
+      evaluated = true;
     }
     return (C) column;
   }
 
   final <C> void remember(Operator<C> operator, C column) {
     columns[slot(graph.id(operator))] = column;
+    evaluated = true;
   }
 
   @Override
@@ -77,31 +100,51 @@ abstract class MemoFrame implements Frame {
   }
 
   @Override
-  public final boolean isRuledOut(Operator<long[]> mask) {
-    return isRuledOut(graph.id(mask));
+  public final boolean isRuledOut(Operator<?> operator) {
+    return isRuledOut(graph.id(operator));
   }
 
-  private boolean isRuledOut(int id) {
-    Boolean known = ruledOut[slot(id)];
-    if (known == null) {
-      known = isNever(id) || graph.operator(id).isRuledOut(this);
-      ruledOut[slot(id)] = known;
+  final boolean isRuledOut(int id) {
+    if ((relevance.present(id) & classes()) == 0) {
+      return true;
     }
-    return known;
+    int slot = slot(id);
+    if (ruledOut[slot] == UNKNOWN) {
+      boolean empty =
+          isNever(id) || followsFromInputs(id, isRuledOut) || graph.operator(id).isRuledOut(this);
+      ruledOut[slot] = empty ? EMPTY : POSSIBLE;
+    }
+    return ruledOut[slot] == EMPTY;
   }
 
   @Override
-  public final boolean isNever(Operator<long[]> mask) {
-    return isNever(graph.id(mask));
+  public final boolean isNever(Operator<?> operator) {
+    return isNever(graph.id(operator));
   }
 
   private boolean isNever(int id) {
-    Boolean known = never[id];
-    if (known == null) {
-      known = graph.operator(id).isNever(this);
-      never[id] = known;
+    if (never[id] == UNKNOWN) {
+      boolean empty = followsFromInputs(id, isNever) || graph.operator(id).isNever(this);
+      never[id] = empty ? EMPTY : POSSIBLE;
     }
-    return known;
+    return never[id] == EMPTY;
+  }
+
+  /** Whether an operator's support shows it to be empty, given which inputs are. */
+  private boolean followsFromInputs(int id, IntPredicate isEmpty) {
+    int[] inputs = relevance.guards(id);
+    Support support = relevance.support(id);
+    if (support instanceof Support.Choice) {
+      return isEmpty.test(inputs[2]) && (isEmpty.test(inputs[0]) || isEmpty.test(inputs[1]));
+    }
+    // The later operand of "and" tends to be the more selective.
+    boolean needsAll = support instanceof Support.Either;
+    for (int at = inputs.length - 1; at >= 0; at--) {
+      if (isEmpty.test(inputs[at]) != needsAll) {
+        return !needsAll;
+      }
+    }
+    return needsAll;
   }
 
   @Override
@@ -121,14 +164,15 @@ abstract class MemoFrame implements Frame {
     Answered before = answered[slot(id)];
     if (before == null) {
       long[] asked = scratch.copy(rows);
-      filter.body().retain(this, rows);
+      filter.retain(this, rows);
       answered[slot(id)] = new Answered(asked, scratch.copy(rows));
+      evaluated = true;
       return;
     }
     long[] fresh = scratch.andNot(rows, before.asked);
     if (!scratch.isEmpty(fresh)) {
       Bits.or(before.asked, fresh, before.asked, scratch.rows());
-      filter.body().retain(this, fresh);
+      filter.retain(this, fresh);
       Bits.or(before.passed, fresh, before.passed, scratch.rows());
     }
     Bits.and(rows, before.passed, rows, scratch.rows());

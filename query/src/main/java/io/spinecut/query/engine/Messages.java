@@ -18,7 +18,8 @@ import java.io.UncheckedIOException;
  *
  * <ul>
  *   <li>Shared by a superstep: the recipe of the plan, the pass, and the results that it needs.
- *   <li>A task's input: the number of pieces, then each one's slot, origin and known boundaries.
+ *   <li>A task's input: the number of pieces, then each one's slot, lineage, origin and known
+ *       boundaries.
  *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results.
  * </ul>
  */

@@ -6,13 +6,15 @@ import java.util.Arrays;
  * One sweep over the document and the driver's work after it: two supersteps. Numbers are those of
  * the {@link Graph}, ascending.
  *
- * @param known the scans whose boundaries it needs, from earlier passes
+ * @param known the scans whose boundaries it needs, from earlier passes or {@link Shortcuts}
  * @param results the sinks whose results it needs
  * @param summarized the scans that it summarizes
  * @param collected the sinks that it collects
  * @param guesses the scans and sinks that it settles without knowing their boundaries
+ * @param targets all of those last three
  */
-record Pass(int[] known, int[] results, int[] summarized, int[] collected, Guesses guesses) {
+record Pass(
+    int[] known, int[] results, int[] summarized, int[] collected, Guesses guesses, int[] targets) {
   /** Whether its outputs hold nothing but partial results, some of which may be large. */
   boolean isMergeable(Graph graph) {
     return summarized.length == 0

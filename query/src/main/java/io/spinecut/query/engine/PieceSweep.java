@@ -3,43 +3,58 @@ package io.spinecut.query.engine;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Origin;
+import io.spinecut.tree.Piece;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.Tile;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
-/** One pass over the tiles of one piece. */
+/**
+ * One pass over the tiles of one piece. A scan needs summaries of the tiles only if it crosses
+ * their rim, and one that looks one way gets them on the way: see {@link Relay}.
+ */
 final class PieceSweep {
-  /**
-   * A scan that looks only inward, and whose tiles have no summaries yet. Visiting them from the
-   * bottom up gives each its boundary in time, with no visit of its own.
-   */
-  private record Rising(int id, Ascent ascent, Object[] summaries) {}
+  private static final int[] NO_TARGETS = {};
 
+  private final Plan plan;
   private final Pass pass;
   private final Graph graph;
+  private final Piece piece;
   private final Skeleton skeleton;
+  private final Origin[] origins;
+  private final Relevance.RimClasses rim;
   private final TileFrame frame;
   private final Map<Integer, Object[]> kept;
   private final BooleanSupplier cancelled;
-  private final List<Rising> rising = new ArrayList<>();
+
+  /** The scans that the next visit of the tiles settles. They all go the same way. */
+  private final List<Relay> relays = new ArrayList<>();
 
   /** {@code kept} has, by scan, the summaries of the tiles from earlier passes, and gets more. */
   PieceSweep(
+      Plan plan,
       Pass pass,
-      Skeleton skeleton,
+      Piece piece,
+      Origin origin,
       TileFrame frame,
       Map<Integer, Object[]> kept,
       BooleanSupplier cancelled) {
+    this.plan = plan;
     this.pass = pass;
-    this.graph = frame.graph;
-    this.skeleton = skeleton;
+    this.graph = plan.graph();
+    this.piece = piece;
+    this.skeleton = piece.skeleton();
+    this.origins = Solver.origins(skeleton, origin);
+    this.rim = graph.relevance().classesOf(piece.rim());
     this.frame = frame;
     this.kept = kept;
     this.cancelled = cancelled;
@@ -48,96 +63,114 @@ final class PieceSweep {
   /** Turns the piece's boundary for a scan into one for each tile. Inputs must come first. */
   void learn(int id, Boundary<Object> boundary) {
     Homomorphism<Object, ?> scan = graph.scan(id);
-    Object[] known = kept.get(id);
-    Object[] summaries = known != null ? known : new Object[skeleton.size()];
-    if (known == null && !scan.looksOutside()) {
-      Ascent ascent = new Ascent(skeleton, scan, boundary.inside());
-      rising.add(new Rising(id, ascent, summaries));
-      frame.learn(id, part -> new Boundary<>(scan.hole(), ascent.inside(part)));
+    boolean oneWay = scan.looksInside() != scan.looksOutside();
+    boolean crosses = graph.relevance().crosses(id, rim);
+    if (oneWay && skeleton.hole() < 0 && isFlat() || !crosses && boundary == graph.alone(id)) {
+      frame.learn(id, _ -> boundary);
       return;
     }
+    Object[] known = crosses ? kept.get(id) : blanks(scan);
+    if (known == null && oneWay) {
+      Relay relay = Relay.of(id, scan, skeleton, boundary);
+      if (!relays.isEmpty() && relays.getFirst().rises() != relay.rises()) {
+        forEachTile(NO_TARGETS, _ -> false, _ -> {});
+      }
+      relays.add(relay);
+      frame.learn(id, relay::boundary);
+      return;
+    }
+    Object[] summaries = known != null ? known : new Object[skeleton.size()];
     if (known == null) {
-      forEachTile(part -> summaries[part] = scan.summarize(frame));
+      forEachTile(new int[] {id}, _ -> true, part -> summaries[part] = scan.summarize(frame));
       kept.put(id, summaries);
     }
     var solved = new Lazy<>(() -> Solver.solve(skeleton, scan, summaries, boundary));
     frame.learn(id, part -> solved.get().get(part));
   }
 
+  private boolean isFlat() {
+    for (int part = 0; part < skeleton.size(); part++) {
+      if (skeleton.parent(part) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Object[] blanks(Homomorphism<Object, ?> scan) {
+    Object[] blanks = new Object[skeleton.size()];
+    Arrays.setAll(blanks, part -> Solver.blank(skeleton, scan, part));
+    return blanks;
+  }
+
   void run(Object[] partials, DataOutput out) throws IOException {
     int[] summarized = pass.summarized();
     Guesses guesses = pass.guesses();
-    Object[][] summaries = new Object[summarized.length][skeleton.size()];
+    Object[][] summaries = new Object[summarized.length][];
+    Arrays.setAll(summaries, at -> blanks(graph.scan(summarized[at])));
     Object[][][] outcomes = guesses.newOutcomes(skeleton);
-    IntConsumer work =
+    IntPredicate wanted = pass.looksOnlyAtRoots(graph) ? this::isTopmost : _ -> true;
+    forEachTile(
+        pass.targets(),
+        wanted,
         part -> {
           for (int at = 0; at < summarized.length; at++) {
             summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
           }
           for (int at = 0; at < partials.length; at++) {
-            partials[at] = graph.collect(pass.collected()[at], partials[at], frame);
+            partials[at] = frame.collect(pass.collected()[at], partials[at]);
           }
           guesses.add(frame, outcomes, part);
-        };
-    BitSet hidden = new BitSet();
-    if (rising.isEmpty() && pass.looksOnlyAtRoots(graph)) {
-      hidden = forTopmostTiles(work);
-    } else {
-      forEachTile(work);
-    }
+        });
     for (int at = 0; at < summarized.length; at++) {
       Homomorphism<Object, ?> scan = graph.scan(summarized[at]);
-      for (int part = hidden.nextSetBit(0); part >= 0; part = hidden.nextSetBit(part + 1)) {
-        summaries[at][part] = scan.hole();
-      }
       scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
-      if (hidden.isEmpty()) {
+      if (!pass.looksOnlyAtRoots(graph)) {
         kept.put(summarized[at], summaries[at]);
       }
     }
     guesses.write(skeleton, outcomes, out);
   }
 
-  /** Visits the tiles whose roots are the piece's, and returns the others. */
-  private BitSet forTopmostTiles(IntConsumer work) {
-    BitSet hidden = new BitSet();
-    for (int part = 0; part < skeleton.size(); part++) {
-      int parent = skeleton.parent(part);
-      if (part == skeleton.hole()) {
-        continue;
-      }
-      if (parent >= 0 && (hidden.get(parent) || skeleton.extent(parent).levels() > 0)) {
-        hidden.set(part);
-      } else {
-        visit(part, work);
-      }
-    }
-    return hidden;
+  /** Whether a tile's roots are the piece's. */
+  private boolean isTopmost(int part) {
+    return origins[part].depth() == origins[0].depth();
   }
 
-  private void forEachTile(IntConsumer work) {
+  /** Does some work, for those targets, on the tiles that want it, and settles the relays. */
+  private void forEachTile(int[] targets, IntPredicate wanted, IntConsumer work) {
+    boolean rising = !relays.isEmpty() && relays.getFirst().rises();
+    int[] relayed = relays.stream().mapToInt(Relay::id).toArray();
+    int[] both = Arrays.copyOf(relayed, relayed.length + targets.length);
+    System.arraycopy(targets, 0, both, relayed.length, targets.length);
     for (int done = 0; done < skeleton.size(); done++) {
-      int part = rising.isEmpty() ? done : skeleton.size() - 1 - done;
-      if (part != skeleton.hole()) {
-        visit(part, work);
+      int part = rising ? skeleton.size() - 1 - done : done;
+      boolean isTile = part != skeleton.hole();
+      boolean works = isTile && wanted.test(part);
+      boolean passesOn = isTile && !relays.isEmpty() && relays.getFirst().needsSummary(part);
+      if (works || passesOn) {
+        open(part, !passesOn ? targets : works ? both : relayed);
       }
-      for (Rising scan : rising) {
-        if (part != skeleton.hole()) {
-          scan.summaries[part] = graph.scan(scan.id).summarize(frame);
-        }
-        var _ = scan.ascent.add(part, scan.summaries);
+      if (works) {
+        work.accept(part);
+      }
+      for (Relay relay : relays) {
+        Homomorphism<Object, ?> scan = graph.scan(relay.id());
+        relay.add(part, passesOn ? scan.summarize(frame) : Solver.blank(skeleton, scan, part));
       }
     }
-    rising.forEach(scan -> kept.put(scan.id, scan.summaries));
-    rising.clear();
+    relays.forEach(relay -> kept.put(relay.id(), relay.summaries()));
+    relays.clear();
   }
 
-  private void visit(int part, IntConsumer work) {
+  private void open(int part, int[] targets) {
     if (cancelled.getAsBoolean()) {
       throw new SpinecutException(
           SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");
     }
-    frame.open(part);
-    work.accept(part);
+    Tile tile = piece.tile(part);
+    frame.open(
+        part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));
+    frame.unfoldFor(targets);
   }
 }

@@ -10,6 +10,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -55,11 +56,12 @@ final class Places {
         Messages.encode(out -> {
           for (int place = 0; place < size; place++) {
             Wire.writeLong(out, layout.slotOf(pieces[place]));
+            Wire.writeLong(out, layout.crown().lineageOf(pieces[place]));
             Messages.writeOrigin(origins[pieces[place]], out);
             offsets[place + 1] = out.size();
           }
         });
-    plainTasks = tasks((_, _) -> {});
+    plainTasks = tasks(_ -> true, (_, _) -> {});
   }
 
   static Places of(Layout layout) {
@@ -80,21 +82,31 @@ final class Places {
     return plainTasks;
   }
 
-  /** A task for each chunk that has pieces. */
-  List<Superstep.Task> tasks(Known known) {
+  /** A task for each chunk that has some of the wanted pieces. */
+  List<Superstep.Task> tasks(IntPredicate wanted, Known known) {
     IntStream chunks = IntStream.range(0, firstOfChunk.length - 1);
     return (pieces.length < MANY_PIECES ? chunks : chunks.parallel())
-        .filter(chunk -> first(chunk) < first(chunk + 1))
-        .mapToObj(chunk -> new Superstep.Task(chunk, input(first(chunk), first(chunk + 1), known)))
+        .filter(chunk -> count(chunk, wanted) > 0)
+        .mapToObj(chunk -> new Superstep.Task(chunk, input(chunk, wanted, known)))
         .toList();
   }
 
-  private byte[] input(int from, int to, Known known) {
+  private int count(int chunk, IntPredicate wanted) {
+    int count = 0;
+    for (int place = first(chunk); place < first(chunk + 1); place++) {
+      count += wanted.test(pieces[place]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private byte[] input(int chunk, IntPredicate wanted, Known known) {
     return Messages.encode(out -> {
-      Wire.writeLong(out, to - from);
-      for (int place = from; place < to; place++) {
-        out.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
-        known.write(pieces[place], out);
+      Wire.writeLong(out, count(chunk, wanted));
+      for (int place = first(chunk); place < first(chunk + 1); place++) {
+        if (wanted.test(pieces[place])) {
+          out.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
+          known.write(pieces[place], out);
+        }
       }
     });
   }

@@ -1,5 +1,7 @@
 package io.spinecut.query.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
@@ -12,14 +14,20 @@ import io.spinecut.query.operator.sink.Interleaving;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Shortlist;
+import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.tree.Layout;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
 public final class Plan {
@@ -31,9 +39,26 @@ public final class Plan {
   private final List<Listing> checks = new ArrayList<>();
   private final List<Listed> parts = new ArrayList<>();
   private final Graph graph;
+  private final Shortcuts shortcuts;
   private final List<Pass> passes;
+  private final Map<Integer, List<@Nullable Boundary<Object>>> byLineage =
+      new ConcurrentHashMap<>();
 
+  /** The plan for a document of any layout. */
   public Plan(Output output, Page page) {
+    this(output, page, _ -> Shortcuts.none());
+  }
+
+  public Plan(Output output, Page page, Layout layout) {
+    this(output, page, graph -> Shortcuts.of(graph, layout));
+  }
+
+  /** The same plan again, given its {@link #shortcuts}. */
+  public Plan(Output output, Page page, Shortcuts shortcuts) {
+    this(output, page, _ -> shortcuts);
+  }
+
+  private Plan(Output output, Page page, Function<Graph, Shortcuts> findShortcuts) {
     this.output = output;
     this.page = page;
     for (Output.Check check : output.checks()) {
@@ -52,7 +77,8 @@ public final class Plan {
       roots.add(part.total);
     }
     graph = new Graph(roots);
-    passes = Schedule.of(graph);
+    shortcuts = findShortcuts.apply(graph);
+    passes = Schedule.of(graph, shortcuts);
   }
 
   private void listPage(List<Output.Part> run, boolean alone) {
@@ -100,6 +126,27 @@ public final class Plan {
     return graph;
   }
 
+  public Shortcuts shortcuts() {
+    return shortcuts;
+  }
+
+  /**
+   * The boundary, for a scan that has a shortcut, of the pieces with one of the crown's lineages.
+   */
+  Boundary<Object> boundary(int scan, int lineage) {
+    if (shortcuts.confined().get(scan)) {
+      return graph.alone(scan);
+    }
+    return requireNonNull(
+        byLineage
+            .computeIfAbsent(
+                lineage,
+                _ ->
+                    new LineageTile(requireNonNull(shortcuts.lineages().get(lineage).labels()))
+                        .boundaries(graph, shortcuts.crowned()))
+            .get(scan));
+  }
+
   List<Pass> passes() {
     return passes;
   }
@@ -108,6 +155,7 @@ public final class Plan {
     return output.expanded();
   }
 
+  /** The most that it takes. A pass that no piece needs is left out. */
   public int supersteps() {
     return 2 * passes.size();
   }

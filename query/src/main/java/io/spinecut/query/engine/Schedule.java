@@ -14,13 +14,15 @@ final class Schedule {
   static final int MAX_PASSES = 48;
 
   private final Graph graph;
+  private final Shortcuts shortcuts;
 
   /** The first pass in which all of an operator's inputs can be evaluated. */
   private final int[] earliest;
 
   /** The postponed scans and sinks are kept out of the first pass. */
-  private Schedule(Graph graph, IntPredicate postponed) {
+  private Schedule(Graph graph, Shortcuts shortcuts, IntPredicate postponed) {
     this.graph = graph;
+    this.shortcuts = shortcuts;
     this.earliest = new int[graph.size()];
     for (int id = 0; id < earliest.length; id++) {
       earliest[id] = takesPass(id) && postponed.test(id) ? 1 : 0;
@@ -30,8 +32,8 @@ final class Schedule {
     }
   }
 
-  static List<Pass> of(Graph graph) {
-    List<Pass> passes = new Schedule(graph, _ -> false).passes();
+  static List<Pass> of(Graph graph, Shortcuts shortcuts) {
+    List<Pass> passes = new Schedule(graph, shortcuts, _ -> false).passes();
     if (passes.size() < 2
         || passes.size() == MAX_PASSES
         || passes.getFirst().looksOnlyAtRoots(graph)) {
@@ -39,14 +41,16 @@ final class Schedule {
     }
     // A first pass that looks only at roots skips most tiles, so other work had better wait.
     List<Pass> later =
-        new Schedule(graph, id -> !graph.isScan(id) || !graph.scan(id).looksOnlyAtRoots()).passes();
+        new Schedule(
+                graph, shortcuts, id -> !graph.isScan(id) || !graph.scan(id).looksOnlyAtRoots())
+            .passes();
     return later.size() == passes.size() && later.getFirst().summarized().length > 0
         ? later
         : passes;
   }
 
   private boolean takesPass(int id) {
-    return graph.isScan(id) || graph.isDocumentSink(id);
+    return graph.isScan(id) && !shortcuts.covers(id) || graph.isDocumentSink(id);
   }
 
   private List<Pass> passes() {
@@ -75,11 +79,12 @@ final class Schedule {
   private Pass pass(BitSet targets, Guesses guesses) {
     BitSet needed = graph.below(targets);
     return new Pass(
-        ids(id -> needed.get(id) && graph.isScan(id) && !targets.get(id)),
+        ids(id -> needed.get(id) && graph.isScan(id) && !targets.get(id) && !guesses.covers(id)),
         ids(id -> needed.get(id) && graph.isSink(id)),
         ids(id -> targets.get(id) && graph.isScan(id) && !guesses.covers(id)),
         ids(id -> targets.get(id) && graph.isSink(id) && !guesses.covers(id)),
-        guesses);
+        guesses,
+        ids(id -> targets.get(id) || guesses.covers(id)));
   }
 
   private BitSet select(IntPredicate test) {

@@ -49,13 +49,18 @@ final class Solver {
         Object siblings = scan.beside(lefts[level], scan.beside(scan.hole(), rights[part]));
         outside = scan.nest(contexts[level], siblings);
         lefts[level] = scan.beside(lefts[level], wholes[part]);
-        if (part + 1 < size && skeleton.parent(part + 1) == part) {
+        if (skeleton.hasChildren(part)) {
           contexts[part + 1] = scan.nest(outside, summaries[part]);
         }
       }
       boundaries.add(new Boundary<>(outside, ascent.inside(part)));
     }
     return boundaries;
+  }
+
+  /** The summary of a part in which no node matters. */
+  static Object blank(Skeleton skeleton, Homomorphism<Object, ?> scan, int part) {
+    return skeleton.hasChildren(part) ? scan.blank(skeleton.extent(part).levels()) : scan.empty();
   }
 
   private static Object[] empties(Skeleton skeleton, Homomorphism<Object, ?> scan) {

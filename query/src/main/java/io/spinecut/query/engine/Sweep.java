@@ -3,7 +3,6 @@ package io.spinecut.query.engine;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.Piece;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -59,13 +58,25 @@ public final class Sweep {
       DataOutput out)
       throws IOException {
     Object[] partials = startPartials();
+    TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch);
     for (int left = Wire.readInt(in); left > 0; left--) {
       int slot = Wire.readInt(in);
-      Piece piece = chunk.piece(slot);
-      TileFrame frame = new TileFrame(plan, pass, results, scratch, piece, Messages.readOrigin(in));
-      PieceSweep sweep = new PieceSweep(pass, piece.skeleton(), frame, kept.of(slot), cancelled);
+      int lineage = Wire.readInt(in);
+      PieceSweep sweep =
+          new PieceSweep(
+              plan,
+              pass,
+              chunk.piece(slot),
+              Messages.readOrigin(in),
+              frame,
+              kept.of(slot),
+              cancelled);
       for (int id : pass.known()) {
-        sweep.learn(id, Messages.readBoundary(graph.scan(id), in));
+        sweep.learn(
+            id,
+            plan.shortcuts().covers(id)
+                ? plan.boundary(id, lineage)
+                : Messages.readBoundary(graph.scan(id), in));
       }
       sweep.run(partials, out);
     }

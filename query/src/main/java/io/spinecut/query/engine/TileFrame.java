@@ -5,59 +5,149 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.Extent;
-import io.spinecut.tree.Piece;
 import io.spinecut.tree.Tile;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's frame, which visits the tiles of one piece. */
+/**
+ * A worker's frame, which visits tiles. It shows each as it is stored, with its fields as {@link
+ * FieldFrame}s, unless an operator that has work there needs a row for each of them.
+ */
 final class TileFrame extends MemoFrame {
   private final Guesses guesses;
-  private final boolean expanded;
   private final @Nullable Object[] results;
-  private final Piece piece;
-  private final Origin[] origins;
-  private final Map<Integer, IntFunction<Boundary<Object>>> boundaries = new HashMap<>();
+  private final List<@Nullable IntFunction<Boundary<Object>>> boundaries;
+  private final Fields fields;
+  private int world;
   private int part;
+  private Origin origin = new Origin(0, 0, 0);
+  private Extent extent = new Extent(0, 0, 0);
   private @Nullable Tile tile;
   private @Nullable Shape shape;
 
-  TileFrame(
-      Plan plan,
-      Pass pass,
-      @Nullable Object[] results,
-      Scratch scratch,
-      Piece piece,
-      Origin origin) {
-    super(plan.graph(), pass.guesses(), scratch);
-    this.guesses = pass.guesses();
-    this.expanded = plan.isExpanded();
+  TileFrame(Graph graph, Guesses guesses, @Nullable Object[] results, Scratch scratch) {
+    super(graph, guesses, scratch);
+    this.guesses = guesses;
     this.results = results;
-    this.piece = piece;
-    this.origins = Solver.origins(piece.skeleton(), origin);
+    this.boundaries = new ArrayList<>(Collections.nCopies(graph.size(), null));
+    this.fields = new Fields(this, guesses);
   }
 
   /** Supplies a scan's boundary for each tile. */
   void learn(int scan, IntFunction<Boundary<Object>> byPart) {
-    boundaries.put(scan, byPart);
+    boundaries.set(scan, byPart);
   }
 
-  void open(int part) {
-    Tile opened = expanded ? piece.tile(part).expanded() : piece.tile(part);
-    reset(opened.rows());
+  /** Moves on to a tile, in the view given. */
+  void open(int part, Tile tile, Origin origin, Extent extent) {
     this.part = part;
-    this.tile = opened;
-    this.shape = new Shape(opened, scratch());
+    this.origin = origin;
+    this.extent = extent;
+    show(tile);
+  }
+
+  private void show(Tile view) {
+    scratch().reset(view.rows());
+    forget();
+    tile = view;
+    shape = null;
+    fields.open(view);
+  }
+
+  /** Unfolds the tile, unless these sinks can be collected and scans summarized without that. */
+  void unfoldFor(int[] targets) {
+    if (tile().fields() == 0 && !tile().hasFoldedText()) {
+      return;
+    }
+    boolean serves = true;
+    for (world = 0; serves && world < guesses.worlds(); world++) {
+      for (int at = 0; serves && at < targets.length; at++) {
+        serves = servesFolded(targets[at]);
+      }
+    }
+    world = 0;
+    if (!serves) {
+      show(tile().unfolded());
+    }
+  }
+
+  private boolean servesFolded(int target) {
+    boolean isSink = graph.isSink(target);
+    if (isSink ? isAbsent(target) : graph.scan(target).isBlank(this)) {
+      return true;
+    }
+    if (isSink ? mayBeOnFoldedText(target) : !graph.scan(target).summarizesFolded(this)) {
+      return false;
+    }
+    for (int id : graph.farSightedBelow(target)) {
+      if (!graph.operator(id).evaluatesFolded(this)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds to a sink's partial result what the tile's rows and fields have for it. */
+  Object collect(int id, Object partial) {
+    Sink<Object> sink = graph.sink(id);
+    Object collected = isRuledOut(id) ? partial : sink.collect(partial, rowsOf(sink));
+    for (Frame field : fields.having(id)) {
+      collected = sink.collect(collected, field.rowsOf(sink));
+    }
+    return collected;
   }
 
   void enter(int world) {
     this.world = world;
+  }
+
+  @Override
+  int world() {
+    return world;
+  }
+
+  @Override
+  long classes() {
+    return Relevance.ROWS;
+  }
+
+  @Override
+  public List<Frame> fieldsWith(Operator<?> operator) {
+    return fields.having(graph.id(operator));
+  }
+
+  @Override
+  public boolean isWantedOnFields(Operator<?> operator) {
+    return fields.anyIn(relevance.wanted(graph.id(operator)));
+  }
+
+  @Override
+  public boolean mayBeOnFoldedText(Operator<?> operator) {
+    return mayBeOnFoldedText(graph.id(operator));
+  }
+
+  private boolean mayBeOnFoldedText(int id) {
+    return (relevance.present(id) & Relevance.FOLDED_TEXT) != 0
+        && tile().hasFoldedText()
+        && !isNever(graph.operator(id));
+  }
+
+  @Override
+  public boolean isAbsent(Operator<?> operator) {
+    return isAbsent(graph.id(operator));
+  }
+
+  boolean isAbsent(int id) {
+    return isRuledOut(id) && !mayBeOnFoldedText(id) && fields.having(id).isEmpty();
   }
 
   @Override
@@ -72,17 +162,20 @@ final class TileFrame extends MemoFrame {
 
   @Override
   public Shape shape() {
-    return requireNonNull(shape);
+    if (shape == null) {
+      shape = new Shape(tile(), scratch());
+    }
+    return shape;
   }
 
   @Override
   public Origin origin() {
-    return origins[part];
+    return origin;
   }
 
   @Override
   public Extent extent() {
-    return piece.skeleton().extent(part);
+    return extent;
   }
 
   @Override

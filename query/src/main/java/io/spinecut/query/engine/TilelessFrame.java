@@ -12,7 +12,17 @@ import io.spinecut.tree.Tile;
 abstract class TilelessFrame extends MemoFrame {
   TilelessFrame(Graph graph, int rows) {
     super(graph, Guesses.none(graph), new Scratch());
-    reset(rows);
+    scratch().reset(rows);
+  }
+
+  @Override
+  final int world() {
+    return 0;
+  }
+
+  @Override
+  final long classes() {
+    return Relevance.ROWS;
   }
 
   @Override

@@ -27,4 +27,9 @@ public enum Axis {
   public boolean looksInside() {
     return this != PARENT && this != ANCESTOR;
   }
+
+  /** Whether a row sees only rows above it, or only rows below it. */
+  public boolean isVertical() {
+    return looksInside() != looksOutside();
+  }
 }

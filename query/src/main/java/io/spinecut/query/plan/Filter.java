@@ -4,67 +4,55 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** A mask that costs less on fewer rows. It is never asked about the same row twice. */
-public class Filter extends Operator<long[]> {
+public abstract class Filter extends Operator<long[]> {
   /** Clears from the mask the rows that fail. */
   @FunctionalInterface
   public interface Body {
     void retain(Frame frame, long[] rows);
   }
 
-  /** Tells from which of its inputs are empty that a filter passes nothing. */
-  @FunctionalInterface
-  public interface Bar {
-    boolean holds(Predicate<Operator<long[]>> isEmpty);
+  protected Filter(
+      Scope scope, String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+    super(scope, name, parameters, inputs);
   }
 
-  private final Body body;
-  private final Predicate<Frame> ruledOut;
-
-  public Filter(String name, List<?> parameters, List<? extends Operator<?>> inputs, Body body) {
-    this(Scope.CONSTANT, name, parameters, inputs, _ -> false, body);
+  /** A filter that works row by row. */
+  public static Filter of(
+      String name, List<?> parameters, List<? extends Operator<?>> inputs, Body body) {
+    return of(name, parameters, inputs, Support.ANYWHERE, _ -> false, body);
   }
 
-  /** A filter that can tell when it {@link #isRuledOut}. */
-  public Filter(
-      Scope scope,
+  /** The same, for one that can tell where it is empty, and when it {@link #isRuledOut}. */
+  public static Filter of(
       String name,
       List<?> parameters,
       List<? extends Operator<?>> inputs,
+      Support support,
       Predicate<Frame> ruledOut,
       Body body) {
-    super(scope, name, parameters, inputs);
-    this.ruledOut = ruledOut;
-    this.body = body;
-  }
-
-  /** A filter that its inputs may rule out, on some rows or on all. */
-  public static Filter barred(
-      Scope scope,
-      String name,
-      List<?> parameters,
-      List<? extends Operator<?>> inputs,
-      Bar bar,
-      Body body) {
-    return new Filter(
-        scope, name, parameters, inputs, frame -> bar.holds(frame::isRuledOut), body) {
+    return new Filter(Scope.CONSTANT, name, parameters, inputs) {
       @Override
-      public boolean isNever(Frame frame) {
-        return bar.holds(frame::isNever);
+      public Support support() {
+        return support;
+      }
+
+      @Override
+      public boolean isRuledOut(Frame frame) {
+        return ruledOut.test(frame);
+      }
+
+      @Override
+      public void retain(Frame frame, long[] rows) {
+        body.retain(frame, rows);
       }
     };
   }
 
-  @Override
-  public boolean isRuledOut(Frame frame) {
-    return ruledOut.test(frame);
-  }
-
-  public Body body() {
-    return body;
-  }
+  /** Clears from the mask the rows that fail. Call {@link Frame#retain}. */
+  public abstract void retain(Frame frame, long[] rows);
 
   @Override
-  public long[] evaluate(Frame frame) {
+  public final long[] evaluate(Frame frame) {
     return frame.isRuledOut(this)
         ? frame.scratch().none()
         : frame.among(frame.scratch().all(), this);

@@ -4,6 +4,8 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Tile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows in hand: a tile or its rows' parts on a worker, or in the driver the groups or the
@@ -19,11 +21,49 @@ public interface Frame {
   /** Clears from {@code rows} those that aren't in the mask, evaluating as little as it can. */
   void retain(Operator<long[]> mask, long[] rows);
 
-  /** Whether a mask is known at little cost to be empty here. */
-  boolean isRuledOut(Operator<long[]> mask);
+  /** Whether a column is known at little cost to be empty on these rows. */
+  boolean isRuledOut(Operator<?> operator);
+
+  /** The same, on the folded nodes of these rows too. */
+  default boolean isAbsent(Operator<?> operator) {
+    return isRuledOut(operator);
+  }
+
+  /**
+   * If row r here stands for a field of row r of another frame, that frame. A field has no {@link
+   * #shape}, and its rows need not be {@linkplain Tile#isInDocumentOrder in document order}.
+   */
+  default @Nullable Frame owner() {
+    return null;
+  }
+
+  /** In the frame of a field: the row whose field is at a position in the document, or -1. */
+  default int fieldAt(long position) {
+    return -1;
+  }
+
+  /** The frames of those fields of these rows on which a column isn't ruled out. */
+  default List<Frame> fieldsWith(Operator<?> operator) {
+    return List.of();
+  }
+
+  /** Whether the plan may use an operator's value on a field of these rows. */
+  default boolean isWantedOnFields(Operator<?> operator) {
+    return false;
+  }
+
+  /** Whether a column may be present on white space that is folded into these rows. */
+  default boolean mayBeOnFoldedText(Operator<?> operator) {
+    return false;
+  }
+
+  /** Whether no folded node gives a scan its input, or wants its result. */
+  default boolean keepsToRows(Operator<?> scan, Operator<?> input) {
+    return !isWantedOnFields(scan) && !mayBeOnFoldedText(input) && fieldsWith(input).isEmpty();
+  }
 
   /** Whether it is known to be empty everywhere. */
-  boolean isNever(Operator<long[]> mask);
+  boolean isNever(Operator<?> operator);
 
   /** Those of {@code rows} that are in the mask, as a new array. */
   default long[] among(long[] rows, Operator<long[]> mask) {
@@ -35,7 +75,7 @@ public interface Frame {
   /** The frame of an operator's rows: this one, unless they are the {@link Parts} of its rows. */
   Frame rowsOf(Operator<?> operator);
 
-  /** Every row but the hole. */
+  /** The rows that stand for something: all but the hole, or those that have the field. */
   long[] real();
 
   Tile tile();

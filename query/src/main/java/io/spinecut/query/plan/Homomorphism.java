@@ -37,6 +37,31 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
   /** Summarizes the frame's tile, without asking for this operator's own boundary. */
   public abstract S summarize(Frame frame);
 
+  /** Whether {@link #summarize} is right on this tile with its fields folded. */
+  public boolean summarizesFolded(Frame frame) {
+    return evaluatesFolded(frame);
+  }
+
+  /** Whether the tile's summary is known at little cost to be {@link #blank}. */
+  public boolean isBlank(Frame frame) {
+    return false;
+  }
+
+  /** The summary of a forest with a hole so many levels down, if none of its nodes matters. */
+  public S blank(long levels) {
+    return hole();
+  }
+
+  /** Whether a part's boundary can matter. If not, {@link #blank} summaries are good enough. */
+  public boolean crosses(Crossing rim) {
+    return looksOutside() || rim.wantedOnSpines();
+  }
+
+  @Override
+  public final Sight sight() {
+    return looksInside() ? Sight.ANY_ROWS : Sight.ROWS_ABOVE;
+  }
+
   /** The summary of no nodes. */
   public abstract S empty();
 

@@ -25,6 +25,14 @@ public abstract class Operator<C> {
     }
   }
 
+  /** Whose inputs a row's value depends on. */
+  public enum Sight {
+    OWN_ROW,
+    /** Only rows that have children, and so no folded node. */
+    ROWS_ABOVE,
+    ANY_ROWS
+  }
+
   private final String name;
   private final List<Object> parameters;
   private final List<Operator<?>> inputs;
@@ -54,6 +62,26 @@ public abstract class Operator<C> {
     return of(Scope.CONSTANT, name, parameters, inputs, body);
   }
 
+  /** The same, for one that is known to be empty in some places. */
+  public static <C> Operator<C> local(
+      String name,
+      List<?> parameters,
+      List<? extends Operator<?>> inputs,
+      Support support,
+      Function<Frame, C> body) {
+    return new Operator<>(Scope.CONSTANT, name, parameters, inputs) {
+      @Override
+      public C evaluate(Frame frame) {
+        return body.apply(frame);
+      }
+
+      @Override
+      public Support support() {
+        return support;
+      }
+    };
+  }
+
   public static <C> Operator<C> of(
       Scope scope,
       String name,
@@ -81,9 +109,32 @@ public abstract class Operator<C> {
     return false;
   }
 
+  public Support support() {
+    return Support.ANYWHERE;
+  }
+
+  public Sight sight() {
+    return Sight.OWN_ROW;
+  }
+
   /**
-   * For a mask: true if it is empty on the frame's rows, and that takes no more than the tile's
-   * names and constants to tell. Call {@link Frame#isRuledOut}.
+   * For an operator that sees other rows: whether it is right on this tile with its fields folded.
+   * If so it may also be evaluated on a {@linkplain Frame#owner field}, where it can give anything
+   * unless it is {@linkplain Frame#isWantedOnFields wanted}. If not, the tile is unfolded.
+   */
+  public boolean evaluatesFolded(Frame frame) {
+    return false;
+  }
+
+  /** Whether it needs nothing but its inputs and the labels of a row and its ancestors. */
+  public boolean goesByLineage() {
+    return false;
+  }
+
+  /**
+   * True if it is empty on the frame's rows for a reason that its {@link #support} doesn't give,
+   * and that takes no more than the tile's synopsis and constants to tell. This is what skips
+   * tiles. Call {@link Frame#isRuledOut}.
    */
   public boolean isRuledOut(Frame frame) {
     return false;

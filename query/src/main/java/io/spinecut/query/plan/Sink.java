@@ -18,7 +18,10 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
   /** A partial result of no rows. */
   public abstract R start();
 
-  /** Adds the frame's rows, bar the hole. It may change and return {@code partial}. */
+  /**
+   * Adds the frame's {@linkplain Frame#real real} rows: a tile's, and then those of each field
+   * within the sink's {@link #support}. It may change and return {@code partial}.
+   */
   public abstract R collect(R partial, Frame frame);
 
   /**

@@ -121,8 +121,8 @@ class MisreadingTest {
   void lookingForNamesTakesNoPassOfItsOwnAndNoWorkWhereTheyAreKnown() {
     for (Format format : List.of(Format.XML, Format.JSON)) {
       String text = format == Format.XML ? "count(//box[@id > 1]/*)" : "count(//user/id)";
-      String few = Query.parse(text).explain(documents(format).getFirst().manifest().profile());
-      String many = Query.parse(text).explain(documents(format).getLast().manifest().profile());
+      String few = Query.parse(text).explain(documents(format).getFirst().manifest());
+      String many = Query.parse(text).explain(documents(format).getLast().manifest());
       assertThat(few).doesNotContain("names that occur");
       assertThat(many).contains("names that occur");
       assertThat(many.lines().findFirst()).isEqualTo(few.lines().findFirst());

@@ -70,7 +70,7 @@ class PlansTest {
 
   @Test
   void explainsInTheQuerysOwnTerms() {
-    assertThat(Query.parse("count(//a[@w > 900]//b)").explain(DOCUMENT.manifest().profile()))
+    assertThat(Query.parse("count(//a[@w > 900]//b)").explain(DOCUMENT.manifest()))
         .startsWith("1 pass, 2 supersteps\n")
         .contains("#1 = any over ancestor(element a and @w and @w > 900)")
         .contains("#2 = sum(1 where element b and #1)");

@@ -78,8 +78,7 @@ class TypeChecksTest {
   })
   void aCheckThatCannotFailIsLeftOut(String query, int supersteps) {
     LocalDocument document = DOCUMENTS.getFirst();
-    assertThat(Query.parse(query).explain(document.manifest().profile()))
-        .doesNotContain("JSON ", "blank");
+    assertThat(Query.parse(query).explain(document.manifest())).doesNotContain("JSON ", "blank");
     assertThat(Answers.run(query, document).supersteps()).isLessThanOrEqualTo(supersteps);
   }
 }

@@ -15,6 +15,7 @@ import io.spinecut.query.plan.Origin;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Skeleton;
+import io.spinecut.tree.Tile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,10 +117,11 @@ class HomomorphismLawsTest {
   private void check(String query, Profile profile, Piece piece, Set<String> checked) {
     Plan plan = new Plan(Compiler.of(query).compile(profile, false), Page.FIRST);
     Graph graph = plan.graph();
-    Pass pass = new Pass(new int[0], new int[0], new int[0], new int[0], Guesses.none(graph));
+    int[] none = {};
+    Pass pass = new Pass(none, none, none, none, Guesses.none(graph), none);
     Skeleton skeleton = piece.skeleton();
-    TileFrame frame =
-        new TileFrame(plan, pass, new Object[0], new Scratch(), piece, new Origin(0, 0, 0));
+    TileFrame frame = new TileFrame(graph, pass.guesses(), new Object[0], new Scratch());
+    Origin[] origins = Solver.origins(skeleton, new Origin(0, 0, 0));
     for (int id = 0; id < graph.size(); id++) {
       if (graph.isScan(id) && !needsSink(graph, id)) {
         Homomorphism<Object, ?> scan = graph.scan(id);
@@ -127,7 +129,12 @@ class HomomorphismLawsTest {
         List<Object> forests = new ArrayList<>(List.of(scan.empty()));
         List<Object> contexts = new ArrayList<>(List.of(scan.hole()));
         for (int part = 0; part < summaries.length; part++) {
-          frame.open(part);
+          Tile tile = piece.tile(part);
+          frame.open(
+              part,
+              plan.isExpanded() ? tile.expanded() : tile.unfolded(),
+              origins[part],
+              skeleton.extent(part));
           summaries[part] = scan.summarize(frame);
           (frame.tile().hole() < 0 ? forests : contexts).add(summaries[part]);
         }

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Makes references to the nodes of a tile. */
 final class NodeReader {
   private final Frame frame;
+
+  /** The same, or for fields that of their parents. */
+  private final Frame rows;
+
   private final Texts texts;
   private final Field.Whole whole;
   private final long[] ranks;
@@ -37,7 +41,8 @@ final class NodeReader {
     this.whole = whole;
     ranks = frame.scratch().longs();
     frame.tile().ranks(ranks);
-    Tile expanded = frame.tile().expanded();
+    rows = frame.owner() instanceof Frame owner ? owner : frame;
+    Tile expanded = rows.tile().expanded();
     expandedRows = expanded.rows();
     Heap.expect((long) (Long.BYTES + Integer.BYTES) * expandedRows);
     expandedRanks = new long[expandedRows + 128];
@@ -67,7 +72,7 @@ final class NodeReader {
     return new Datum.Reference(
         new Answer.Node(
             Nodes.positionOf(frame, row),
-            frame.origin().depth() + frame.shape().depths()[row],
+            frame.origin().depth() + rows.shape().depths()[row] + (rows == frame ? 0 : 1),
             label.kind().name().toLowerCase(Locale.ROOT).replace('_', '-'),
             label.name(),
             attributes,

@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -19,7 +20,14 @@ public final class Arithmetic {
 
   /** Valid on no row. */
   public static final Operator<Numbers> NONE =
-      Operator.local("none", List.of(), List.of(), frame -> Numbers.none(frame.scratch()));
+      Operator.local(
+          "none",
+          List.of(),
+          List.of(),
+          Support.WHERE_ANY_INPUT_IS,
+          frame -> Numbers.none(frame.scratch()));
+
+  private static final Support BOTH = Support.within(0, 1);
 
   private Arithmetic() {}
 
@@ -63,6 +71,11 @@ public final class Arithmetic {
     }
 
     @Override
+    public Support support() {
+      return BOTH;
+    }
+
+    @Override
     public boolean shiftsWith(int input) {
       return input == 1;
     }
@@ -74,7 +87,11 @@ public final class Arithmetic {
       return Logic.FALSE;
     }
     return Operator.local(
-        "valid", List.of(), List.of(numbers), frame -> frame.get(numbers).valid());
+        "valid",
+        List.of(),
+        List.of(numbers),
+        Support.within(0),
+        frame -> frame.get(numbers).valid());
   }
 
   public static Operator<Numbers> choose(
@@ -86,7 +103,11 @@ public final class Arithmetic {
         "choose number",
         List.of(),
         List.of(condition, chosen, others),
-        frame -> NumberMath.choose(frame.get(condition), frame.get(chosen), frame.get(others)));
+        Support.CHOICE,
+        frame ->
+            frame.isRuledOut(condition)
+                ? frame.get(others)
+                : NumberMath.choose(frame.get(condition), frame.get(chosen), frame.get(others)));
   }
 
   /** The first where it is valid, and the second elsewhere. */
@@ -124,6 +145,11 @@ public final class Arithmetic {
       }
 
       @Override
+      public Support support() {
+        return BOTH;
+      }
+
+      @Override
       public boolean shiftsWith(int input) {
         return input == 0 || sign > 0;
       }
@@ -153,6 +179,7 @@ public final class Arithmetic {
         name,
         List.of(),
         List.of(left, right),
+        BOTH,
         frame -> body.apply(frame.get(left), frame.get(right)));
   }
 
@@ -161,10 +188,12 @@ public final class Arithmetic {
     if (left == NONE || right == NONE) {
       return Logic.FALSE;
     }
-    return new Filter(
+    return Filter.of(
         "compare numbers",
         List.of(relation),
         List.of(left, right),
+        BOTH,
+        _ -> false,
         (frame, rows) -> NumberMath.retain(frame.get(left), relation, frame.get(right), rows));
   }
 }

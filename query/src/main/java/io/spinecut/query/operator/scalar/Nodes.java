@@ -10,9 +10,11 @@ import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.bits.Bits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
@@ -24,43 +26,128 @@ public final class Nodes {
    */
   public static final Operator<Numbers> POSITION = stored("position", List.of(), Nodes::positions);
 
-  /** The rows that have child rows, if only the hole. */
-  public static final Operator<long[]> PARENTS =
-      stored("has child rows", List.of(), frame -> frame.shape().parents());
-
-  public static final Operator<long[]> DOCUMENT = selecting(LabelTest.of(NodeKind.DOCUMENT));
+  public static final Operator<long[]> DOCUMENT = new Labelled(LabelTest.of(NodeKind.DOCUMENT));
 
   /** The document node's children, which a tile knows by its depth. */
-  public static final Operator<long[]> TOP_LEVEL =
-      Operator.cheap(
-          Operator.Scope.DOCUMENT,
-          "child of the document",
-          List.of(),
-          List.of(DOCUMENT),
-          frame -> {
-            long depth = frame.origin().depth();
-            return depth == 0
-                ? frame.shape().seeing(Axis.PARENT, frame.get(DOCUMENT))
-                : frame.shape().seeingBeyond(Axis.PARENT, depth == 1, false);
-          });
+  public static final Operator<long[]> TOP_LEVEL = new TopLevel();
 
   private Nodes() {}
 
   public static Operator<long[]> labelled(LabelTest test) {
-    return test.equals(LabelTest.of(NodeKind.DOCUMENT)) ? DOCUMENT : selecting(test);
+    return test.equals(LabelTest.of(NodeKind.DOCUMENT)) ? DOCUMENT : new Labelled(test);
   }
 
-  private static Operator<long[]> selecting(LabelTest test) {
-    return Operator.cheap(
-        Operator.Scope.DOCUMENT,
-        "label",
-        List.of(test),
-        List.of(),
-        frame -> {
-          long[] mask = frame.scratch().mask();
-          frame.tile().select(test, mask);
-          return mask;
-        });
+  /** The rows that pass and have children, if only the hole or folded ones. */
+  public static Operator<long[]> parents(LabelTest test) {
+    return Logic.and(labelled(test), new Parents(test));
+  }
+
+  private static final class Labelled extends Operator<long[]> {
+    private final LabelTest test;
+
+    Labelled(LabelTest test) {
+      super(Scope.DOCUMENT, "label", List.of(test), List.of());
+      this.test = test;
+    }
+
+    @Override
+    public long[] evaluate(Frame frame) {
+      if (frame.isRuledOut(this)) {
+        return frame.scratch().none();
+      }
+      long[] mask = frame.scratch().mask();
+      frame.tile().select(test, mask);
+      return mask;
+    }
+
+    @Override
+    public Support support() {
+      return new Support.Labelled(test);
+    }
+
+    @Override
+    public boolean isRuledOut(Frame frame) {
+      return !frame.tile().mayHave(test);
+    }
+
+    @Override
+    public boolean goesByLineage() {
+      return true;
+    }
+  }
+
+  /** A mask that no folded node is in. */
+  private abstract static class OfStoredRows extends Operator<long[]> {
+    OfStoredRows(String name, List<?> parameters, List<Operator<?>> inputs) {
+      super(Scope.DOCUMENT, name, parameters, inputs);
+    }
+
+    abstract long[] find(Frame frame);
+
+    @Override
+    public final long[] evaluate(Frame frame) {
+      return frame.isRuledOut(this) ? frame.scratch().none() : find(frame);
+    }
+
+    @Override
+    public final Support support() {
+      return Support.STORED_ROWS;
+    }
+  }
+
+  private static final class TopLevel extends OfStoredRows {
+    TopLevel() {
+      super("child of the document", List.of(), List.of(DOCUMENT));
+    }
+
+    @Override
+    long[] find(Frame frame) {
+      return frame.origin().depth() == 0
+          ? frame.shape().seeing(Axis.PARENT, frame.get(DOCUMENT))
+          : frame.shape().seeingBeyond(Axis.PARENT, true, false);
+    }
+
+    @Override
+    public boolean isRuledOut(Frame frame) {
+      return frame.origin().depth() > 1;
+    }
+
+    @Override
+    public Sight sight() {
+      return Sight.ROWS_ABOVE;
+    }
+
+    @Override
+    public boolean evaluatesFolded(Frame frame) {
+      return true;
+    }
+
+    @Override
+    public boolean goesByLineage() {
+      return true;
+    }
+  }
+
+  /** It is right on the rows that pass the test, which lets the synopsis rule it out. */
+  private static final class Parents extends OfStoredRows {
+    private final LabelTest test;
+
+    Parents(LabelTest test) {
+      super("has children", List.of(test), List.of());
+      this.test = test;
+    }
+
+    @Override
+    long[] find(Frame frame) {
+      long[] holders = frame.scratch().mask();
+      frame.tile().holders(holders);
+      return Bits.or(holders, frame.shape().parents(), holders, frame.scratch().rows());
+    }
+
+    @Override
+    public boolean isRuledOut(Frame frame) {
+      return !frame.tile().mayHaveParents(test);
+    }
   }
 
   /** A string made from each row's label, such as its name. The name tells functions apart. */
@@ -88,7 +175,18 @@ public final class Nodes {
   }
 
   public static Operator<long[]> hasAttribute(String name) {
-    return present(attribute(name));
+    Operator<Texts> values = attribute(name);
+    return new OfStoredRows("present", List.of(), List.of(values)) {
+      @Override
+      long[] find(Frame frame) {
+        return ((StoredTexts) frame.get(values)).present();
+      }
+
+      @Override
+      public boolean isRuledOut(Frame frame) {
+        return frame.tile().attribute(name) == null;
+      }
+    };
   }
 
   /** The rows on which a stored column has a value. */
@@ -117,6 +215,14 @@ public final class Nodes {
     int rows = scratch.rows();
     long[] positions = scratch.longs();
     frame.tile().ranks(positions);
+    if (frame.owner() != null) {
+      long before = frame.extent().before();
+      for (int row = 0; row < rows; row++) {
+        positions[row] += origin.start() + (before - 1 - positions[row] >> 63 & origin.skipped());
+      }
+      long end = origin.start() + origin.skipped() + before + frame.extent().after();
+      return Narrow.of(scratch, frame.real(), positions, 0, end);
+    }
     int afterHole = frame.tile().hole() + 1;
     for (int row = 0; row < afterHole; row++) {
       positions[row] += origin.start();
@@ -135,15 +241,26 @@ public final class Nodes {
   /** The same for one of a tile's few rows of interest, without working out all the others. */
   public static long lonePosition(Frame frame, int row) {
     Origin origin = frame.origin();
-    return origin.start()
-        + frame.tile().rank(row)
-        + (row > frame.tile().hole() ? origin.skipped() : 0);
+    long rank = frame.tile().rank(row);
+    return origin.start() + rank + (rank < frame.extent().before() ? 0 : origin.skipped());
   }
 
-  /** The row of the node at a position within the tile. */
+  /** The row of the node at a position within the tile, or -1 if this frame has none for it. */
   public static int rowAt(Frame frame, long position) {
-    return Searches.lastAtMost(
-        ((Narrow) frame.get(POSITION)).values(), frame.scratch().rows(), position);
+    return rowAt(frame, position, 0);
+  }
+
+  /** The same, which is quicker the nearer the row is to one given. */
+  public static int rowAt(Frame frame, long position, int near) {
+    if (frame.owner() != null) {
+      return frame.fieldAt(position);
+    }
+    long[] positions = ((Narrow) frame.get(POSITION)).values();
+    int row =
+        position < positions[0]
+            ? 0
+            : Searches.lastAtMost(positions, frame.scratch().rows(), position, near);
+    return positions[row] == position ? row : -1;
   }
 
   static <C> Operator<C> stored(String name, List<?> parameters, Function<Frame, C> body) {

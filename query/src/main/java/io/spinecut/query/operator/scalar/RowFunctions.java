@@ -111,7 +111,7 @@ public final class RowFunctions {
 
   public static Operator<long[]> test(
       String name, List<? extends Operator<?>> arguments, Predicate<Row> body) {
-    return new Filter(
+    return Filter.of(
         name,
         List.of(),
         arguments,

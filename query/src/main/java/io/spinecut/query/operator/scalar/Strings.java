@@ -11,6 +11,7 @@ import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +48,9 @@ public final class Strings {
         List.of(),
         List.of(condition, chosen, others),
         frame -> {
+          if (frame.isRuledOut(condition)) {
+            return frame.get(others);
+          }
           long[] mask = frame.get(condition);
           int count = frame.scratch().count(mask);
           if (count == 0 || count == frame.scratch().rows()) {
@@ -96,7 +100,7 @@ public final class Strings {
       Operator<Texts> right,
       BiPredicate<Slice, Slice> test,
       Function<Slice, Predicate<Slice>> againstConstant) {
-    return new Filter(
+    return Filter.of(
         name,
         List.of(),
         List.of(left, right),
@@ -124,7 +128,7 @@ public final class Strings {
 
   /** Any pure, thread-safe test, such as a regular expression. The name tells tests apart. */
   public static Operator<long[]> test(String name, Operator<Texts> text, Predicate<Slice> test) {
-    return new Filter(
+    return Filter.of(
         name, List.of("test"), List.of(text), (frame, rows) -> frame.get(text).retain(test, rows));
   }
 
@@ -145,6 +149,7 @@ public final class Strings {
         name,
         List.of("count"),
         List.of(guard, text),
+        Support.within(0),
         frame -> {
           Scratch scratch = frame.scratch();
           long[] rows = frame.get(guard);
@@ -194,6 +199,7 @@ public final class Strings {
         name,
         List.of(),
         List.of(guard, text),
+        Support.within(0),
         frame -> {
           long[] rows = frame.get(guard);
           return frame.scratch().isEmpty(rows)

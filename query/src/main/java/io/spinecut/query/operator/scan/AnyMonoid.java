@@ -1,19 +1,18 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.List;
 
 /** Whether any row is marked. */
-enum AnyMonoid implements Monoid<long[], Boolean> {
+enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
   ANY;
 
   @Override
@@ -31,37 +30,25 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
     return !frame.scratch().isEmpty(frame.among(rows, input));
   }
 
-  /** Only the rows that see a mark outside the tile. Those within it are {@link #withinTile}'s. */
+  /** Only the rows that see a mark outside the tile. Those within it are {@link WithinTile}'s. */
   @Override
-  public long[] scan(
-      Frame frame, Axis axis, Operator<long[]> marks, Boolean outside, Boolean inside) {
+  public long[] scan(Frame frame, Axis axis, long[] marks, Boolean outside, Boolean inside) {
     return frame.shape().seeingBeyond(axis, outside, inside);
   }
 
-  /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
-  static Operator<long[]> withinTile(Axis axis, Operator<long[]> marks) {
-    return withinTile(axis, marks, (shape, own, rows) -> shape.retainSeeing(axis, own, rows));
-  }
-
-  /** Clears from the rows those that see none of a tile's marks. */
-  interface Kernel {
-    void retain(Shape shape, long[] marks, long[] rows);
-  }
-
-  /** The same for another way of seeing, which {@code way} tells from all others. */
-  static Operator<long[]> withinTile(Object way, Operator<long[]> marks, Kernel kernel) {
-    return Filter.barred(
-        Operator.Scope.DOCUMENT,
-        "within tile",
-        List.of(way),
-        List.of(marks),
-        isEmpty -> isEmpty.test(marks),
-        (frame, rows) -> kernel.retain(frame.shape(), frame.among(frame.real(), marks), rows));
+  @Override
+  public long[] none(Scratch scratch) {
+    return scratch.none();
   }
 
   @Override
-  public boolean isAbsent(Frame frame, Operator<long[]> input) {
-    return frame.isRuledOut(input);
+  public long[] moved(Frame from, Operator<long[]> marks) {
+    return from.among(from.real(), marks);
+  }
+
+  @Override
+  public long[] join(Scratch scratch, long[] left, long[] right) {
+    return scratch.or(left, right);
   }
 
   @Override
@@ -94,9 +81,39 @@ enum AnyMonoid implements Monoid<long[], Boolean> {
     }
 
     @Override
+    public long[] evaluate(Frame frame) {
+      if (isRuledOut(frame)) {
+        return frame.scratch().none();
+      }
+      if (frame.owner() instanceof Frame owner) {
+        return owner.get(this);
+      }
+      Boundary<Summary<Boolean>> boundary = frame.boundary(this);
+      return frame
+          .shape()
+          .seeingBeyond(axis, outsideBit(boundary.outside()), insideBit(boundary.inside()));
+    }
+
+    @Override
     public boolean isRuledOut(Frame frame) {
       Boundary<Summary<Boolean>> boundary = frame.boundary(this);
-      return !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
+      return frame.owner() != null && axis != Axis.ANCESTOR
+          || !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
+    }
+
+    @Override
+    public Support support() {
+      return axis.isVertical() && axis != Axis.ANCESTOR ? Support.STORED_ROWS : Support.ANYWHERE;
+    }
+
+    @Override
+    public boolean evaluatesFolded(Frame frame) {
+      return axis.isVertical() || !frame.isWantedOnFields(this);
+    }
+
+    @Override
+    public boolean goesByLineage() {
+      return !axis.looksInside();
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Crossing;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
@@ -10,6 +12,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's total over an axis. A forest matters to other nodes in two ways only, so a summary is
@@ -27,11 +30,12 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
 
   private static final Hole[] HOLES = Hole.values();
 
-  private final Axis axis;
+  final Axis axis;
   private final Operator<C> input;
   private final Monoid<C, V> monoid;
   private final Summary<V> empty;
   private final Summary<V> hole;
+  private final Summary<V> holeBelow;
   private final boolean oneLevel;
 
   AxisScan(Axis axis, Monoid<C, V> monoid, Operator<C> input) {
@@ -45,6 +49,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     this.input = input;
     this.empty = new Summary<>(Hole.NONE, monoid.identity(), monoid.identity());
     this.hole = new Summary<>(Hole.AT_TOP, monoid.identity(), monoid.identity());
+    this.holeBelow = new Summary<>(Hole.BELOW, monoid.identity(), monoid.identity());
     this.oneLevel =
         switch (axis) {
           case PARENT, CHILD, PRECEDING_SIBLING, FOLLOWING_SIBLING -> true;
@@ -60,22 +65,122 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
 
   @Override
   public C evaluate(Frame frame) {
+    Scratch scratch = frame.scratch();
+    if (frame.owner() instanceof Frame owner) {
+      return onField(owner);
+    }
     Boundary<Summary<V>> boundary = frame.boundary(this);
-    return monoid.scan(frame, axis, input, boundary.outside().inward, boundary.inside().outward);
+    V inside = boundary.inside().outward;
+    C ofFields = axis.looksOutside() ? null : totalOfFields(frame);
+    if (ofFields != null && axis == Axis.CHILD && seesOnlyFields(frame)) {
+      return monoid.asTotals(scratch, ofFields);
+    }
+    C column = frame.isRuledOut(input) ? monoid.none(scratch) : frame.get(input);
+    if (ofFields == null) {
+      return monoid.scan(frame, axis, column, boundary.outside().inward, inside);
+    }
+    // The ancestors of a row see its fields just as they see the row.
+    C seen = axis == Axis.CHILD ? column : join(scratch, column, ofFields);
+    return join(scratch, monoid.scan(frame, axis, seen, monoid.identity(), inside), ofFields);
+  }
+
+  /** A field sees the row that owns it, and what that row sees above itself. */
+  private C onField(Frame owner) {
+    Scratch scratch = owner.scratch();
+    if (axis == Axis.PARENT && !owner.isRuledOut(input)) {
+      return monoid.asTotals(scratch, monoid.moved(owner, input));
+    }
+    return axis == Axis.ANCESTOR && monoid instanceof Monoid.Joining
+        ? join(scratch, owner.get(this), monoid.moved(owner, input))
+        : monoid.asTotals(scratch, monoid.none(scratch));
+  }
+
+  /** On each row the total of its fields, or null if none has anything. */
+  private @Nullable C totalOfFields(Frame frame) {
+    C total = null;
+    for (Frame field : frame.fieldsWith(input)) {
+      C own = monoid.moved(field, input);
+      total = total == null ? own : join(frame.scratch(), total, own);
+    }
+    return total;
+  }
+
+  private boolean seesOnlyFields(Frame frame) {
+    V inside = frame.boundary(this).inside().outward;
+    return frame.isRuledOut(input) && monoid.identity().equals(inside);
+  }
+
+  private C join(Scratch scratch, C left, C right) {
+    return ((Monoid.Joining<C, V>) monoid).join(scratch, left, right);
+  }
+
+  @Override
+  public boolean evaluatesFolded(Frame frame) {
+    boolean joins = monoid instanceof Monoid.Joining;
+    return switch (axis) {
+      case PARENT -> true;
+      case ANCESTOR -> joins || !frame.isWantedOnFields(this);
+      case CHILD, DESCENDANT -> !frame.mayBeOnFoldedText(input) && (joins || needsNoJoin(frame));
+      default -> frame.keepsToRows(this, input);
+    };
+  }
+
+  private boolean needsNoJoin(Frame frame) {
+    int fields = frame.fieldsWith(input).size();
+    return fields == 0 || fields == 1 && axis == Axis.CHILD && seesOnlyFields(frame);
+  }
+
+  /** No field is a root, or above the hole. One may be beside the hole, or on either side of it. */
+  @Override
+  public boolean summarizesFolded(Frame frame) {
+    boolean seenFromHole = !axis.isVertical() && frame.tile().hole() >= 0;
+    boolean seenAtAll = seenFromHole || axis.looksInside() && !oneLevel;
+    return !seenAtAll
+        || !frame.mayBeOnFoldedText(input) && (!seenFromHole || frame.fieldsWith(input).isEmpty());
+  }
+
+  @Override
+  public boolean isBlank(Frame frame) {
+    return axis.looksInside()
+        ? frame.isAbsent(input)
+        : frame.tile().hole() < 0 || frame.isRuledOut(input);
+  }
+
+  @Override
+  public Summary<V> blank(long levels) {
+    return oneLevel && levels > 0 ? holeBelow : hole;
+  }
+
+  @Override
+  public boolean crosses(Crossing rim) {
+    return switch (axis) {
+      case PARENT -> rim.givenOnSpines() && rim.wantedAtRoots();
+      case CHILD -> rim.givenAtRoots() && rim.wantedOnSpines();
+      case ANCESTOR -> rim.givenOnSpines();
+      case DESCENDANT -> rim.wantedOnSpines();
+      case PRECEDING_SIBLING, FOLLOWING_SIBLING -> rim.givenAtRoots() || rim.wantedAtRoots();
+      case BEFORE, AFTER -> true;
+    };
   }
 
   @Override
   public Summary<V> summarize(Frame frame) {
-    Shape shape = frame.shape();
-    Hole where =
-        shape.hole() < 0
-            ? Hole.NONE
-            : !oneLevel || frame.extent().levels() == 0 ? Hole.AT_TOP : Hole.BELOW;
-    if (monoid.isAbsent(frame, input)) {
-      return new Summary<>(where, monoid.identity(), monoid.identity());
+    Summary<V> blank = frame.tile().hole() < 0 ? empty : blank(frame.extent().levels());
+    if (isBlank(frame)) {
+      return blank;
     }
-    return new Summary<>(
-        where, total(frame, shape.seenFromOutside(axis)), total(frame, seenFromHole(shape)));
+    V outward = monoid.identity();
+    V inward = outward;
+    if (!frame.isRuledOut(input)) {
+      outward = total(frame, frame.shape().seenFromOutside(axis));
+      inward = total(frame, seenFromHole(frame.shape()));
+    }
+    if (axis.looksInside() && !oneLevel) {
+      for (Frame field : frame.fieldsWith(input)) {
+        outward = monoid.combine(outward, total(field, field.real()));
+      }
+    }
+    return new Summary<>(blank.hole, outward, inward);
   }
 
   long[] seenFromHole(Shape shape) {

@@ -17,11 +17,11 @@ import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -50,6 +50,7 @@ public final class Carrying {
         "none",
         List.of("cells"),
         List.of(),
+        Support.WHERE_ANY_INPUT_IS,
         frame -> new Cells.Builder<V>(frame.scratch()).build());
   }
 
@@ -60,6 +61,7 @@ public final class Carrying {
             "where",
             List.of("cells"),
             List.of(mask, input),
+            Support.within(0, 1),
             frame -> {
               Cells<V> cells = frame.get(input);
               return new Cells<>(frame.among(cells.valid(), mask), cells.values());
@@ -72,13 +74,9 @@ public final class Carrying {
         combiner.title(),
         List.of(combiner),
         List.of(left, right),
-        frame -> {
-          Cells<V> first = frame.get(left);
-          Cells<V> second = frame.get(right);
-          return new Cells<>(
-              frame.scratch().or(first.valid(), second.valid()),
-              row -> Objects.requireNonNull(combiner.merge(first.get(row), second.get(row))));
-        });
+        Support.WHERE_ANY_INPUT_IS,
+        frame ->
+            new CellMonoid<>(combiner).join(frame.scratch(), frame.get(left), frame.get(right)));
   }
 
   /** Each row's total over the rows that it sees on an axis. */
@@ -104,6 +102,7 @@ public final class Carrying {
         name,
         List.of("cells of cells"),
         List.of(input),
+        Support.within(0),
         frame -> {
           Cells<V> cells = frame.get(input);
           return new Cells<>(cells.valid(), row -> body.apply(cells.values().apply(row)));
@@ -112,13 +111,17 @@ public final class Carrying {
 
   public static Operator<long[]> valid(Operator<? extends Cells<?>> input) {
     return Operator.local(
-        "present", List.of("cells"), List.of(input), frame -> frame.get(input).valid());
+        "present",
+        List.of("cells"),
+        List.of(input),
+        Support.within(0),
+        frame -> frame.get(input).valid());
   }
 
   /** The valid rows whose object passes a pure test, which the name has to tell from all others. */
   public static <V> Operator<long[]> test(
       String name, Operator<Cells<V>> input, Predicate<V> test) {
-    return new Filter(
+    return Filter.of(
         name,
         List.of("cells"),
         List.of(input),
@@ -142,7 +145,7 @@ public final class Carrying {
       Operator<Cells<V>> left,
       Operator<Cells<W>> right,
       BiPredicate<V, W> test) {
-    return new Filter(
+    return Filter.of(
         name,
         parameters,
         List.of(left, right),
@@ -172,6 +175,7 @@ public final class Carrying {
         "result",
         List.of("cells of numbers"),
         List.of(input),
+        Support.within(0),
         frame -> NumberCells.of(frame.get(input)));
   }
 
@@ -181,6 +185,7 @@ public final class Carrying {
         "result",
         List.of("numbers of cells"),
         List.of(input),
+        Support.within(0),
         frame -> {
           Cells<BigDecimal> cells = frame.get(input);
           return cells.values() instanceof NumberCells(Numbers numbers)
@@ -202,6 +207,7 @@ public final class Carrying {
         name,
         List.of(kind, FieldReader.forms(fields)),
         FieldReader.inputs(fields, mask),
+        Support.within(0),
         frame -> {
           long[] rows = rows(frame, mask);
           List<FieldReader> readers = FieldReader.all(frame, fields, rows);

@@ -20,7 +20,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Totals objects over an axis with a stack indexed by depth, one row at a time. */
-record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<V>> {
+record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, Optional<V>> {
   @Override
   public String name() {
     return combiner.title();
@@ -50,8 +50,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
 
   @Override
   public Cells<V> scan(
-      Frame frame, Axis axis, Operator<Cells<V>> input, Optional<V> outside, Optional<V> inside) {
-    Cells<V> cells = frame.get(input);
+      Frame frame, Axis axis, Cells<V> cells, Optional<V> outside, Optional<V> inside) {
     Cells.Builder<V> totals = new Cells.Builder<>(frame.scratch());
     if (frame.scratch().isEmpty(cells.valid()) && outside.isEmpty() && inside.isEmpty()) {
       return totals.build();
@@ -118,6 +117,27 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid<Cells<V>, Optional<
         };
     return new Cells<>(
         scratch.or(parents, aboveHole), new CodedCells<>(codes, coded.bound() + 1, maker));
+  }
+
+  @Override
+  public Cells<V> none(Scratch scratch) {
+    return new Cells.Builder<V>(scratch).build();
+  }
+
+  @Override
+  public Cells<V> moved(Frame from, Operator<Cells<V>> input) {
+    Cells<V> cells = from.get(input);
+    return new Cells<>(from.scratch().and(cells.valid(), from.real()), cells.values());
+  }
+
+  @Override
+  public Cells<V> join(Scratch scratch, Cells<V> left, Cells<V> right) {
+    if (scratch.isEmpty(left.valid()) || scratch.isEmpty(right.valid())) {
+      return scratch.isEmpty(left.valid()) ? right : left;
+    }
+    return new Cells<>(
+        scratch.or(left.valid(), right.valid()),
+        row -> Objects.requireNonNull(combiner.merge(left.get(row), right.get(row))));
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.spinecut.query.operator.scan;
 
+import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -14,7 +17,7 @@ import java.math.BigDecimal;
 import java.util.Optional;
 
 /** The largest or smallest of the valid numbers. */
-enum ExtremeMonoid implements Monoid<Numbers, Optional<BigDecimal>> {
+enum ExtremeMonoid implements Monoid.Joining<Numbers, Optional<BigDecimal>> {
   MAX(1),
   MIN(-1);
 
@@ -43,10 +46,27 @@ enum ExtremeMonoid implements Monoid<Numbers, Optional<BigDecimal>> {
   public Numbers scan(
       Frame frame,
       Axis axis,
-      Operator<Numbers> input,
+      Numbers column,
       Optional<BigDecimal> outside,
       Optional<BigDecimal> inside) {
-    return NumberTotals.extremes(frame.shape(), axis, sign, frame.get(input), outside, inside);
+    return NumberTotals.extremes(frame.shape(), axis, sign, column, outside, inside);
+  }
+
+  @Override
+  public Numbers none(Scratch scratch) {
+    return Numbers.none(scratch);
+  }
+
+  @Override
+  public Numbers moved(Frame from, Operator<Numbers> input) {
+    return Arithmetic.among(from, from.real(), input);
+  }
+
+  @Override
+  public Numbers join(Scratch scratch, Numbers left, Numbers right) {
+    long[] beaten = scratch.copy(left.valid());
+    NumberMath.retain(left, sign > 0 ? Relation.LESS : Relation.GREATER, right, beaten);
+    return NumberMath.choose(scratch.andNot(left.valid(), beaten), left, right);
   }
 
   @Override

@@ -26,7 +26,7 @@ public final class Flanks {
             return flankOfHole(shape);
           }
         };
-    return Logic.or(beyond, withinTile("preceding", marks, Flanks::afterFirstEnd));
+    return Logic.or(beyond, withinTile("preceding", Axis.BEFORE, marks, Flanks::afterFirstEnd));
   }
 
   /** The rows that end before a marked row starts. */
@@ -40,20 +40,21 @@ public final class Flanks {
                 : flankOfHole(frame.shape());
           }
         };
-    return Logic.or(beyond, withinTile("following", marks, Flanks::beforeLastStart));
+    return Logic.or(beyond, withinTile("following", Axis.AFTER, marks, Flanks::beforeLastStart));
   }
 
   private static Operator<long[]> withinTile(
-      String axis, Operator<long[]> marks, BiFunction<Shape, long[], long[]> seeing) {
-    return AnyMonoid.withinTile(
-        axis,
-        marks,
-        (shape, own, rows) ->
-            Bits.and(
-                rows,
-                shape.scratch().isEmpty(own) ? own : seeing.apply(shape, own),
-                rows,
-                shape.rows()));
+      String way, Axis axis, Operator<long[]> marks, BiFunction<Shape, long[], long[]> seeing) {
+    return new WithinTile(way, axis, marks) {
+      @Override
+      void retainSeeing(Shape shape, long[] marked, long[] rows) {
+        Bits.and(
+            rows,
+            shape.scratch().isEmpty(marked) ? marked : seeing.apply(shape, marked),
+            rows,
+            shape.rows());
+      }
+    };
   }
 
   /** The rows that end before the hole. */

@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Codec;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -16,16 +17,27 @@ interface Monoid<C, V> extends Codec<V> {
 
   V combine(V left, V right);
 
-  /** Whether it is known at little cost that no row of the tile has anything to add. */
-  default boolean isAbsent(Frame frame, Operator<C> input) {
-    return false;
-  }
-
   /** The total over some rows, none of which is the hole. */
   V reduce(Frame frame, Operator<C> input, long[] rows);
 
   /**
    * Each row's total over the axis, given the totals that rows may see around the tile and in it.
    */
-  C scan(Frame frame, Axis axis, Operator<C> input, V outside, V inside);
+  C scan(Frame frame, Axis axis, C column, V outside, V inside);
+
+  /** A column with nothing on any row. */
+  C none(Scratch scratch);
+
+  /** The column of a field, or of the rows that own one, for the same rows of the other frame. */
+  C moved(Frame from, Operator<C> input);
+
+  /** A column as totals, where an absent value may have to be the identity. */
+  default C asTotals(Scratch scratch, C column) {
+    return column;
+  }
+
+  /** Implemented by a monoid that can total two columns row by row. */
+  interface Joining<C, V> extends Monoid<C, V> {
+    C join(Scratch scratch, C left, C right);
+  }
 }

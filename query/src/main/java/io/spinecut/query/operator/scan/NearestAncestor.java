@@ -8,6 +8,7 @@ import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Crossing;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
@@ -42,18 +43,49 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   }
 
   public static Operator<long[]> isMarked(Operator<long[]> candidates, Operator<long[]> marks) {
-    return Logic.or(
-        new NearestAncestor(candidates, marks),
-        Filter.barred(
-            Scope.DOCUMENT,
-            "within tile",
-            List.of("nearest ancestor"),
-            List.of(candidates, marks),
-            isEmpty -> isEmpty.test(candidates) || isEmpty.test(marks),
-            (frame, rows) -> {
-              long[] own = frame.among(frame.real(), candidates);
-              retainWithinTile(frame.shape(), own, frame.among(own, marks), rows);
-            }));
+    return Logic.or(new NearestAncestor(candidates, marks), new InTile(candidates, marks));
+  }
+
+  /** The rows whose nearest candidate is in their own tile, and marked. */
+  private static final class InTile extends Filter {
+    private final Operator<long[]> candidates;
+    private final Operator<long[]> marks;
+
+    InTile(Operator<long[]> candidates, Operator<long[]> marks) {
+      super(Scope.DOCUMENT, "within tile", List.of("nearest ancestor"), List.of(candidates, marks));
+      this.candidates = candidates;
+      this.marks = marks;
+    }
+
+    @Override
+    public void retain(Frame frame, long[] rows) {
+      if (frame.owner() instanceof Frame owner) {
+        long[] own = owner.among(rows, candidates);
+        Bits.andNot(rows, own, rows, owner.scratch().rows());
+        owner.retain(this, rows);
+        owner.retain(marks, own);
+        Bits.or(rows, own, rows, owner.scratch().rows());
+      } else {
+        long[] own = frame.among(frame.real(), candidates);
+        retainWithinTile(frame.shape(), own, frame.among(own, marks), rows);
+      }
+    }
+
+    @Override
+    public boolean isRuledOut(Frame frame) {
+      Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
+      return rows.isRuledOut(candidates) || rows.isRuledOut(marks);
+    }
+
+    @Override
+    public Sight sight() {
+      return Sight.ROWS_ABOVE;
+    }
+
+    @Override
+    public boolean evaluatesFolded(Frame frame) {
+      return true;
+    }
   }
 
   private static void retainWithinTile(Shape shape, long[] candidates, long[] marks, long[] rows) {
@@ -77,6 +109,9 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   @Override
   public long[] evaluate(Frame frame) {
     Scratch scratch = frame.scratch();
+    if (frame.owner() instanceof Frame owner) {
+      return scratch.andNot(owner.get(this), owner.among(owner.get(this), candidates));
+    }
     return isRuledOut(frame)
         ? scratch.none()
         : scratch.andNot(
@@ -87,6 +122,16 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   @Override
   public boolean isRuledOut(Frame frame) {
     return !outsideBit(frame.boundary(this).outside());
+  }
+
+  @Override
+  public boolean evaluatesFolded(Frame frame) {
+    return true;
+  }
+
+  @Override
+  public boolean crosses(Crossing rim) {
+    return rim.givenOnSpines();
   }
 
   @Override

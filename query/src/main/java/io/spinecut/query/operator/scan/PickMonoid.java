@@ -75,12 +75,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
 
   @Override
   public Picks scan(
-      Frame frame,
-      Axis axis,
-      Operator<Picks> input,
-      Optional<Picked> outside,
-      Optional<Picked> inside) {
-    Picks picks = frame.get(input);
+      Frame frame, Axis axis, Picks picks, Optional<Picked> outside, Optional<Picked> inside) {
     LongFunction<Picked> lookup =
         position -> {
           if (outside.isPresent() && outside.get().position() == position) {
@@ -135,6 +130,28 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           return source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source;
         };
     return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
+  }
+
+  @Override
+  public Picks none(Scratch scratch) {
+    return new Picks(
+        scratch.none(),
+        () -> Numbers.none(scratch),
+        position -> {
+          throw new IllegalArgumentException("no node is picked at " + position);
+        });
+  }
+
+  /** No row's node is its own any more, so the order of the rows says nothing of theirs. */
+  @Override
+  public Picks moved(Frame from, Operator<Picks> input) {
+    Picks picks = from.get(input);
+    Picks.Provenance provenance = picks.provenance();
+    return new Picks(
+        from.scratch().and(picks.valid(), from.real()),
+        picks.positions(),
+        picks.lookup(),
+        provenance == null ? null : provenance.with(LongStream.empty(), provenance.sources()));
   }
 
   /** Gives the rows that pick a child, and lets the hole's parent choose the only visitor. */

@@ -83,7 +83,7 @@ final class PickedTexts extends Texts {
   private @Nullable Sources sources() {
     Picks.Provenance provenance = picks.provenance();
     if (sources == null && !constant && provenance != null) {
-      IntUnaryOperator rows = Picking.sources(frame, picks, provenance);
+      IntUnaryOperator rows = Picking.sources(picks, provenance);
       sources =
           rows == null ? null : new Sources(provenance.texts().get(), rows, provenance.visitors());
     }

@@ -7,11 +7,11 @@ import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
@@ -37,6 +37,7 @@ public final class Picking {
         "candidates",
         List.of(),
         List.of(mask, text, number, Nodes.POSITION),
+        Support.within(0),
         frame ->
             new Picks(
                 frame.get(mask),
@@ -45,7 +46,10 @@ public final class Picking {
                 new Picks.Provenance(
                     () -> frame.get(text),
                     () -> frame.get(number),
-                    row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number))));
+                    (position, near) -> Nodes.rowAt(frame, position, near),
+                    frame.tile().isInDocumentOrder()
+                        ? row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number)
+                        : null)));
   }
 
   private static Picked picked(
@@ -65,6 +69,7 @@ public final class Picking {
         "picks where",
         List.of(),
         List.of(mask, input),
+        Support.within(0, 1),
         frame -> {
           Picks picks = frame.get(input);
           return new Picks(
@@ -76,7 +81,8 @@ public final class Picking {
   }
 
   public static Operator<long[]> valid(Operator<Picks> picks) {
-    return Operator.local("picked", List.of(), List.of(picks), frame -> frame.get(picks).valid());
+    return Operator.local(
+        "picked", List.of(), List.of(picks), Support.within(0), frame -> frame.get(picks).valid());
   }
 
   public static Operator<Numbers> position(Operator<Picks> input) {
@@ -84,6 +90,7 @@ public final class Picking {
         "picked position",
         List.of(),
         List.of(input),
+        Support.within(0),
         frame -> {
           Picks picks = frame.get(input);
           return picks.positionsOn(frame.scratch(), picks.valid());
@@ -106,6 +113,7 @@ public final class Picking {
         "picked number",
         List.of(),
         List.of(guard, input),
+        Support.within(0, 1),
         frame -> {
           Scratch scratch = frame.scratch();
           Picks picks = frame.get(input);
@@ -126,7 +134,7 @@ public final class Picking {
   /** Null unless the numbers are known to be in one column, and fit in longs. */
   private static @Nullable Numbers copyNumbers(Frame frame, Picks picks, long[] rows) {
     if (!(picks.provenance() instanceof Picks.Provenance provenance
-        && sources(frame, picks, provenance) instanceof IntUnaryOperator sources)) {
+        && sources(picks, provenance) instanceof IntUnaryOperator sources)) {
       return null;
     }
     List<@Nullable BigDecimal> visitors = new ArrayList<>();
@@ -137,7 +145,7 @@ public final class Picking {
   }
 
   /** The sources of a {@link Picks.Provenance}, found by position if need be. Some row is valid. */
-  static @Nullable IntUnaryOperator sources(Frame frame, Picks picks, Picks.Provenance provenance) {
+  static @Nullable IntUnaryOperator sources(Picks picks, Picks.Provenance provenance) {
     if (provenance.sources() != null) {
       return provenance.sources();
     }
@@ -145,11 +153,10 @@ public final class Picking {
       return null;
     }
     long[] picked = narrow.values();
-    long[] own = ((Narrow) frame.get(Nodes.POSITION)).values();
-    int rows = frame.scratch().rows();
+
     return row -> {
       int visitor = provenance.visitor(picked[row]);
-      return visitor >= 0 ? ~visitor : Searches.lastAtMost(own, rows, picked[row], row);
+      return visitor >= 0 ? ~visitor : provenance.finder().rowAt(picked[row], row);
     };
   }
 }

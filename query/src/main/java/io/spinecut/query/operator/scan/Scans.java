@@ -9,7 +9,9 @@ import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Tile;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +31,7 @@ public final class Scans {
     }
     return marks == Logic.FALSE
         ? marks
-        : Logic.or(new AnyMonoid.Scan(axis, marks), AnyMonoid.withinTile(axis, marks));
+        : Logic.or(new AnyMonoid.Scan(axis, marks), new WithinTile(axis, marks));
   }
 
   /** Valid on every row, and 0 where no number is seen. */
@@ -82,11 +84,12 @@ public final class Scans {
               long before = boundary.outside().inward().longValue();
               long inside = boundary.inside().outward().longValue();
               Scratch scratch = frame.scratch();
-              // The rows before the hole are in one range of ranks, and those after it in another.
-              int hole = frame.shape().hole();
+              // The nodes before the hole are in one range of ranks, and those after it in another.
+              long first = frame.extent().before();
+              long all = first + frame.extent().after();
               boolean overlaps =
-                  (before < to && before + hole > from)
-                      || (before + inside < to && before + inside + scratch.rows() > from);
+                  (before < to && before + first > from)
+                      || (before + inside < to && before + inside + all > from);
               return overlaps ? scratch.all() : scratch.none();
             });
     return Logic.and(
@@ -118,9 +121,18 @@ public final class Scans {
           boolean near =
               isWithin(marked.outside().inward(), distance, before)
                   || isWithin(marked.inside().outward(), distance, before + inside)
-                  || !frame.scratch().isEmpty(frame.among(frame.real(), marks));
+                  || isMarked(frame.owner() instanceof Frame owner ? owner : frame, marks);
           return near ? frame.scratch().all() : frame.scratch().none();
         });
+  }
+
+  /** A folded tile may have to be unfolded before its marks can be evaluated. */
+  private static boolean isMarked(Frame frame, Operator<long[]> marks) {
+    Tile tile = frame.tile();
+    return !frame.isAbsent(marks)
+        && (tile.fields() > 0
+            || tile.hasFoldedText()
+            || !frame.scratch().isEmpty(frame.among(frame.real(), marks)));
   }
 
   private static boolean isWithin(Optional<BigDecimal> earlier, int distance, long rank) {

@@ -1,8 +1,10 @@
 package io.spinecut.query.operator.scan;
 
+import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
@@ -14,7 +16,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 
 /** The sum of the valid numbers. */
-enum SumMonoid implements Monoid<Numbers, BigDecimal> {
+enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
   SUM;
 
   @Override
@@ -34,9 +36,31 @@ enum SumMonoid implements Monoid<Numbers, BigDecimal> {
 
   @Override
   public Numbers scan(
-      Frame frame, Axis axis, Operator<Numbers> input, BigDecimal outside, BigDecimal inside) {
-    Numbers numbers = frame.get(input).where(frame.shape().real());
-    return NumberTotals.sums(frame.shape(), axis, numbers, outside, inside);
+      Frame frame, Axis axis, Numbers column, BigDecimal outside, BigDecimal inside) {
+    return NumberTotals.sums(frame.shape(), axis, column.where(frame.real()), outside, inside);
+  }
+
+  @Override
+  public Numbers none(Scratch scratch) {
+    return Numbers.none(scratch);
+  }
+
+  @Override
+  public Numbers moved(Frame from, Operator<Numbers> input) {
+    return Arithmetic.among(from, from.real(), input);
+  }
+
+  @Override
+  public Numbers asTotals(Scratch scratch, Numbers column) {
+    return NumberMath.choose(column.valid(), column, Numbers.constant(scratch, BigDecimal.ZERO));
+  }
+
+  @Override
+  public Numbers join(Scratch scratch, Numbers left, Numbers right) {
+    if (scratch.isEmpty(left.valid()) || scratch.isEmpty(right.valid())) {
+      return asTotals(scratch, scratch.isEmpty(left.valid()) ? right : left);
+    }
+    return NumberMath.add(asTotals(scratch, left), 1, asTotals(scratch, right));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Support;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -109,6 +110,11 @@ public final class Totals {
       super(monoid.name(), List.of(), List.of(input));
       this.monoid = monoid;
       this.input = input;
+    }
+
+    @Override
+    public Support support() {
+      return Support.within(0);
     }
 
     @Override

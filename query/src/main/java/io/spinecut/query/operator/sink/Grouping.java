@@ -13,6 +13,7 @@ import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -109,7 +110,7 @@ public final class Grouping extends Sink<GroupTable> {
   public Operator<long[]> contains(List<Field> values) {
     List<Operator<?>> inputs = FieldReader.inputs(values);
     inputs.add(this);
-    return new Filter(
+    return Filter.of(
         "is a key",
         FieldReader.forms(values),
         inputs,
@@ -133,6 +134,11 @@ public final class Grouping extends Sink<GroupTable> {
   @Override
   public int rowCount(GroupTable groups) {
     return groups.size();
+  }
+
+  @Override
+  public Support support() {
+    return Support.within(0);
   }
 
   @Override

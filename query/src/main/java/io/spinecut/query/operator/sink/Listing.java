@@ -16,6 +16,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Support;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.SpinecutException;
 import java.io.DataInput;
@@ -135,6 +136,11 @@ public final class Listing extends Sink<Shortlist> {
   }
 
   @Override
+  public Support support() {
+    return Support.within(0);
+  }
+
+  @Override
   public Shortlist start() {
     return new Shortlist(
         this::compare, keep, scope().isSpread() ? MAX_CHARACTERS : GroupTable.MAX_KEY_BYTES);
@@ -159,7 +165,10 @@ public final class Listing extends Sink<Shortlist> {
     if (last != null) {
       contenders.dropAfter(last, allLater, rows);
     }
-    contenders.keepBest(keep, rows);
+    boolean inOrder = !inDocument || frame.tile().isInDocumentOrder();
+    if (inOrder) {
+      contenders.keepBest(keep, rows);
+    }
     if (scratch.isEmpty(rows)) {
       return partial;
     }
@@ -171,7 +180,7 @@ public final class Listing extends Sink<Shortlist> {
       Entry entry = new Entry(FieldReader.readAll(keyReaders, row), position, List.of());
       if (partial.admits(entry) && best.admits(entry)) {
         best.add(entry);
-      } else if (keys.isEmpty()) {
+      } else if (inOrder && keys.isEmpty()) {
         break;
       }
     }

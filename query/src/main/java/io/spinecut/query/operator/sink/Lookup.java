@@ -10,6 +10,7 @@ import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Support;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -58,6 +59,11 @@ public final class Lookup<V> extends Sink<Map<List<Datum>, V>> {
           return Cells.<V>compute(
               frame.scratch(), rows, row -> totals.get(FieldReader.readAll(readers, row)));
         });
+  }
+
+  @Override
+  public Support support() {
+    return Support.within(inputs().size() - 1);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Support;
 import io.spinecut.tree.bits.Bits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -59,16 +60,19 @@ public final class Rankings {
     if (inDocument) {
       inputs.add(Nodes.POSITION);
     }
-    return new Filter(
-        Operator.Scope.CONSTANT,
+    return Filter.of(
         "among the first",
         List.of(all),
         inputs,
+        Support.within(1),
         frame -> within(frame, positions.apply(frame), inDocument).length == 0,
         (frame, rows) -> {
           long[] first = frame.scratch().emptyMask();
           for (long position : within(frame, positions.apply(frame), inDocument)) {
-            Bits.set(first, inDocument ? Nodes.rowAt(frame, position) : (int) position);
+            int row = inDocument ? Nodes.rowAt(frame, position) : (int) position;
+            if (row >= 0) {
+              Bits.set(first, row);
+            }
           }
           Bits.and(rows, first, rows, frame.scratch().rows());
           frame.retain(part.rows(), rows);

@@ -3,6 +3,7 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Support;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
@@ -77,6 +78,12 @@ public final class Vocabulary extends Sink<Vocabulary.Found> {
       parameters.add("xmlns");
     }
     return parameters;
+  }
+
+  /** A tile lists the labels of its folded nodes too. */
+  @Override
+  public Support support() {
+    return Support.STORED_ROWS;
   }
 
   @Override

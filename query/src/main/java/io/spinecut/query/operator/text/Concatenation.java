@@ -2,6 +2,7 @@ package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Frame;
@@ -34,7 +35,12 @@ final class Concatenation extends TextScan<byte[], Texts> {
   }
 
   @Override
-  public Texts evaluate(Frame frame) {
+  Texts nowhere(Scratch scratch) {
+    return Texts.constant(scratch, NOTHING);
+  }
+
+  @Override
+  Texts onWanted(Frame frame) {
     Shape shape = frame.shape();
     long[] rows = textRows(frame);
     if (shape.hole() >= 0) {

@@ -34,7 +34,12 @@ final class PatternScan extends TextScan<Effect, long[]> {
   }
 
   @Override
-  public long[] evaluate(Frame frame) {
+  long[] nowhere(Scratch scratch) {
+    return scratch.none();
+  }
+
+  @Override
+  long[] onWanted(Frame frame) {
     Scratch scratch = frame.scratch();
     long[] matching = scratch.emptyMask();
     long[] wanted = frame.among(frame.real(), source.wanted());

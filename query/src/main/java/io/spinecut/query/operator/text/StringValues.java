@@ -136,7 +136,7 @@ public final class StringValues {
             choice.of(
                 notes, ofParents.apply(source(NOTE_HOLDERS, Logic.and(notes, wanted))), below);
       }
-      return choice.of(Nodes.PARENTS, below, own);
+      return choice.of(Nodes.parents(test), below, own);
     }
 
     private TextScan.Source source(LabelTest holders, Operator<long[]> wanted) {
@@ -151,7 +151,7 @@ public final class StringValues {
   }
 
   private static Operator<long[]> wantedParents(LabelTest test, Operator<long[]> guard) {
-    return Logic.and(Nodes.labelled(test), Nodes.PARENTS, guard);
+    return Logic.and(Nodes.parents(test), guard);
   }
 
   /**
@@ -171,7 +171,8 @@ public final class StringValues {
                 Totals.count(wanted),
                 Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS_EACH))),
             Arithmetic.constant(BigDecimal.valueOf(FREE_CHARACTERS)));
-    return Logic.and(Arithmetic.compare(characters, Relation.GREATER, allowed), Nodes.PARENTS);
+    return Logic.and(
+        Arithmetic.compare(characters, Relation.GREATER, allowed), Nodes.parents(test));
   }
 
   /**
@@ -180,12 +181,12 @@ public final class StringValues {
   public static Operator<Numbers> length(LabelTest test, Operator<long[]> guard, Profile profile) {
     Operator<long[]> rows = Logic.and(Nodes.labelled(test), guard);
     Operator<Numbers> own =
-        Strings.length(Logic.and(rows, Logic.not(Nodes.PARENTS)), Nodes.ownValue(test));
+        Strings.length(Logic.and(rows, Logic.not(Nodes.parents(test))), Nodes.ownValue(test));
     Nesting nesting = Nesting.of(test, profile);
     if (!nesting.hasChildRows) {
       return own;
     }
-    Operator<long[]> wanted = Logic.and(rows, Nodes.PARENTS);
+    Operator<long[]> wanted = Logic.and(rows, Nodes.parents(test));
     Operator<Numbers> below = lengthBelow(TEXT_HOLDERS, wanted);
     if (nesting.hasLongNotes) {
       below = Arithmetic.choose(Nodes.labelled(NOTES), lengthBelow(NOTE_HOLDERS, wanted), below);

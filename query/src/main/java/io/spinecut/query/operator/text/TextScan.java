@@ -54,6 +54,33 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
 
   abstract T readText(DataInput in) throws IOException;
 
+  /** Text matters only if a wanted row may lie above it. */
+  @Override
+  public final boolean isBlank(Frame frame) {
+    return frame.isRuledOut(source.covered) || frame.isAbsent(source.holders);
+  }
+
+  @Override
+  public final boolean evaluatesFolded(Frame frame) {
+    return frame.isRuledOut(source.wanted);
+  }
+
+  @Override
+  public final boolean summarizesFolded(Frame frame) {
+    return false;
+  }
+
+  @Override
+  public final C evaluate(Frame frame) {
+    return frame.isRuledOut(source.wanted) ? nowhere(frame.scratch()) : onWanted(frame);
+  }
+
+  /** The column, which may hold anything on other rows. */
+  abstract C onWanted(Frame frame);
+
+  /** Any column. */
+  abstract C nowhere(Scratch scratch);
+
   /** The covered rows that have a value, as a new array. */
   final long[] textRows(Frame frame) {
     return frame.among(frame.get(source.covered), source.holders);
@@ -62,8 +89,8 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
   @Override
   public final Summary<T> summarize(Frame frame) {
     Scratch scratch = frame.scratch();
-    int hole = frame.shape().hole();
-    if (frame.isRuledOut(source.holders)) {
+    int hole = frame.tile().hole();
+    if (isBlank(frame)) {
       return hole < 0 ? empty() : hole();
     }
     // The first real row is a root, so it is covered exactly when a wanted row lies above the tile.

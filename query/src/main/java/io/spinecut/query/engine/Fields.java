@@ -1,0 +1,115 @@
+package io.spinecut.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.plan.Frame;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Tile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The frames of the fields of the tile in hand. Only those that a plan may want are opened. */
+final class Fields {
+  private static final int NOT_SOUGHT = -2;
+
+  private final TileFrame owner;
+  private final Guesses guesses;
+  private final Relevance relevance;
+  private final List<LabelTest> named;
+
+  /** By name of the plan: the tile's field, -1 if it has none, or {@link #NOT_SOUGHT}. */
+  private final int[] fieldOfName;
+
+  private final List<FieldFrame> frames = new ArrayList<>();
+  private @Nullable FieldFrame[] byField = {};
+  private int opened;
+  private int count;
+  private @Nullable Tile tile;
+
+  Fields(TileFrame owner, Guesses guesses) {
+    this.owner = owner;
+    this.guesses = guesses;
+    this.relevance = owner.relevance;
+    this.named = relevance.named();
+    this.fieldOfName = new int[named.size()];
+  }
+
+  void open(Tile next) {
+    Arrays.fill(byField, 0, count, null);
+    Arrays.fill(fieldOfName, NOT_SOUGHT);
+    tile = next;
+    count = next.fields();
+    opened = 0;
+    if (byField.length < count) {
+      byField = new FieldFrame[2 * count];
+    }
+  }
+
+  /** Whether the tile may have a field in one of some classes. */
+  boolean anyIn(long classes) {
+    if (count == 0 || (classes & Relevance.OTHER_FIELDS) != 0) {
+      return count > 0;
+    }
+    for (int names = namesIn(classes); names != 0; names &= names - 1) {
+      if (find(Integer.numberOfTrailingZeros(names)) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The fields on which an operator isn't ruled out. */
+  List<Frame> having(int id) {
+    long classes = relevance.present(id);
+    if (!anyIn(classes)) {
+      return List.of();
+    }
+    boolean others = (classes & Relevance.OTHER_FIELDS) != 0;
+    List<Frame> having = new ArrayList<>(2);
+    for (int names = namesIn(others ? -1 : classes); names != 0; names &= names - 1) {
+      int name = Integer.numberOfTrailingZeros(names);
+      if (find(name) >= 0) {
+        addUnlessRuledOut(frame(find(name), Relevance.fieldsNamed(name)), id, having);
+      }
+    }
+    for (int field = 0; others && field < count; field++) {
+      FieldFrame frame = frame(field, Relevance.OTHER_FIELDS);
+      if (frame.classes() == Relevance.OTHER_FIELDS) {
+        addUnlessRuledOut(frame, id, having);
+      }
+    }
+    return having;
+  }
+
+  private static void addUnlessRuledOut(FieldFrame frame, int id, List<Frame> having) {
+    if (!frame.isRuledOut(id)) {
+      having.add(frame);
+    }
+  }
+
+  private int namesIn(long classes) {
+    return Relevance.namesOfFields(classes) & ((1 << named.size()) - 1);
+  }
+
+  private int find(int name) {
+    if (fieldOfName[name] == NOT_SOUGHT) {
+      fieldOfName[name] = requireNonNull(tile).findField(named.get(name));
+    }
+    return fieldOfName[name];
+  }
+
+  private FieldFrame frame(int field, long classes) {
+    FieldFrame frame = byField[field];
+    if (frame == null) {
+      if (opened == frames.size()) {
+        frames.add(new FieldFrame(owner, guesses));
+      }
+      frame = frames.get(opened++);
+      frame.open(requireNonNull(tile).field(field), classes);
+      byField[field] = frame;
+    }
+    return frame;
+  }
+}

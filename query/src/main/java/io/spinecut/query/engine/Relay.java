@@ -1,0 +1,105 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Boundary;
+import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.tree.Skeleton;
+
+/**
+ * A scan that looks one way, handed from tile to tile. Visiting them from the bottom up, or from
+ * the top down, gives each its boundary in time, with no visit of its own.
+ */
+abstract sealed class Relay {
+  private final int id;
+  final Homomorphism<Object, ?> scan;
+  final Skeleton skeleton;
+  final Object[] summaries;
+
+  private Relay(int id, Homomorphism<Object, ?> scan, Skeleton skeleton) {
+    this.id = id;
+    this.scan = scan;
+    this.skeleton = skeleton;
+    this.summaries = new Object[skeleton.size()];
+  }
+
+  static Relay of(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Boundary<Object> outer) {
+    return scan.looksInside()
+        ? new Rising(id, scan, skeleton, outer.inside())
+        : new Falling(id, scan, skeleton, outer.outside());
+  }
+
+  int id() {
+    return id;
+  }
+
+  /** Whether parts have to come in reverse preorder, and not in preorder. */
+  boolean rises() {
+    return this instanceof Rising;
+  }
+
+  /** Those that were added, which are good for solving the skeleton but not for composing it. */
+  Object[] summaries() {
+    return summaries;
+  }
+
+  /** Whether another part sees this one. If not, any summary will do. */
+  abstract boolean needsSummary(int part);
+
+  abstract void add(int part, Object summary);
+
+  /** The boundary of the next part. */
+  abstract Boundary<Object> boundary(int part);
+
+  private static final class Rising extends Relay {
+    private final Ascent ascent;
+
+    Rising(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object inHole) {
+      super(id, scan, skeleton);
+      ascent = new Ascent(skeleton, scan, inHole);
+    }
+
+    @Override
+    boolean needsSummary(int part) {
+      return skeleton.parent(part) >= 0;
+    }
+
+    @Override
+    void add(int part, Object summary) {
+      summaries[part] = summary;
+      var _ = ascent.add(part, summaries);
+    }
+
+    @Override
+    Boundary<Object> boundary(int part) {
+      return new Boundary<>(scan.hole(), ascent.inside(part));
+    }
+  }
+
+  private static final class Falling extends Relay {
+    /** What is around the parts in a part's hole: by part plus one, with the top level at 0. */
+    private final Object[] around;
+
+    Falling(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object outside) {
+      super(id, scan, skeleton);
+      around = new Object[skeleton.size() + 1];
+      around[0] = outside;
+    }
+
+    @Override
+    boolean needsSummary(int part) {
+      return skeleton.hasChildren(part);
+    }
+
+    @Override
+    void add(int part, Object summary) {
+      summaries[part] = summary;
+      if (skeleton.hasChildren(part)) {
+        around[part + 1] = scan.nest(around[skeleton.parent(part) + 1], summary);
+      }
+    }
+
+    @Override
+    Boundary<Object> boundary(int part) {
+      return new Boundary<>(around[skeleton.parent(part) + 1], scan.empty());
+    }
+  }
+}

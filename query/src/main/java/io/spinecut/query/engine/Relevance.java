@@ -1,0 +1,201 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Crossing;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Parts;
+import io.spinecut.query.plan.Support;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.LabelSet;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Rim;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each operator of a plan, the nodes on which it may be <i>present</i>, and those on which its
+ * value is <i>wanted</i>. Nodes fall into classes: one for each element name that the plan tests,
+ * one for all other elements, and one for each other kind. A set of classes is a word, whose low
+ * half is about stored rows and whose high half is about folded nodes.
+ */
+final class Relevance {
+  private static final int FIRST_NAME = NodeKind.values().length;
+
+  /** Any more names count as other elements. */
+  static final int MAX_NAMES = Integer.SIZE - FIRST_NAME;
+
+  private static final long ALL = -1;
+  static final long ROWS = ALL >>> Integer.SIZE;
+  private static final long OTHER_ELEMENTS = 1L << NodeKind.ELEMENT.ordinal();
+  private static final long ELEMENTS = OTHER_ELEMENTS | ROWS & ALL << FIRST_NAME;
+  private static final long TEXT = 1L << NodeKind.TEXT.ordinal();
+
+  static final long OTHER_FIELDS = OTHER_ELEMENTS << Integer.SIZE;
+  static final long FOLDED_TEXT = TEXT << Integer.SIZE;
+
+  private final Graph graph;
+  private final List<String> names = new ArrayList<>();
+  private final List<LabelTest> named = new ArrayList<>();
+  private final Support[] supports;
+  private final int[][] guards;
+  private final long[] present;
+  private final long[] wanted;
+
+  Relevance(Graph graph) {
+    this.graph = graph;
+    supports = new Support[graph.size()];
+    guards = new int[graph.size()][];
+    present = new long[graph.size()];
+    wanted = new long[graph.size()];
+    for (int id = 0; id < graph.size(); id++) {
+      readSupport(id);
+      present[id] = wherePresent(id);
+    }
+    for (int id = graph.size() - 1; id >= 0; id--) {
+      passOnWanted(id);
+    }
+  }
+
+  /** The rows of parts have no labels, so a sink of parts goes by the lists that they come from. */
+  private void readSupport(int id) {
+    Operator<?> operator = graph.operator(id);
+    if (graph.isSink(id) && operator.scope() == Operator.Scope.PARTS) {
+      supports[id] = Support.ANYWHERE;
+      guards[id] = new int[] {graph.inputs(graph.id(Parts.under(operator))).getFirst()};
+      return;
+    }
+    supports[id] = operator.support();
+    List<Integer> inputs = graph.inputs(id);
+    List<Integer> deciding =
+        switch (supports[id]) {
+          case Support.Within within -> within.inputs().stream().map(inputs::get).toList();
+          case Support.Either _, Support.Choice _ -> inputs;
+          case Support.Labelled _, Support.StoredRows _ -> List.of();
+        };
+    guards[id] = deciding.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private long wherePresent(int id) {
+    int[] inputs = guards[id];
+    long all = ALL;
+    long any = 0;
+    for (int input : inputs) {
+      all &= present[input];
+      any |= present[input];
+    }
+    return switch (supports[id]) {
+      case Support.Within _ -> all;
+      case Support.Either _ -> any;
+      case Support.Choice _ -> present[inputs[0]] & present[inputs[1]] | present[inputs[2]];
+      case Support.StoredRows _ -> ROWS;
+      case Support.Labelled(LabelTest test) -> classesOf(test);
+    };
+  }
+
+  private void passOnWanted(int id) {
+    Operator<?> operator = graph.operator(id);
+    wanted[id] = (graph.isSink(id) ? ALL : wanted[id]) & present[id];
+    long needed =
+        switch (operator.sight()) {
+          case OWN_ROW -> wanted[id];
+          case ROWS_ABOVE -> ROWS;
+          case ANY_ROWS -> ALL;
+        };
+    List<Integer> inputs = graph.inputs(id);
+    for (int at = 0; at < inputs.size(); at++) {
+      boolean chosen = supports[id] instanceof Support.Choice && at == 1;
+      wanted[inputs.get(at)] |= chosen ? needed & present[inputs.getFirst()] : needed;
+    }
+  }
+
+  private long classesOf(LabelTest test) {
+    String name = test.name();
+    if (name != null
+        && test.kinds().contains(NodeKind.ELEMENT)
+        && !names.contains(name)
+        && names.size() < MAX_NAMES) {
+      names.add(name);
+      named.add(LabelTest.named(NodeKind.ELEMENT, name));
+    }
+    long rows = 0;
+    for (NodeKind kind : test.kinds()) {
+      rows |= kind == NodeKind.ELEMENT && name == null ? ELEMENTS : classOf(kind, name);
+    }
+    return rows | (rows & (ELEMENTS | TEXT)) << Integer.SIZE;
+  }
+
+  private long classOf(NodeKind kind, @Nullable String name) {
+    int index = kind == NodeKind.ELEMENT ? names.indexOf(name) : -1;
+    return 1L << (index < 0 ? kind.ordinal() : FIRST_NAME + index);
+  }
+
+  /** The classes of stored rows with these labels, or of any for null. */
+  long classesOf(@Nullable List<Label> labels) {
+    if (labels == null) {
+      return ROWS;
+    }
+    long classes = 0;
+    for (Label label : labels) {
+      classes |= classOf(label.kind(), label.name());
+    }
+    return classes;
+  }
+
+  RimClasses classesOf(Rim rim) {
+    return new RimClasses(classesOf(rim.roots()), classesOf(rim.spines()));
+  }
+
+  private long classesOf(LabelSet labels) {
+    return classesOf(labels.listed());
+  }
+
+  record RimClasses(long roots, long spines) {}
+
+  /** Whether a scan's result, where it is wanted, may depend on what lies across a rim. */
+  boolean crosses(int scan, RimClasses rim) {
+    List<Integer> inputs = graph.inputs(scan);
+    long given = inputs.isEmpty() ? ALL : present[inputs.getFirst()];
+    return wanted[scan] != 0
+        && graph
+            .scan(scan)
+            .crosses(
+                new Crossing(
+                    (given & rim.roots) != 0,
+                    (given & rim.spines) != 0,
+                    (wanted[scan] & rim.roots) != 0,
+                    (wanted[scan] & rim.spines) != 0));
+  }
+
+  /** Tests for the element names that have a class of their own. */
+  List<LabelTest> named() {
+    return named;
+  }
+
+  /** The class of the fields with the name at an index of {@link #named}. */
+  static long fieldsNamed(int index) {
+    return 1L << (Integer.SIZE + FIRST_NAME + index);
+  }
+
+  /** The indexes of the names whose fields are among some classes, as bits. */
+  static int namesOfFields(long classes) {
+    return (int) (classes >>> (Integer.SIZE + FIRST_NAME));
+  }
+
+  Support support(int id) {
+    return supports[id];
+  }
+
+  /** The inputs that an operator's support speaks of. */
+  int[] guards(int id) {
+    return guards[id];
+  }
+
+  long present(int id) {
+    return present[id];
+  }
+
+  long wanted(int id) {
+    return wanted[id];
+  }
+}

@@ -1,0 +1,68 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.Layout;
+import io.spinecut.tree.Lineage;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The scans that take no pass on one version, because its manifest gives every piece's boundary.
+ *
+ * @param confined those that cross no boundary between pieces, such as from a record to its fields
+ * @param crowned those that follow from the labels of a piece's ancestors
+ * @param lineages the lists of those labels, if any scan needs them
+ */
+public record Shortcuts(BitSet confined, BitSet crowned, List<Lineage> lineages) {
+  static Shortcuts none() {
+    return new Shortcuts(new BitSet(), new BitSet(), List.of());
+  }
+
+  static Shortcuts of(Graph graph, Layout layout) {
+    Relevance.RimClasses rim = graph.relevance().classesOf(layout.rim());
+    BitSet confined = new BitSet();
+    BitSet crowned = new BitSet();
+    BitSet byLineage = new BitSet();
+    for (int id = 0; id < graph.size(); id++) {
+      Operator<?> operator = graph.operator(id);
+      byLineage.set(
+          id, operator.goesByLineage() && graph.inputs(id).stream().allMatch(byLineage::get));
+      if (graph.isScan(id) && !graph.relevance().crosses(id, rim)) {
+        confined.set(id);
+      } else if (graph.isScan(id) && byLineage.get(id) && layout.crown().isComplete()) {
+        crowned.set(id);
+      }
+    }
+    return new Shortcuts(
+        confined, crowned, crowned.isEmpty() ? List.of() : layout.crown().lineages());
+  }
+
+  boolean covers(int scan) {
+    return confined.get(scan) || crowned.get(scan);
+  }
+
+  public void write(DataOutput out) throws IOException {
+    Wire.writeBytes(out, confined.toByteArray());
+    Wire.writeBytes(out, crowned.toByteArray());
+    ByteWriter listed = new ByteWriter();
+    listed.writeVarint(lineages.size());
+    lineages.forEach(lineage -> lineage.write(listed));
+    Wire.writeBytes(out, listed.toArray());
+  }
+
+  public static Shortcuts read(DataInput in) throws IOException {
+    BitSet confined = BitSet.valueOf(Wire.readBytes(in));
+    BitSet crowned = BitSet.valueOf(Wire.readBytes(in));
+    ByteReader listed = new ByteReader(Wire.readBytes(in), 0);
+    int count = listed.readCount();
+    return new Shortcuts(
+        confined, crowned, Stream.generate(() -> Lineage.read(listed)).limit(count).toList());
+  }
+}

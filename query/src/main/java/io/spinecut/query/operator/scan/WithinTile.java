@@ -1,0 +1,117 @@
+package io.spinecut.query.operator.scan;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
+import io.spinecut.tree.bits.Bits;
+import java.util.List;
+
+/** The rows that see a mark in their own tile, which is the same whatever the boundary. */
+class WithinTile extends Filter {
+  private final Axis axis;
+  final Operator<long[]> marks;
+
+  WithinTile(Axis axis, Operator<long[]> marks) {
+    this(axis, axis, marks);
+  }
+
+  /** For another way of seeing some of the rows on an axis, which {@code way} tells apart. */
+  WithinTile(Object way, Axis axis, Operator<long[]> marks) {
+    super(Scope.DOCUMENT, "within tile", List.of(way), List.of(marks));
+    this.axis = axis;
+    this.marks = marks;
+  }
+
+  /** Clears from the rows those that see none of some marked rows. */
+  void retainSeeing(Shape shape, long[] marked, long[] rows) {
+    shape.retainSeeing(axis, marked, rows);
+  }
+
+  @Override
+  public void retain(Frame frame, long[] rows) {
+    Scratch scratch = frame.scratch();
+    if (frame.owner() instanceof Frame owner) {
+      retainOnField(owner, rows);
+    } else if (axis == Axis.CHILD) {
+      retainParents(frame, rows);
+    } else if (axis == Axis.DESCENDANT && !frame.fieldsWith(marks).isEmpty()) {
+      long[] holders = scratch.copy(scratch.all());
+      long[] unmarked = withoutMarkedField(frame, holders);
+      Bits.andNot(holders, unmarked, holders, scratch.rows());
+      long[] marked = scratch.or(holders, frame.among(frame.real(), marks));
+      Bits.and(rows, scratch.or(holders, frame.shape().seeing(axis, marked)), rows, scratch.rows());
+    } else {
+      retainSeeing(frame.shape(), frame.among(frame.real(), marks), rows);
+    }
+  }
+
+  /** A field's parent is on the field's own row. */
+  private void retainOnField(Frame owner, long[] rows) {
+    Scratch scratch = owner.scratch();
+    long[] higher = axis == Axis.ANCESTOR ? owner.among(rows, this) : scratch.none();
+    Bits.andNot(rows, higher, rows, scratch.rows());
+    owner.retain(marks, rows);
+    Bits.or(rows, higher, rows, scratch.rows());
+  }
+
+  private void retainParents(Frame frame, long[] rows) {
+    Scratch scratch = frame.scratch();
+    long[] rest = withoutMarkedField(frame, rows);
+    Bits.andNot(rows, rest, rows, scratch.rows());
+    if (!frame.isRuledOut(marks) && !scratch.isEmpty(rest)) {
+      retainSeeing(frame.shape(), frame.among(frame.real(), marks), rest);
+      Bits.or(rows, rest, rows, scratch.rows());
+    }
+  }
+
+  /** Those of some rows that have no marked field, as a new array. Only theirs are tested. */
+  private long[] withoutMarkedField(Frame frame, long[] rows) {
+    Scratch scratch = frame.scratch();
+    long[] rest = scratch.copy(rows);
+    for (Frame field : frame.fieldsWith(marks)) {
+      long[] marked = Bits.and(rest, field.real(), scratch.mask(), scratch.rows());
+      field.retain(marks, marked);
+      Bits.andNot(rest, marked, rest, scratch.rows());
+    }
+    return rest;
+  }
+
+  @Override
+  public boolean isRuledOut(Frame frame) {
+    if (frame.owner() instanceof Frame owner) {
+      return axis.looksInside() || owner.isRuledOut(marks);
+    }
+    return axis.looksInside() ? frame.isAbsent(marks) : frame.isRuledOut(marks);
+  }
+
+  @Override
+  public boolean isNever(Frame frame) {
+    return frame.isNever(marks);
+  }
+
+  @Override
+  public Support support() {
+    return axis.looksOutside() ? Support.ANYWHERE : Support.STORED_ROWS;
+  }
+
+  @Override
+  public Sight sight() {
+    return axis.looksInside() ? Sight.ANY_ROWS : Sight.ROWS_ABOVE;
+  }
+
+  @Override
+  public boolean evaluatesFolded(Frame frame) {
+    return axis.isVertical()
+        ? !axis.looksInside() || !frame.mayBeOnFoldedText(marks)
+        : frame.keepsToRows(this, marks);
+  }
+
+  @Override
+  public boolean goesByLineage() {
+    return !axis.looksInside();
+  }
+}

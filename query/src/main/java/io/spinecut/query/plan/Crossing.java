@@ -1,0 +1,8 @@
+package io.spinecut.query.plan;
+
+/**
+ * What the labels on a {@link io.spinecut.tree.Rim} say of a scan: whether its first input may be
+ * present, and whether its result may be wanted, on the roots of the parts and above their holes.
+ */
+public record Crossing(
+    boolean givenAtRoots, boolean givenOnSpines, boolean wantedAtRoots, boolean wantedOnSpines) {}
