@@ -59,18 +59,35 @@ public record Prolog(Format format, Charset charset, XmlHeader header) {
   }
 
   /**
-   * Guesses at the first boundary in some bytes from the middle of the source. It is a pure
-   * function, so neighbouring uploaders agree on where one stops and the other starts.
+   * Guesses at a boundary early in some bytes from the middle of the source. As a rule it is where
+   * a splitter with the same size of slices {@linkplain Splitter#stopNear stops near} the offset,
+   * and otherwise later.
    *
    * @param offset where the window starts in the source
    * @return null if there is no guess; the previous range should then go on through this one
    */
-  public @Nullable Boundary guess(byte[] window, long offset) {
+  public @Nullable Boundary guess(byte[] window, long offset, int sliceBytes) {
     if (!allowsGuessing() || offset < header.end()) {
       return null;
     }
     byte[] padded = Arrays.copyOf(window, window.length + Bytes.PADDING);
-    return skimmer(Long.MAX_VALUE).guess(padded, window.length, offset);
+    Skimmer skimmer = skimmer(Long.MAX_VALUE);
+    Boundary guess = skimmer.guess(padded, window.length, offset);
+    if (guess == null) {
+      return null;
+    }
+    Cut first = new Cut((int) (guess.offset() - offset), guess.state(), guess.depth());
+    Seam seam = Seam.forSlicesOf(sliceBytes);
+    // A late guess can't know the other side's choice, and so passes all that it could have been.
+    int from = first.at() < seam.from() ? seam.from() : Math.max(first.at() + 1, seam.to());
+    int to = from + seam.to() - seam.from();
+    Cut best =
+        from < window.length ? first.bestAhead(skimmer, padded, from, to, window.length) : null;
+    if (best == null) {
+      return first.at() < seam.from() || first.at() >= seam.to() ? guess : null;
+    }
+    long depth = guess.knowsDepth() ? best.depth() : Boundary.UNKNOWN_DEPTH;
+    return Boundary.guessed(offset + best.at(), depth, best.state());
   }
 
   Skimmer skimmer(long mostNodes) {

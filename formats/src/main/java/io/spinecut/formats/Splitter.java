@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * unpacked}.
  *
  * <p>Several splitters can share a source. Each {@linkplain #resume starts} at a {@linkplain
- * Prolog#guess guessed} boundary and {@linkplain #stopAt stops} at the next one, and a {@link
+ * Prolog#guess guessed} boundary and {@linkplain #stopNear stops} at the next one, and a {@link
  * SliceChain} then proves or refutes the guesses.
  */
 public final class Splitter {
@@ -48,6 +48,11 @@ public final class Splitter {
 
   private static final int NODES_IN_ANY_SLICE = 1 << 16;
 
+  /** A slice may end within this share of its size before it, if it is no smaller than the next. */
+  private static final int CHOICE_SHARE = 16;
+
+  private static final int SMALLEST_WITH_CHOICE = 4 << 10;
+
   private final Window window;
   private final Prolog prolog;
   private final Skimmer skimmer;
@@ -55,6 +60,7 @@ public final class Splitter {
   private final int mostNodes;
   private Boundary boundary;
   private long stopOffset = Long.MAX_VALUE;
+  private long seamOffset = Long.MAX_VALUE;
   private boolean finished;
   private int transcodedChecksum;
 
@@ -74,8 +80,8 @@ public final class Splitter {
    * Starts at the beginning of a source and reads its prolog.
    *
    * @param dtd the content of an external DTD, if the user supplied one
-   * @param sliceBytes a slice ends at the first legal cut after this many bytes, or after a quarter
-   *     as many nodes
+   * @param sliceBytes a slice ends at a good cut shortly before this many bytes, or else at the
+   *     first legal one after them, or after a quarter as many nodes
    * @throws io.spinecut.tree.SpinecutException if the prolog is malformed
    */
   public static Splitter open(
@@ -109,6 +115,14 @@ public final class Splitter {
     stopOffset = offset;
   }
 
+  /**
+   * Makes the last slice end at the best cut in the 256 KiB after the offset, unless {@link
+   * #stopAt} comes within them. The stream must go on that much further.
+   */
+  public void stopNear(long offset) {
+    seamOffset = offset;
+  }
+
   public Prolog prolog() {
     return prolog;
   }
@@ -133,11 +147,45 @@ public final class Splitter {
 
   /** The next slice, or null. Its bytes are the splitter's own, and valid until the next call. */
   public @Nullable SourceSlice next() throws IOException {
-    if (finished || boundary.offset() >= stopOffset) {
+    return next(sliceBytes);
+  }
+
+  /** The same, for a slice that is to be smaller than usual. */
+  public @Nullable SourceSlice next(int wantedBytes) throws IOException {
+    if (finished || boundary.offset() >= Math.min(stopOffset, seamOffset)) {
       return null;
     }
     int skipped = boundary.offset() == 0 ? prolog.header().end() : 0;
-    int size = (int) Math.max(skipped + 1L, Math.min(sliceBytes, stopOffset - boundary.offset()));
+    Seam seam = Seam.forSlicesOf(sliceBytes);
+    boolean hasSeam = stopOffset - seamOffset > seam.to();
+    long untilStop = (hasSeam ? seamOffset : stopOffset) - boundary.offset();
+    boolean isLast = untilStop <= Math.min(sliceBytes, wantedBytes);
+    int size = Math.max(skipped + 1, isLast ? (int) untilStop : Math.min(sliceBytes, wantedBytes));
+    Cut best = null;
+    if (isLast && hasSeam) {
+      best = bestCut(skipped, size + seam.from(), size + seam.to());
+    } else if (!isLast && size >= SMALLEST_WITH_CHOICE) {
+      best = bestCut(skipped, size - size / CHOICE_SHARE, size);
+    }
+    return best != null ? slice(skipped, best, Ending.CUT) : sliceAfter(skipped, size);
+  }
+
+  /** The best cut between two distances from the slice's start, if the source goes on past them. */
+  private @Nullable Cut bestCut(int skipped, int from, int to) throws IOException {
+    if (from <= skipped || prolog.header().dtd().hasLargeEntities()) {
+      return null;
+    }
+    window.fill(to + 1 + MARGIN);
+    int start = window.start;
+    if (window.limit - start <= to) {
+      return null;
+    }
+    return new Cut(start + skipped, boundary.state(), boundary.depth())
+        .bestAhead(skimmer, window.bytes, start + from, start + to, start + to + 1);
+  }
+
+  /** Ends a slice at the first legal cut after so many bytes. */
+  private SourceSlice sliceAfter(int skipped, int size) throws IOException {
     // Failing to find a cut means skimming again, so a large slice looks further at once.
     int firstLook = Math.clamp(size / 8, FIRST_READ_BYTES, 2 * Limits.UNCUT_VALUE_BYTES);
     for (int beyond = firstLook; ; beyond = Math.min(4 * beyond, OVERFLOW_BYTES)) {
@@ -186,6 +234,11 @@ public final class Splitter {
   }
 
   private SourceSlice slice(int skipped, int end, Ending ending) {
+    return slice(skipped, new Cut(end, skimmer.state(), skimmer.depth()), ending);
+  }
+
+  private SourceSlice slice(int skipped, Cut cut, Ending ending) {
+    int end = cut.at();
     byte[] bytes = window.bytes;
     int start = window.start;
     Boundary from = boundary;
@@ -212,8 +265,8 @@ public final class Splitter {
             : new Boundary(
                 offset,
                 from.line() + Block.count(bytes, start, end, '\n'),
-                skimmer.depth(),
-                skimmer.state(),
+                cut.depth(),
+                cut.state(),
                 expanded,
                 window.source instanceof Transcoder decoded && decoded.isConfirmedBefore(offset));
     window.start = end;

@@ -52,7 +52,8 @@ final class RangeIngest {
       List<Boundary> starts = new ArrayList<>(List.of(Boundary.START));
       for (int at = rangeBytes; at < source.length; at += rangeBytes) {
         int end = Math.min(source.length, at + Prolog.GUESS_WINDOW_BYTES);
-        Boundary guess = prolog.guess(Arrays.copyOfRange(source, at, end), at);
+        Boundary guess =
+            prolog.guess(Arrays.copyOfRange(source, at, end), at, options.chunkBytes());
         if (guess != null && guess.offset() > starts.getLast().offset()) {
           starts.add(guess);
           guesses++;

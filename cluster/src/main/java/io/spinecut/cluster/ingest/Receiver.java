@@ -63,14 +63,13 @@ final class Receiver {
   }
 
   /**
-   * Saves slices up to the first cut at or after {@code stop}, the source's end or its first error.
-   * Whatever has been read in whole slices is saved even if the input then breaks off.
+   * Saves slices up to where the splitter stops, the source's end or its first error. Whatever has
+   * been read in whole slices is saved even if the input then breaks off.
    */
-  void receive(Splitter splitter, RangeInput input, long stop, Checkpointer checkpointer)
-      throws IOException {
+  void receive(Splitter splitter, RangeInput input, Checkpointer checkpointer) throws IOException {
     try {
       try {
-        send(splitter, input, stop, checkpointer);
+        send(splitter, input, checkpointer);
       } catch (IOException e) {
         collect(0, checkpointer);
         if (!malformed && !(e instanceof RangeInput.Exhausted)) {
@@ -93,13 +92,12 @@ final class Receiver {
     }
   }
 
-  private void send(Splitter splitter, RangeInput input, long stop, Checkpointer checkpointer)
+  private void send(Splitter splitter, RangeInput input, Checkpointer checkpointer)
       throws IOException {
     ByteString prolog = ByteString.copyFrom(splitter.prolog().toBytes());
     long offset = splitter.boundary().offset();
-    for (long number = offset / sizes.at(offset); !malformed && offset < stop; number++) {
-      splitter.stopAt(Math.min(stop, offset + sizes.at(offset)));
-      SourceSlice slice = splitter.next();
+    for (long number = offset / sizes.at(offset); !malformed; number++) {
+      SourceSlice slice = splitter.next(sizes.at(offset));
       if (slice == null) {
         return;
       }

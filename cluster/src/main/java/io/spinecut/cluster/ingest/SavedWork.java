@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -141,6 +142,11 @@ final class SavedWork {
         .filter(last -> !endsSource(last) && last.to().offset() == offset)
         .map(SliceReport::to)
         .findFirst();
+  }
+
+  /** Where the first saved slice at or after an offset starts, or the largest offset. */
+  long firstStartFrom(long offset) {
+    return Objects.requireNonNullElse(byStart.ceilingKey(offset), Long.MAX_VALUE);
   }
 
   /** The first links of the stretches that lie beyond the chain and don't overlap. */

@@ -140,7 +140,7 @@ public final class Uploads {
       Splitter splitter = Splitter.open(input, upload.format(), dtd, receiver.sizes().most());
       Checkpointer checkpointer = checkpointer(upload, series, splitter).startingSeries();
       try {
-        receiver.receive(splitter, input, Long.MAX_VALUE, checkpointer);
+        receiver.receive(splitter, input, checkpointer);
       } catch (IOException e) {
         checkpointer.flush();
         throw e;
@@ -219,8 +219,8 @@ public final class Uploads {
    * starts, which the slices before it later prove or refute; it passes over bytes that give no
    * ground for a guess.
    *
-   * @param stop it stops at the first cut at or after this, and the body must go on somewhat
-   *     further; if absent, the body's end is the source's end
+   * @param stop it stops at a cut at or soon after this, and the body must go on somewhat further;
+   *     if absent, the body's end is the source's end
    * @param dtd only with offset 0
    */
   public UploadStatus send(
@@ -262,9 +262,11 @@ public final class Uploads {
               ? Splitter.open(uncompressed(input), upload.format(), dtd, most)
               : resume(work, input, stop, most);
       if (splitter != null) {
+        splitter.stopNear(stop);
+        splitter.stopAt(work.firstStartFrom(stop));
         Checkpointer checkpointer = checkpointer(upload, work.series(), splitter);
         try {
-          receiver.receive(splitter, input, stop, checkpointer);
+          receiver.receive(splitter, input, checkpointer);
         } finally {
           checkpointer.flush();
         }
@@ -298,7 +300,7 @@ public final class Uploads {
     // A reply in mid-body would break the connection, so a long value is read to its end.
     for (long at = offset; at < stop; at += Prolog.GUESS_WINDOW_BYTES) {
       byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
-      Boundary guess = prolog.guess(window, at);
+      Boundary guess = prolog.guess(window, at, most);
       if (guess != null) {
         int skipped = (int) (guess.offset() - at);
         var rest = new ByteArrayInputStream(window, skipped, window.length - skipped);

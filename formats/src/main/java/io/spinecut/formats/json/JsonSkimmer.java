@@ -164,6 +164,11 @@ public final class JsonSkimmer implements Skimmer {
   }
 
   @Override
+  public boolean isInValue() {
+    return state == IN_STRING;
+  }
+
+  @Override
   public long depth() {
     return depth;
   }

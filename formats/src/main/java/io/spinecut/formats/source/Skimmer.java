@@ -21,6 +21,9 @@ public interface Skimmer {
   /** The state at the cut just found. */
   int state();
 
+  /** Whether the cut just found lies inside a text, a string, a comment or an instruction. */
+  boolean isInValue();
+
   /** The depth at the cut just found, or else at the limit. */
   long depth();
 

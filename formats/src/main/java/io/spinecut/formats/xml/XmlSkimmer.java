@@ -220,6 +220,11 @@ public final class XmlSkimmer implements Skimmer {
   }
 
   @Override
+  public boolean isInValue() {
+    return lexical != BETWEEN_NODES;
+  }
+
+  @Override
   public long depth() {
     return depth;
   }
