@@ -22,8 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -47,6 +50,9 @@ public final class CallsCommand extends BaseCommand {
       paramLabel = "N",
       description = "For each worker. Default: 1,16,128,1024.")
   private List<Integer> taskCounts = List.of(1, 16, 128, 1024);
+
+  @Option(names = "--queries", paramLabel = "N", description = "At once. Default: 1.")
+  private int queries = 1;
 
   @Option(names = "--seconds", paramLabel = "N", description = "For each count, twice. Default: 5.")
   private int seconds = 5;
@@ -90,7 +96,10 @@ public final class CallsCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException {
-    if (workers < 3 || seconds < 1 || taskCounts.stream().anyMatch(count -> count < 1)) {
+    if (workers < 3
+        || seconds < 1
+        || queries < 1
+        || taskCounts.stream().anyMatch(count -> count < 1)) {
       throw new UsageException("counts must be positive, with 3 workers at least");
     }
     Path secrets = Files.createTempDirectory("spinecut-");
@@ -126,17 +135,17 @@ public final class CallsCommand extends BaseCommand {
           IntStream.range(0, count * workers)
               .mapToObj(chunk -> new Superstep.Task(chunk, new byte[MESSAGE_BYTES]))
               .toList();
-      DoubleStream.Builder millis = DoubleStream.builder();
       long cpuNanos = system.getProcessCpuTime();
       long jitMillis = compiler.getTotalCompilationTime();
-      for (long now = System.nanoTime(), end = now + seconds * 1_000_000_000L; now - end < 0; ) {
-        dispatcher.executor("bench", ring).stream(
-            new Superstep(1, new byte[200], tasks), (_, _) -> {});
-        long before = now;
-        now = System.nanoTime();
-        millis.add((now - before) / 1e6);
+      Waits waits;
+      try (var threads = Executors.newFixedThreadPool(queries)) {
+        var each =
+            Stream.generate(() ->
+                    CompletableFuture.supplyAsync(() -> repeat(dispatcher, ring, tasks), threads))
+                .limit(queries)
+                .toList();
+        waits = new Waits(each.stream().flatMapToDouble(CompletableFuture::join));
       }
-      Waits waits = new Waits(millis.build());
       table.row(
           count,
           Waits.format(waits.median()),
@@ -145,5 +154,17 @@ public final class CallsCommand extends BaseCommand {
           compiler.getTotalCompilationTime() - jitMillis);
     }
     return table;
+  }
+
+  private DoubleStream repeat(Dispatcher dispatcher, Ring ring, List<Superstep.Task> tasks) {
+    DoubleStream.Builder millis = DoubleStream.builder();
+    for (long now = System.nanoTime(), end = now + seconds * 1_000_000_000L; now - end < 0; ) {
+      dispatcher.executor("bench", ring).stream(
+          new Superstep(1, new byte[200], tasks), (_, _) -> {});
+      long before = now;
+      now = System.nanoTime();
+      millis.add((now - before) / 1e6);
+    }
+    return millis.build();
   }
 }

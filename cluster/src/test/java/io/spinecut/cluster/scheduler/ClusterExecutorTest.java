@@ -95,7 +95,9 @@ class ClusterExecutorTest {
         Channels channels = new Channels(TestIdentity.NODE);
         Dispatcher dispatcher =
             new Dispatcher(
-                id -> channels.get((id.equals("0") ? bad : good).address()), HedgePolicy.DEFAULT)) {
+                id -> channels.get((id.equals("0") ? bad : good).address()),
+                HedgePolicyTest.NONE)) {
+      // With hedges, a slow handshake would move every task before any could fail.
       ClusterExecutor executor = dispatcher.executor("q", document);
       int[] results = new int[chunks];
       executor.stream(

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class HedgePolicyTest {
   private static final Duration NEVER = Duration.ofDays(1);
   private static final HedgePolicy OURS = HedgePolicy.DEFAULT;
-  private static final HedgePolicy NONE =
+  static final HedgePolicy NONE =
       new HedgePolicy(NEVER, NEVER, NEVER, NEVER, 1, NEVER, 0, 0, false);
   private static final HedgePolicy NO_RELIEF =
       new HedgePolicy(
