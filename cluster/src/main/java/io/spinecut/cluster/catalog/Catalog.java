@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -154,6 +155,13 @@ public interface Catalog extends AutoCloseable {
    * after its lease ran out becomes {@code EXPIRED}.
    */
   QueryEntry pin(QueryEntry request, Duration lease);
+
+  /**
+   * Pins, and in the same entry records an answer that is already worked out. The answer is taken
+   * only if the ID is new and the request resolves to the very version that the answer read.
+   * Otherwise this is a plain pin. Either way, show only what the returned entry holds.
+   */
+  QueryEntry pin(QueryEntry request, Duration lease, Proposal proposal);
 
   /**
    * Records the answer of a running query, to be kept for {@code keep}. The first record wins: show

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -189,7 +190,16 @@ final class CatalogClient implements Catalog {
 
   @Override
   public QueryEntry pin(QueryEntry request, Duration lease) {
-    var pin = Command.Pin.newBuilder().setQuery(request).setLeaseMillis(lease.toMillis());
+    return pin(request, lease, Proposal.getDefaultInstance());
+  }
+
+  @Override
+  public QueryEntry pin(QueryEntry request, Duration lease, Proposal proposal) {
+    var pin =
+        Command.Pin.newBuilder()
+            .setQuery(request)
+            .setLeaseMillis(lease.toMillis())
+            .setProposal(proposal);
     return send(command().setPin(pin)).getQuery();
   }
 

@@ -22,6 +22,7 @@ public final class InProcessCatalog {
 
   public static Catalog create(LongSupplier clockMillis, long seed) {
     CatalogState state = new CatalogState(new MemoryStore());
+    state.apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build());
     return new CatalogClient(
         command -> {
           long now = clockMillis.getAsLong();

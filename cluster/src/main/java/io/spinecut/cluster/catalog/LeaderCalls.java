@@ -89,7 +89,8 @@ final class LeaderCalls {
         for (String address : round > 0 && takeSearch() ? addresses : asked) {
           if (waiting.add(address)) {
             request.accept(
-                CatalogVoterGrpc.newStub(channels.apply(address)), into(outcomes, address));
+                CatalogVoterGrpc.newStub(channels.apply(address)).withExecutor(Runnable::run),
+                into(outcomes, address));
           }
         }
         nextRound = System.nanoTime() + (round++ == 0 ? LATE_NANOS : ROUND_NANOS);

@@ -11,9 +11,13 @@ import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +63,18 @@ final class Evaluation {
    */
   QueryOutcome join() {
     return outcome.join();
+  }
+
+  /** Empty if there is no outcome in time, or if {@link #join} would throw. */
+  Optional<QueryOutcome> await(Duration patience) {
+    try {
+      return Optional.of(outcome.get(patience.toNanos(), TimeUnit.NANOSECONDS));
+    } catch (ExecutionException | TimeoutException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw QueryService.shuttingDown();
+    }
   }
 
   /** Cancels the tasks, unless they have all ended. */

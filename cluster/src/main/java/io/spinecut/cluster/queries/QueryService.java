@@ -1,32 +1,29 @@
 package io.spinecut.cluster.queries;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
-import io.spinecut.cluster.storage.Chore;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.time.Duration;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Answers queries, each ID at most once. A query is pinned to a version in the catalog's ledger,
  * run, and recorded there, and the caller sees only what the ledger then holds. So any number of
  * coordinators may run the same ID at once, and adopting a dead coordinator's query is no more than
- * running it.
+ * running it. A short query is pinned and recorded at once: see {@link Speculation}.
  */
 public final class QueryService implements AutoCloseable {
   /** {@code version} may be {@link Catalog#LATEST}; {@code limit} is the size of the first page. */
@@ -40,40 +37,25 @@ public final class QueryService implements AutoCloseable {
 
   public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
 
-  private static final Duration LEASE = Duration.ofSeconds(60);
-  private static final Duration KEEP_ANSWER = Duration.ofHours(24);
-
-  /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
-  private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);
-
-  /** Each is a catalog write, and a backlog of queries must not add to the load that made it. */
-  private static final int RENEWALS_A_SECOND = 1;
-
-  private static final Duration RENEW_QUEUED = Duration.ofSeconds(15);
-  private static final Duration UPKEEP = Duration.ofMillis(50);
-  private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
-
   private final Catalog catalog;
   private final Evaluator evaluator;
-  private final Observer observer;
   private final Admission admission;
-  private final ConcurrentHashMap<Key, Execution> executions = new ConcurrentHashMap<>();
-  private final Cache<String, Version> latestSeen =
-      Caffeine.newBuilder().maximumSize(1_000).build();
+  private final Executions executions;
+  private final Speculation speculation;
+  private final Leases leases;
 
   /** Solving a skeleton is computation, which would hold up the virtual threads that serve HTTP. */
   private final ExecutorService drivers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-", 0).factory());
 
-  private final Chore upkeep;
-
   public QueryService(
       Catalog catalog, Evaluator evaluator, Observer observer, int mostRunning, int mostWaiting) {
     this.catalog = catalog;
     this.evaluator = evaluator;
-    this.observer = observer;
     this.admission = new Admission(mostRunning, mostWaiting);
-    this.upkeep = new Chore("query-upkeep", UPKEEP, UPKEEP, this::keepUp);
+    this.executions = new Executions(admission, observer);
+    this.speculation = new Speculation(catalog);
+    this.leases = new Leases(catalog, admission, executions);
   }
 
   /** Runs the query, or joins it, and waits up to {@code wait}. A refused text uses up no ID. */
@@ -90,8 +72,8 @@ public final class QueryService implements AutoCloseable {
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
     return known != null && asksTheSame(known.entry, asked)
-        ? await(known, wait)
-        : start(key, asked, () -> catalog.pin(asked, LEASE), request.timeout(), wait);
+        ? executions.await(known, wait)
+        : begin(key, asked, request.timeout(), wait);
   }
 
   /** The query's state, adopting it if it is not running here. */
@@ -99,7 +81,7 @@ public final class QueryService implements AutoCloseable {
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
     if (known != null) {
-      return await(known, wait);
+      return executions.await(known, wait);
     }
     QueryEntry entry =
         catalog
@@ -108,7 +90,7 @@ public final class QueryService implements AutoCloseable {
                 new SpinecutException(
                     Kind.NOT_FOUND, "NO_SUCH_QUERY", "you have no query '" + id + "'"));
     return entry.getState() == QueryEntry.State.RUNNING
-        ? start(key, entry, () -> catalog.pin(entry, LEASE), DEFAULT_TIMEOUT, wait)
+        ? adopt(key, entry, () -> catalog.pin(entry, Leases.LEASE), wait)
         : Outcomes.shown(entry);
   }
 
@@ -117,7 +99,7 @@ public final class QueryService implements AutoCloseable {
     Key key = new Key(user, id, page);
     Execution known = executions.get(key);
     if (known != null) {
-      return await(known, wait);
+      return executions.await(known, wait);
     }
     QueryState state = get(user, id, wait);
     QueryEntry entry = state.entry();
@@ -126,7 +108,7 @@ public final class QueryService implements AutoCloseable {
         || page.equals(Outcomes.firstPage(entry))) {
       return state;
     }
-    return start(key, entry, () -> hold(entry), DEFAULT_TIMEOUT, wait);
+    return adopt(key, entry, () -> leases.hold(entry), wait);
   }
 
   /** Returns the entry as it then is: a query that has an answer keeps it. */
@@ -134,7 +116,7 @@ public final class QueryService implements AutoCloseable {
     QueryEntry entry = catalog.cancel(user, id);
     Execution known = executions.get(new Key(user, id, null));
     if (known != null) {
-      end(known, () -> Outcomes.shown(entry));
+      executions.end(known, () -> Outcomes.shown(entry));
     }
     return entry;
   }
@@ -147,57 +129,90 @@ public final class QueryService implements AutoCloseable {
     return admission.waiting();
   }
 
-  private QueryState start(
-      Key key, QueryEntry asked, Supplier<QueryEntry> pin, Duration timeout, Duration wait) {
-    long startNanos = System.nanoTime();
-    Query query = Query.parse(asked.getText());
-    Page page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
-    Admission.Ticket ticket = admission.enter(key.user());
-    boolean queued = !ticket.turn.isDone();
-    Evaluation evaluation = null;
-    boolean started = false;
-    Execution execution;
-    try {
-      // The pin is a round of consensus, which the workers need not wait for. Their work is used
-      // only if the pin then names the version that they read.
-      Version guess = queued ? null : likelyVersion(asked);
-      if (guess != null) {
-        evaluation = new Evaluation(key, query, page, guess);
-        evaluation.start(evaluator, drivers);
+  /** A query that this coordinator has not seen, which may be new. */
+  private QueryState begin(Key key, QueryEntry asked, Duration timeout, Duration wait) {
+    try (Start start = new Start(key, asked)) {
+      Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
+      Speculation.Early early =
+          speculation.guess(asked).flatMap(version -> start.tryOn(version, patience)).orElse(null);
+      Speculation.Pinned pinned = speculation.pin(asked, early);
+      return early != null && pinned.recorded()
+          ? executions.answered(key, pinned.entry(), early.outcome(), start.nanos)
+          : start.run(pinned.entry(), timeout, wait);
+    }
+  }
+
+  /** A query that is pinned already, or a later page. {@code hold} keeps its version. */
+  private QueryState adopt(Key key, QueryEntry entry, Supplier<QueryEntry> hold, Duration wait) {
+    try (Start start = new Start(key, entry)) {
+      return start.run(hold.get(), DEFAULT_TIMEOUT, wait);
+    }
+  }
+
+  /** A query's place and its early work, which are given back unless an execution takes them. */
+  private final class Start implements AutoCloseable {
+    final long nanos = System.nanoTime();
+    private final boolean queued;
+    private final Key key;
+    private final Query query;
+    private final Page page;
+    private final Admission.Ticket ticket;
+    private @Nullable Evaluation evaluation;
+    private boolean taken;
+
+    Start(Key key, QueryEntry asked) {
+      this.key = key;
+      query = Query.parse(asked.getText());
+      page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
+      ticket = admission.enter(key.user());
+      queued = !ticket.turn.isDone();
+    }
+
+    /** Begins on a version that is only a guess, unless the query must wait for its turn. */
+    Optional<Speculation.Early> tryOn(Version guess, Duration patience) {
+      if (queued) {
+        return Optional.empty();
       }
-      QueryEntry entry = pin.get();
+      Evaluation early = evaluate(guess);
+      early.start(evaluator, drivers);
+      return early
+          .await(patience)
+          .map(outcome -> outcome.toBuilder().setNanos(System.nanoTime() - nanos).build())
+          .map(outcome -> new Speculation.Early(guess, outcome));
+    }
+
+    /** Keeps the work so far only if it reads this version. */
+    private Evaluation evaluate(Version version) {
+      if (evaluation == null || !evaluation.reads(version)) {
+        stop(evaluation);
+        evaluation = new Evaluation(key, query, page, version);
+      }
+      return evaluation;
+    }
+
+    QueryState run(QueryEntry entry, Duration timeout, Duration wait) {
       if (key.laterPage() == null && entry.getState() != QueryEntry.State.RUNNING) {
         return Outcomes.shown(entry);
       }
-      if (!asked.hasVersion() && asked.getRequestedVersion() == Catalog.LATEST) {
-        latestSeen.put(entry.getDocument(), entry.getVersion());
+      Execution fresh =
+          new Execution(key, entry, evaluate(entry.getVersion()), ticket, timeout, nanos);
+      Execution rival = executions.add(fresh);
+      if (rival != null) {
+        close();
+        return executions.await(rival, wait);
       }
-      if (evaluation == null || !evaluation.reads(entry.getVersion())) {
-        stop(evaluation);
-        evaluation = new Evaluation(key, query, page, entry.getVersion());
-      }
-      Execution fresh = new Execution(key, entry, evaluation, ticket, timeout, startNanos);
-      Execution rival = executions.putIfAbsent(key, fresh);
-      execution = rival != null ? rival : fresh;
-      if (rival == null) {
-        var _ = ticket.turn.whenComplete((_, refusal) -> drive(fresh, refusal, queued));
-        started = true;
-      }
-    } finally {
-      if (!started) {
+      taken = true;
+      var _ = ticket.turn.whenComplete((_, refusal) -> drive(fresh, refusal, queued));
+      return executions.await(fresh, wait);
+    }
+
+    @Override
+    public void close() {
+      if (!taken) {
         stop(evaluation);
         admission.leave(ticket);
       }
     }
-    return await(execution, wait);
-  }
-
-  private @Nullable Version likelyVersion(QueryEntry asked) {
-    Version latest = asked.hasVersion() ? null : latestSeen.getIfPresent(asked.getDocument());
-    long wanted = asked.getRequestedVersion();
-    return latest != null && (wanted == Catalog.LATEST || wanted == latest.getNumber())
-        ? latest
-        : null;
   }
 
   private static void stop(@Nullable Evaluation evaluation) {
@@ -209,14 +224,14 @@ public final class QueryService implements AutoCloseable {
   /** Runs when the query's turn comes, and doesn't block. */
   private void drive(Execution execution, @Nullable Throwable refusal, boolean queued) {
     if (refusal != null) {
-      fail(execution, RpcErrors.fromStatus(refusal));
+      executions.fail(execution, RpcErrors.fromStatus(refusal));
       return;
     }
     long queuedNanos = queued ? System.nanoTime() - execution.startNanos : 0;
     execution.evaluation.start(evaluator, drivers);
     Thread.ofVirtual()
         .name("query")
-        .start(() -> end(execution, () -> record(execution, queuedNanos)));
+        .start(() -> executions.end(execution, () -> record(execution, queuedNanos)));
   }
 
   private QueryState.Done record(Execution execution, long queuedNanos) {
@@ -229,117 +244,7 @@ public final class QueryService implements AutoCloseable {
     return key.laterPage() != null
         ? Outcomes.shown(execution.entry, outcome)
         : Outcomes.shown(
-            catalog.record(key.user(), key.id(), Outcomes.encode(outcome), KEEP_ANSWER));
-  }
-
-  /** Ends the attempt with what {@code ending} returns or throws, unless it has ended already. */
-  private void end(Execution execution, Supplier<QueryState.Done> ending) {
-    if (execution.result.isDone()) {
-      return;
-    }
-    QueryState.Done done = null;
-    SpinecutException error = null;
-    try {
-      done = ending.get();
-    } catch (RuntimeException | Error e) {
-      error = RpcErrors.fromStatus(e);
-    }
-    execution.endedNanos = System.nanoTime();
-    admission.leave(execution.ticket);
-    // The ledger can't tell of an attempt's own failure, so that stays here until it is collected.
-    if (error == null || !(error.retryable() || error.kind() == Kind.INTERNAL)) {
-      executions.remove(execution.key, execution);
-    }
-    boolean first =
-        done != null
-            ? execution.result.complete(done)
-            : execution.result.completeExceptionally(error);
-    if (first) {
-      execution.evaluation.stop();
-      report(execution, done, error);
-    }
-  }
-
-  private void report(
-      Execution execution, QueryState.@Nullable Done done, @Nullable SpinecutException error) {
-    long nanos = execution.endedNanos - execution.startNanos;
-    String code = error == null ? "OK" : error.code();
-    observer.ended(code, nanos, done == null ? null : done.outcome());
-    boolean bug = error != null && error.kind() == Kind.INTERNAL;
-    (bug ? LOG.atError().setCause(error) : LOG.atInfo())
-        .addKeyValue("query", execution.key.label())
-        .addKeyValue("document", execution.entry.getDocument())
-        .addKeyValue("version", execution.entry.getVersion().getNumber())
-        .addKeyValue("outcome", code)
-        .addKeyValue("millis", nanos / 1_000_000)
-        .log("query ended");
-  }
-
-  private QueryState await(Execution execution, Duration wait) {
-    try {
-      return execution.await(wait);
-    } catch (SpinecutException e) {
-      executions.remove(execution.key, execution);
-      throw e;
-    }
-  }
-
-  /** Enforces deadlines, renews holds, and drops failures that nobody came for. */
-  private void keepUp() {
-    long now = System.nanoTime();
-    Duration renewRunning =
-        Duration.ofMillis(
-            Math.clamp(
-                1_000L * admission.running() / RENEWALS_A_SECOND,
-                RENEW_RUNNING.toMillis(),
-                RENEW_QUEUED.toMillis()));
-    for (Execution execution : executions.values()) {
-      Duration interval = execution.ticket.turn.isDone() ? renewRunning : RENEW_QUEUED;
-      if (execution.result.isDone()) {
-        if (now - execution.endedNanos > LEASE.toNanos()) {
-          executions.remove(execution.key, execution);
-        }
-      } else if (now - execution.startNanos > execution.timeout.toNanos()) {
-        String message = "the query took longer than " + execution.timeout.toMillis() + " ms";
-        fail(execution, SpinecutException.unavailable("DEADLINE_EXCEEDED", message));
-      } else if (execution.renewedNanos < now - interval.toNanos()) {
-        execution.renewedNanos = Long.MAX_VALUE;
-        Thread.ofVirtual().name("query-lease").start(() -> renew(execution));
-      }
-    }
-  }
-
-  private void renew(Execution execution) {
-    try {
-      if (execution.key.laterPage() != null) {
-        hold(execution.entry);
-        return;
-      }
-      QueryEntry entry = catalog.pin(execution.entry, LEASE);
-      if (entry.getState() != QueryEntry.State.RUNNING) {
-        end(execution, () -> Outcomes.shown(entry));
-      }
-    } catch (SpinecutException e) {
-      if (!e.retryable()) {
-        fail(execution, e);
-      }
-    } finally {
-      execution.renewedNanos = System.nanoTime();
-    }
-  }
-
-  private QueryEntry hold(QueryEntry entry) {
-    return entry.toBuilder()
-        .setVersion(catalog.resolve(entry.getDocument(), entry.getVersion().getNumber(), LEASE))
-        .build();
-  }
-
-  private void fail(Execution execution, SpinecutException error) {
-    end(
-        execution,
-        () -> {
-          throw error;
-        });
+            catalog.record(key.user(), key.id(), Outcomes.encode(outcome), Leases.KEEP_ANSWER));
   }
 
   private static boolean asksTheSame(QueryEntry one, QueryEntry other) {
@@ -356,8 +261,8 @@ public final class QueryService implements AutoCloseable {
   /** Running queries fail with a retryable error, so that their callers go elsewhere at once. */
   @Override
   public void close() {
-    upkeep.close();
-    executions.values().forEach(execution -> fail(execution, shuttingDown()));
+    leases.close();
+    executions.all().forEach(execution -> executions.fail(execution, shuttingDown()));
     drivers.shutdown();
   }
 }

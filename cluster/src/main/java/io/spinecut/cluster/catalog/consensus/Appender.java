@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -30,9 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a leader's log to one follower, a batch at a time. Unlike Ratis's own appenders, it counts
- * an acknowledgement only between admitted voters, and it believes a follower that says it has less
- * than it once acknowledged.
+ * Sends a leader's log to one follower, with a few batches in flight while all goes well. Unlike
+ * Ratis's own appenders, it counts an acknowledgement only between admitted voters, and it believes
+ * a follower that says it has less than it once acknowledged.
  */
 final class Appender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
@@ -46,7 +48,17 @@ final class Appender extends LogAppenderBase {
   private final Admissions admissions;
   private final String peer;
   private final Forks forks;
+  private final Flights flights = new Flights();
+
+  /** Ratis's own signal is lost if it comes just before the wait, which then lasts a heartbeat. */
+  private final Semaphore news = new Semaphore(0);
+
   private boolean reachable = true;
+
+  /** Whether the follower took the last call, and so is likely to take those that follow. */
+  private boolean inStep;
+
+  private long calledNanos;
   private Forks.Verdict history = Forks.Verdict.OURS;
   private long dismissedBoot;
 
@@ -85,6 +97,9 @@ final class Appender extends LogAppenderBase {
 
   private void takeTurn() throws InterruptedException, IOException {
     try {
+      for (var flight = flights.landed(); flight != null; flight = flights.landed()) {
+        read(flight);
+      }
       sendWhatIsDue();
     } catch (ExecutionException e) {
       if (reachable) {
@@ -105,9 +120,28 @@ final class Appender extends LogAppenderBase {
         && admissions.nanosInOffice() > FIRST_COMMIT_TIMEOUTS * timeoutNanos) {
       onFollowerTerm(admissions.term() + 1);
     }
-    if (isRunning() && !shouldSendAppendEntries()) {
-      getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+    if (isRunning() && !maySend()) {
+      long millis =
+          flights.isEmpty() ? getHeartbeatWaitTimeMs() : KEEP_ALIVE_MILLIS - millisSinceCall();
+      if (news.tryAcquire(millis, TimeUnit.MILLISECONDS)) {
+        news.drainPermits();
+      }
     }
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    news.release();
+  }
+
+  private boolean maySend() {
+    return flights.isEmpty()
+        ? shouldSendAppendEntries()
+        : inStep && flights.hasRoom() && hasAppendEntries() && getHeartbeatWaitTimeMs() > 0;
+  }
+
+  private long millisSinceCall() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - calledNanos);
   }
 
   /**
@@ -144,12 +178,15 @@ final class Appender extends LogAppenderBase {
   }
 
   private void sendWhatIsDue() throws InterruptedException, IOException, ExecutionException {
-    if (!shouldSendAppendEntries()) {
+    if (!maySend()) {
+      if (!flights.isEmpty() && millisSinceCall() >= KEEP_ALIVE_MILLIS) {
+        keepAlive();
+      }
       return;
     }
     // Only a follower that answers is worth reading entries or a snapshot for.
     boolean receptive = reachable && history == Forks.Verdict.OURS;
-    SnapshotInfo snapshot = receptive ? shouldInstallSnapshot() : null;
+    SnapshotInfo snapshot = receptive && flights.isEmpty() ? shouldInstallSnapshot() : null;
     if (snapshot != null) {
       var snapshots = (Snapshots) getServer().getStateMachine().getStateMachineStorage();
       try (var _ = snapshots.lend(snapshot)) {
@@ -160,7 +197,9 @@ final class Appender extends LogAppenderBase {
     AppendEntriesRequestProto request =
         newAppendEntriesRequest(CallId.getAndIncrement(), !receptive);
     if (request != null) {
-      append(request);
+      send(request);
+    } else {
+      inStep = false;
     }
   }
 
@@ -180,7 +219,7 @@ final class Appender extends LogAppenderBase {
       return null;
     }
     try {
-      List<LogEntryProto> batch = read(first);
+      List<LogEntryProto> batch = batchFrom(first);
       return batch.isEmpty()
           ? null
           : getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, callId);
@@ -192,7 +231,7 @@ final class Appender extends LogAppenderBase {
     }
   }
 
-  private List<LogEntryProto> read(long first) throws RaftLogIOException {
+  private List<LogEntryProto> batchFrom(long first) throws RaftLogIOException {
     List<LogEntryProto> batch = new ArrayList<>();
     long end = getRaftLog().getNextIndex();
     for (long index = first, bytes = 0; index < end; index++) {
@@ -209,38 +248,66 @@ final class Appender extends LogAppenderBase {
     return batch;
   }
 
-  private void append(AppendEntriesRequestProto request)
-      throws InterruptedException, IOException, ExecutionException {
+  private void send(AppendEntriesRequestProto request) {
+    int entries = request.getEntriesCount();
     resetHeartbeatTrigger();
-    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
-    RaftReply report =
-        exchange(
-            appendCall(request)
-                .setAdmitBoot(history == Forks.Verdict.OURS ? admissions.bootToAdmit(peer) : 0)
-                .setDismissBoot(dismissedBoot));
+    getFollower().updateLastRpcSendTime(entries == 0);
+    calledNanos = System.nanoTime();
+    RaftCall.Builder call =
+        appendCall(request)
+            .setOrdered(entries > 0)
+            .setAdmitBoot(history == Forks.Verdict.OURS ? admissions.bootToAdmit(peer) : 0)
+            .setDismissBoot(dismissedBoot);
+    CompletableFuture<RaftReply> reply = links.call(getFollower().getPeer(), call, WRITE_MILLIS);
+    var _ = reply.whenComplete((_, _) -> news.release());
+    long first = getFollower().getNextIndex();
+    flights.add(first, request.getSerializedSize(), reply);
+    getFollower().setNextIndex(first + entries);
+  }
+
+  private void read(Flights.Flight flight)
+      throws InterruptedException, IOException, ExecutionException {
+    RaftReply report;
+    try {
+      report = flight.reply().get();
+    } catch (ExecutionException e) {
+      goBackTo(flight.first());
+      throw e;
+    }
+    getFollower().updateLastRpcResponseTime();
+    reachable = true;
     var reply = AppendEntriesReplyProto.parseFrom(report.getReply().asReadOnlyByteBuffer());
     if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER && hasForked(report)) {
+      goBackTo(flight.first());
       Thread.sleep(RETRY_MILLIS);
       return;
     }
     switch (reply.getResult()) {
       case SUCCESS -> {
-        if (request.getEntriesCount() > 0) {
-          getFollower().setNextIndex(reply.getMatchIndex() + 1);
-        }
+        inStep = true;
         getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
         count(report);
       }
       case INCONSISTENCY -> {
+        // One that was sent behind another may only have overtaken it, so it gets a second try.
         long next = Math.min(reply.getNextIndex(), getRaftLog().getNextIndex());
-        if (next == getFollower().getNextIndex()) {
+        goBackTo(flight.behind() ? flight.first() : next);
+        if (next == flight.first() && !flight.behind()) {
           Thread.sleep(RETRY_MILLIS);
         }
-        getFollower().setNextIndex(next);
       }
-      case NOT_LEADER -> deposedBy(reply.getTerm());
+      case NOT_LEADER -> {
+        goBackTo(flight.first());
+        deposedBy(reply.getTerm());
+      }
       case UNRECOGNIZED -> throw new IOException("Unknown reply from " + peer);
     }
+  }
+
+  private void goBackTo(long next) {
+    inStep = false;
+    flights.abandon();
+    getFollower().setNextIndex(next);
   }
 
   private boolean hasForked(RaftReply report) {
@@ -299,7 +366,9 @@ final class Appender extends LogAppenderBase {
     Thread.sleep(RETRY_MILLIS);
   }
 
-  /** Makes a call. While a slow disk holds it up, heartbeats keep the leader in office. */
+  /**
+   * Makes a call and waits. While a slow disk holds it up, heartbeats keep the leader in office.
+   */
   private RaftReply exchange(RaftCall.Builder call)
       throws InterruptedException, ExecutionException {
     Future<RaftReply> pending = links.call(getFollower().getPeer(), call, WRITE_MILLIS);
@@ -320,6 +389,7 @@ final class Appender extends LogAppenderBase {
   }
 
   private void keepAlive() {
+    calledNanos = System.nanoTime();
     AppendEntriesRequestProto heartbeat =
         getLeaderState()
             .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());

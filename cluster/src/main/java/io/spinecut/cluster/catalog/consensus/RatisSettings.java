@@ -11,6 +11,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where Ratis's defaults do not suit the catalog, and why. */
 final class RatisSettings {
+  private static final TimeDuration NEVER = TimeDuration.valueOf(36_500, TimeUnit.DAYS);
+
   private RatisSettings() {}
 
   static RaftProperties of(Path storage, int snapshotEntries) {
@@ -20,10 +22,10 @@ final class RatisSettings {
     // These hold until the server has started, and Timeouts takes over.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(Timeouts.LOWER_MILLIS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(Timeouts.USUAL_UPPER_MILLIS));
-    // A leader that stepped down may hold the only electable log, so it must not sit out for 10 s.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
-    // By default a pause of 60 s closes the server and leaves the process running.
-    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+    // By default a leader steps down after a pause of 10 s, and one of 60 s closes the server and
+    // leaves the process running. Nothing here rests on a lease, so only the followers decide.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
+    RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
     // A new voter takes its seat only when it has all but caught up.
     RaftServerConfigKeys.setStagingCatchupGap(properties, 20);
     RaftServerConfigKeys.setStagingTimeout(properties, millis(20_000));

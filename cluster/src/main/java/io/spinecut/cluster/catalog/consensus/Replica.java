@@ -35,6 +35,7 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.ClientInvocationId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -155,6 +156,10 @@ final class Replica implements AutoCloseable {
     return endpoint;
   }
 
+  VoterListGuard guard() {
+    return guard;
+  }
+
   VoteGate gate() {
     return gate;
   }
@@ -210,7 +215,11 @@ final class Replica implements AutoCloseable {
     CompletableFuture<Optional<Result>> result = new CompletableFuture<>();
     waiting.put(call, result);
     try {
-      var _ = server.submitClientRequestAsync(request).whenComplete((_, _) -> applied(call, null));
+      // The server would hand the request to a pool, and wait for that.
+      var _ =
+          ((RaftClientAsynchronousProtocol) division)
+              .submitClientRequestAsync(request)
+              .whenComplete((_, _) -> applied(call, null));
     } catch (IOException e) {
       applied(call, null);
     }

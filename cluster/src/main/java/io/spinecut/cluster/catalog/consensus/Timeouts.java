@@ -25,6 +25,12 @@ final class Timeouts implements DivisionProperties {
   static final int USUAL_UPPER_MILLIS = 800;
   static final int GREATEST_UPPER_MILLIS = 8_000;
 
+  /**
+   * How long a leader that lost its majority stays out of elections, though it may hold the only
+   * electable log. Ratis has one setting for this and for the pause after which a leader resigns.
+   */
+  private static final TimeDuration SIT_OUT = TimeDuration.ONE_SECOND;
+
   private static final double MARGIN = 3;
   private static final double GROWTH = 1.5;
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(LOWER_MILLIS);
@@ -57,6 +63,7 @@ final class Timeouts implements DivisionProperties {
     leads = division.getInfo()::isLeader;
     try {
       field(division, "divisionProperties").set(division, this);
+      field(division, "leaderStepDownWaitTime").set(division, SIT_OUT);
       ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("This release of Ratis keeps its timeouts elsewhere", e);

@@ -290,6 +290,7 @@ public final class Voter implements AutoCloseable {
       }
       spare.repair();
       replica = new Replica(config, folder, channels);
+      service.logReopened();
     } catch (IOException | RuntimeException e) {
       stop("it cannot start again: " + e);
     }

@@ -46,6 +46,9 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
       Executors.newFixedThreadPool(
           RAFT_THREADS, Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
 
+  /** Takes batches of entries in the order in which they came. */
+  private volatile ExecutorService logThread = newLogThread();
+
   /** What a leader does for a caller. Empty means that the caller should ask again. */
   private interface Action {
     Optional<Result> on(Replica leader) throws IOException;
@@ -110,11 +113,12 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   @Override
   public void raft(RaftCall call, StreamObserver<RaftReply> replies) {
     Context caller = Context.current();
-    raftThreads.execute(() -> {
-      if (!caller.isCancelled()) {
-        Replies.unary(replies, () -> handle(call));
-      }
-    });
+    (call.getOrdered() ? logThread : raftThreads)
+        .execute(() -> {
+          if (!caller.isCancelled()) {
+            Replies.unary(replies, () -> handle(call));
+          }
+        });
   }
 
   @Override
@@ -126,6 +130,19 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   @Override
   public void close() {
     raftThreads.shutdown();
+    logThread.shutdown();
+  }
+
+  /** A write to a log that has been closed may never return, and must not hold up its successor. */
+  void logReopened() {
+    ExecutorService former = logThread;
+    logThread = newLogThread();
+    former.shutdown();
+  }
+
+  private static ExecutorService newLogThread() {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform().daemon().name("raft-log").factory());
   }
 
   private RaftReply handle(RaftCall call) {

@@ -20,7 +20,10 @@ import java.util.Optional;
  * <p>There is no rollback, so each action makes all of its checks before its first write.
  */
 public final class CatalogState {
-  /** The newest format that this release reads. Format 2 adds the {@link History}. */
+  /**
+   * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
+   * come with their pin.
+   */
   public static final int FORMAT = 2;
 
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.HexFormat;
@@ -53,11 +54,16 @@ final class Ledger {
             .setText(request.getText())
             .setOptions(request.getOptions());
     ByteString fingerprint = fingerprint(request);
-    QueryEntry entry =
-        entries
-            .get(request.getUser(), request.getId())
-            .map(this::expireIfRestored)
-            .orElseGet(() -> create(asked, request, fingerprint));
+    Optional<QueryEntry> known =
+        entries.get(request.getUser(), request.getId()).map(this::expireIfRestored);
+    QueryEntry entry = known.orElseGet(() -> create(asked, request, fingerprint));
+    if (known.isEmpty() && accepts(entry, pin.getProposal())) {
+      return save(
+          withExpiry(entry, pin.getProposal().getKeepMillis())
+              .setPins(1)
+              .setState(QueryEntry.State.DONE)
+              .setAnswer(pin.getProposal().getAnswer()));
+    }
     if (!entry.getFingerprint().equals(fingerprint)) {
       throw Refusals.conflict(
           "QUERY_ID_CONFLICT", "The ID '" + entry.getId() + "' belongs to another query.");
@@ -73,6 +79,11 @@ final class Ledger {
         withExpiry(entry, UNANSWERED_MILLIS + pin.getLeaseMillis())
             .setVersion(documents.current(entry.getVersion()))
             .setPins(entry.getPins() + 1));
+  }
+
+  /** A voter of the release before format 2 would not see the proposal, so none may until then. */
+  private boolean accepts(QueryEntry fresh, Proposal proposal) {
+    return timeline.format() > 1 && proposal.getUploadId().equals(fresh.getVersion().getUploadId());
   }
 
   QueryEntry record(Command.RecordAnswer record) {

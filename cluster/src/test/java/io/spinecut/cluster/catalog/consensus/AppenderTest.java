@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -50,6 +51,32 @@ class AppenderTest {
       assertThat(appender.newAppendEntriesRequest(3, false)).isNull();
       fault = Fault.NONE;
       assertThat(appender.newAppendEntriesRequest(4, false)).isNotNull();
+    }
+  }
+
+  @Test
+  void aBatchIsSentBeforeTheLastOneIsAcknowledged() {
+    try (Voters voters = Voters.found(dir)) {
+      var catalog = voters.catalog();
+      catalog.members();
+      voters.awaitCaughtUp(Voters.ALL);
+      int slow = (voters.leader() + 1) % Voters.ALL.length;
+      Set<Long> batches = ConcurrentHashMap.newKeySet();
+      var writing = voters.voter(slow).replica().guard().writing();
+      writing.lock();
+      try {
+        voters.sift((_, to, call) -> {
+          var request = AppendEntriesRequestProto.parseFrom(call.getAppendEntries().toByteArray());
+          if (to == slow && request.getEntriesCount() > 0) {
+            batches.add(request.getEntries(0).getIndex());
+          }
+          return true;
+        });
+        Voters.await("a second batch", () -> catalog.members().isEmpty() && batches.size() > 1);
+      } finally {
+        writing.unlock();
+      }
+      voters.awaitCaughtUp(slow);
     }
   }
 

@@ -1,0 +1,122 @@
+package io.spinecut.cluster.queries;
+
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.queries.Execution.Key;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.SpinecutException.Kind;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The attempts that this coordinator has under way, and how each of them ends. */
+final class Executions {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
+
+  private final Admission admission;
+  private final QueryService.Observer observer;
+  private final ConcurrentHashMap<Key, Execution> executions = new ConcurrentHashMap<>();
+
+  Executions(Admission admission, QueryService.Observer observer) {
+    this.admission = admission;
+    this.observer = observer;
+  }
+
+  @Nullable Execution get(Key key) {
+    return executions.get(key);
+  }
+
+  /** Returns the attempt that has the key already, if there is one. */
+  @Nullable Execution add(Execution fresh) {
+    return executions.putIfAbsent(fresh.key, fresh);
+  }
+
+  Collection<Execution> all() {
+    return executions.values();
+  }
+
+  void forget(Execution execution) {
+    executions.remove(execution.key, execution);
+  }
+
+  QueryState await(Execution execution, Duration wait) {
+    try {
+      return execution.await(wait);
+    } catch (SpinecutException e) {
+      forget(execution);
+      throw e;
+    }
+  }
+
+  /** Ends the attempt with what {@code ending} returns or throws, unless it has ended already. */
+  void end(Execution execution, Supplier<QueryState.Done> ending) {
+    if (execution.result.isDone()) {
+      return;
+    }
+    QueryState.Done done = null;
+    SpinecutException error = null;
+    try {
+      done = ending.get();
+    } catch (RuntimeException | Error e) {
+      error = RpcErrors.fromStatus(e);
+    }
+    execution.endedNanos = System.nanoTime();
+    admission.leave(execution.ticket);
+    // The ledger can't tell of an attempt's own failure, so that stays here until it is collected.
+    if (error == null || !(error.retryable() || error.kind() == Kind.INTERNAL)) {
+      forget(execution);
+    }
+    boolean first =
+        done != null
+            ? execution.result.complete(done)
+            : execution.result.completeExceptionally(error);
+    if (first) {
+      execution.evaluation.stop();
+      report(
+          execution.key, execution.entry, execution.endedNanos - execution.startNanos, done, error);
+    }
+  }
+
+  void fail(Execution execution, SpinecutException error) {
+    end(
+        execution,
+        () -> {
+          throw error;
+        });
+  }
+
+  /** Shows a query that its pin has answered, and that therefore never was under way. */
+  QueryState.Done answered(Key key, QueryEntry entry, QueryOutcome outcome, long startNanos) {
+    try {
+      QueryState.Done done = Outcomes.shown(entry, outcome);
+      report(key, entry, System.nanoTime() - startNanos, done, null);
+      return done;
+    } catch (SpinecutException error) {
+      report(key, entry, System.nanoTime() - startNanos, null, error);
+      throw error;
+    }
+  }
+
+  private void report(
+      Key key,
+      QueryEntry entry,
+      long nanos,
+      QueryState.@Nullable Done done,
+      @Nullable SpinecutException error) {
+    String code = error == null ? "OK" : error.code();
+    observer.ended(code, nanos, done == null ? null : done.outcome());
+    boolean bug = error != null && error.kind() == Kind.INTERNAL;
+    (bug ? LOG.atError().setCause(error) : LOG.atInfo())
+        .addKeyValue("query", key.label())
+        .addKeyValue("document", entry.getDocument())
+        .addKeyValue("version", entry.getVersion().getNumber())
+        .addKeyValue("outcome", code)
+        .addKeyValue("millis", nanos / 1_000_000)
+        .log("query ended");
+  }
+}

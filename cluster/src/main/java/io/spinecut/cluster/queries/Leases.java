@@ -1,0 +1,90 @@
+package io.spinecut.cluster.queries;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+
+/** Keeps the versions of running queries held, and ends the attempts that pass their deadline. */
+final class Leases implements AutoCloseable {
+  static final Duration LEASE = Duration.ofSeconds(60);
+  static final Duration KEEP_ANSWER = Duration.ofHours(24);
+
+  /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
+  private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);
+
+  /** Each is a catalog write, and a backlog of queries must not add to the load that made it. */
+  private static final int RENEWALS_A_SECOND = 1;
+
+  private static final Duration RENEW_QUEUED = Duration.ofSeconds(15);
+  private static final Duration UPKEEP = Duration.ofMillis(50);
+
+  private final Catalog catalog;
+  private final Admission admission;
+  private final Executions executions;
+  private final Chore upkeep;
+
+  Leases(Catalog catalog, Admission admission, Executions executions) {
+    this.catalog = catalog;
+    this.admission = admission;
+    this.executions = executions;
+    upkeep = new Chore("query-upkeep", UPKEEP, UPKEEP, this::keepUp);
+  }
+
+  /** Enforces deadlines, renews holds, and drops failures that nobody came for. */
+  private void keepUp() {
+    long now = System.nanoTime();
+    Duration renewRunning =
+        Duration.ofMillis(
+            Math.clamp(
+                1_000L * admission.running() / RENEWALS_A_SECOND,
+                RENEW_RUNNING.toMillis(),
+                RENEW_QUEUED.toMillis()));
+    for (Execution execution : executions.all()) {
+      Duration interval = execution.ticket.turn.isDone() ? renewRunning : RENEW_QUEUED;
+      if (execution.result.isDone()) {
+        if (now - execution.endedNanos > LEASE.toNanos()) {
+          executions.forget(execution);
+        }
+      } else if (now - execution.startNanos > execution.timeout.toNanos()) {
+        String message = "the query took longer than " + execution.timeout.toMillis() + " ms";
+        executions.fail(execution, SpinecutException.unavailable("DEADLINE_EXCEEDED", message));
+      } else if (execution.renewedNanos < now - interval.toNanos()) {
+        execution.renewedNanos = Long.MAX_VALUE;
+        Thread.ofVirtual().name("query-lease").start(() -> renew(execution));
+      }
+    }
+  }
+
+  private void renew(Execution execution) {
+    try {
+      if (execution.key.laterPage() != null) {
+        hold(execution.entry);
+        return;
+      }
+      QueryEntry entry = catalog.pin(execution.entry, LEASE);
+      if (entry.getState() != QueryEntry.State.RUNNING) {
+        executions.end(execution, () -> Outcomes.shown(entry));
+      }
+    } catch (SpinecutException e) {
+      if (!e.retryable()) {
+        executions.fail(execution, e);
+      }
+    } finally {
+      execution.renewedNanos = System.nanoTime();
+    }
+  }
+
+  /** Holds the version of a query that has its answer, for a later page. */
+  QueryEntry hold(QueryEntry entry) {
+    return entry.toBuilder()
+        .setVersion(catalog.resolve(entry.getDocument(), entry.getVersion().getNumber(), LEASE))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    upkeep.close();
+  }
+}

@@ -1,0 +1,80 @@
+package io.spinecut.cluster.queries;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Proposal;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.tree.SpinecutException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a query run before it is pinned, on the version that its request last resolved to. If it
+ * ends soon, its answer goes with its pin, and it costs one catalog write instead of two.
+ *
+ * <p>Nothing rests on the guess. The catalog takes the answer only if it resolves the request to
+ * the same version, and work on any other is thrown away. Until the pin nothing holds the files,
+ * but they can vanish only with the version, and then the pin doesn't name it.
+ */
+final class Speculation {
+  /** How long the pin waits for an answer to take along. It is what a wrong guess can cost. */
+  static final Duration LONGEST = Duration.ofMillis(50);
+
+  private record Name(String document, long version) {}
+
+  /** What a query gave on the version that was guessed. */
+  record Early(Version version, QueryOutcome outcome) {}
+
+  /** An entry as the pin left it, and whether it holds the outcome that the pin offered. */
+  record Pinned(QueryEntry entry, boolean recorded) {}
+
+  private final Catalog catalog;
+  private final Cache<Name, Version> resolved =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
+
+  Speculation(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Optional<Version> guess(QueryEntry asked) {
+    return Optional.ofNullable(resolved.getIfPresent(nameIn(asked)));
+  }
+
+  /** Pins the query, and offers the outcome that it already has, if any. */
+  Pinned pin(QueryEntry asked, @Nullable Early early) {
+    ByteString answer = early == null ? ByteString.EMPTY : Outcomes.encode(early.outcome);
+    Proposal.Builder proposal = Proposal.newBuilder();
+    if (early != null && answer.size() <= Catalog.MAX_ANSWER_BYTES) {
+      proposal
+          .setUploadId(early.version.getUploadId())
+          .setAnswer(answer)
+          .setKeepMillis(Leases.KEEP_ANSWER.toMillis());
+    }
+    QueryEntry entry;
+    try {
+      entry = catalog.pin(asked, Leases.LEASE, proposal.build());
+    } catch (SpinecutException e) {
+      if (e.kind() == SpinecutException.Kind.NOT_FOUND) {
+        resolved.invalidate(nameIn(asked));
+      }
+      throw e;
+    }
+    boolean recorded = !answer.isEmpty() && answer.equals(entry.getAnswer());
+    // An ID that was pinned before says nothing about the latest version.
+    if (entry.getPins() == 1 && (recorded || entry.getState() == QueryEntry.State.RUNNING)) {
+      resolved.put(nameIn(asked), entry.getVersion());
+      resolved.put(
+          new Name(entry.getDocument(), entry.getVersion().getNumber()), entry.getVersion());
+    }
+    return new Pinned(entry, recorded);
+  }
+
+  private static Name nameIn(QueryEntry asked) {
+    return new Name(asked.getDocument(), asked.getRequestedVersion());
+  }
+}
