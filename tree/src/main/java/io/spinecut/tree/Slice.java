@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A movable view of UTF-8 bytes, so that reading a value allocates nothing. */
 public final class Slice {
@@ -46,6 +47,11 @@ public final class Slice {
 
   public int length() {
     return end - start;
+  }
+
+  public byte[] toArray() {
+    Heap.expect(length());
+    return Arrays.copyOfRange(bytes, start, end);
   }
 
   @Override

@@ -67,7 +67,8 @@ public interface ValueColumn {
 
   /**
    * Clears from the mask each row that has no value or whose value fails. The test is pure, so
-   * equal values may be tested once.
+   * equal values may be tested once, and it keeps no bytes that it is shown. A {@link TextRange} or
+   * another {@link WordTest} is answered from the stored form, as far as that goes.
    */
   void retain(Predicate<Slice> test, long[] rows);
 

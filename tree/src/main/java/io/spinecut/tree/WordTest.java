@@ -8,12 +8,31 @@ import java.util.function.Predicate;
  * in all of its text at once, and test only the values in which it finds one.
  */
 public interface WordTest extends Predicate<Slice> {
-  /** Something to look for, which isn't empty. */
-  interface Word {
-    /** Where the first occurrence that lies wholly in the range starts, or -1. */
-    int find(byte[] bytes, int from, int to);
+  /** None of them is empty. The list is empty if any value may pass. */
+  List<Needle> words();
+
+  /** Whether every value in which {@link Needle#find} finds one of the words passes. */
+  default boolean isOnlyWords() {
+    return false;
   }
 
-  /** Empty if any value may pass. */
-  List<? extends Word> words();
+  /** The words that a test asks for, if it says. */
+  static List<Needle> wordsOf(Predicate<Slice> test) {
+    return test instanceof WordTest sought ? sought.words() : List.of();
+  }
+
+  /** A test with words that every value has which passes it. */
+  static WordTest of(List<Needle> words, Predicate<Slice> test) {
+    return new WordTest() {
+      @Override
+      public List<Needle> words() {
+        return words;
+      }
+
+      @Override
+      public boolean test(Slice text) {
+        return test.test(text);
+      }
+    };
+  }
 }

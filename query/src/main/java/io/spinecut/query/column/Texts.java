@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
@@ -175,10 +176,11 @@ public abstract class Texts {
       }
       return;
     }
+    Predicate<Slice> once = test instanceof Needle needle ? needle.remembering() : test;
     retainRows(
         row -> {
           read(row, slice);
-          return test.test(slice);
+          return once.test(slice);
         },
         rows);
   }

@@ -3,7 +3,6 @@ package io.spinecut.query.compile;
 import com.google.re2j.Pattern;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.compile.Atom.Textual;
-import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.model.Answer;
@@ -14,6 +13,7 @@ import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.memory.Heap;
@@ -133,18 +133,12 @@ record Words(Textual source, Regex separator) implements Value {
   private Predicate<Slice> hasPart(Relation relation, Slice value) {
     List<Needle> words =
         relation == Relation.EQUAL && value.length() > 0 ? List.of(new Needle(value)) : List.of();
-    return new WordTest() {
-      @Override
-      public List<Needle> words() {
-        return words;
-      }
-
-      @Override
-      public boolean test(Slice text) {
-        return (words.isEmpty() || words.getFirst().isIn(text))
-            && findPart(text, new Slice(), (_, part) -> relation.holds(Utf8.compare(part, value)));
-      }
-    };
+    return WordTest.of(
+        words,
+        text ->
+            (words.isEmpty() || words.getFirst().test(text))
+                && findPart(
+                    text, new Slice(), (_, part) -> relation.holds(Utf8.compare(part, value))));
   }
 
   private String name(String use) {

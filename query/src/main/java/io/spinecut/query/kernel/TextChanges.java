@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;

@@ -73,8 +73,7 @@ public final class Utf8 {
   }
 
   public static byte[] copy(Slice text) {
-    Heap.expect(text.length());
-    return Arrays.copyOfRange(text.bytes(), text.start(), text.end());
+    return text.toArray();
   }
 
   public static byte[] join(List<Slice> parts, Slice separator) {

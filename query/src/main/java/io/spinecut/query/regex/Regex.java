@@ -1,7 +1,7 @@
 package io.spinecut.query.regex;
 
 import com.google.re2j.Pattern;
-import io.spinecut.query.kernel.Needle;
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import java.util.List;
@@ -53,6 +53,11 @@ public final class Regex implements WordTest {
   }
 
   @Override
+  public boolean isOnlyWords() {
+    return literalBytes > 0;
+  }
+
+  @Override
   public boolean test(Slice text) {
     return mayMatch(text) && searcher().hasMatch(text);
   }
@@ -60,7 +65,7 @@ public final class Regex implements WordTest {
   /** False only for a text without a match. */
   boolean mayMatch(Slice text) {
     for (Needle word : words) {
-      if (word.isIn(text)) {
+      if (word.test(text)) {
         return true;
       }
     }

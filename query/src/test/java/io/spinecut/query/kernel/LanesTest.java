@@ -2,6 +2,7 @@ package io.spinecut.query.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
@@ -164,7 +165,7 @@ class LanesTest {
       String text = letters(random.nextInt(400));
       String part = letters(random.nextInt(9));
       byte[] bytes = Slice.of(text).bytes();
-      var needle = new Needle(Slice.of(part)).test();
+      var needle = new Needle(Slice.of(part)).remembering();
       for (int probe = 0; probe < 40; probe++) {
         int start = random.nextInt(text.length() + 1);
         int end = random.nextInt(start, text.length() + 1);

@@ -4,7 +4,6 @@ import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
@@ -12,6 +11,7 @@ import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Support;
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -85,8 +85,7 @@ public final class Strings {
   }
 
   public static Operator<long[]> contains(Operator<Texts> text, Operator<Texts> part) {
-    return binary(
-        "contains", text, part, (a, b) -> new Needle(b).isIn(a), b -> new Needle(b).test());
+    return binary("contains", text, part, (a, b) -> new Needle(b).test(a), Needle::new);
   }
 
   private static Operator<long[]> binary(

@@ -1,7 +1,7 @@
 package io.spinecut.query.operator.text;
 
-import io.spinecut.query.kernel.Needle;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.io.ByteArrayOutputStream;
@@ -41,7 +41,7 @@ public sealed interface Abridgement {
     @Override
     public byte[] abridge(Slice text) {
       byte[] needle = part.getBytes(StandardCharsets.UTF_8);
-      if (new Needle(Utf8.view(needle)).isIn(text)) {
+      if (new Needle(Utf8.view(needle)).test(text)) {
         return needle;
       }
       if (text.length() <= 2 * needle.length + 1) {

@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
@@ -188,10 +189,10 @@ final class ColumnStrings {
    * Writes a mask of the slots in which a word may be: all whose text has one, and those that are
    * spelled from their numbers. The column has no dictionary.
    */
-  private void selectWith(List<? extends WordTest.Word> words, long[] into) {
+  private void selectWith(List<Needle> words, long[] into) {
     Bits.clearAll(into, slots);
     int end = starts[header.texts()];
-    for (WordTest.Word word : words) {
+    for (Needle word : words) {
       int slot = 0;
       for (int at = word.find(text, starts[0], end);
           at >= 0;

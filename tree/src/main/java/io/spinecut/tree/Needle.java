@@ -1,18 +1,18 @@
-package io.spinecut.query.kernel;
+package io.spinecut.tree;
 
-import io.spinecut.tree.Slice;
-import io.spinecut.tree.WordTest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** A substring search that compares a vector of first, middle and last bytes at a time. */
-public final class Needle implements WordTest.Word {
+public final class Needle implements WordTest {
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final byte CASE_BIT = 0x20;
 
+  private final byte[] word;
   private final byte[] part;
   private final byte ignored;
 
@@ -22,18 +22,39 @@ public final class Needle implements WordTest.Word {
 
   /** With {@code anyCase} it finds ASCII in either case, and a few other strings as well. */
   public Needle(Slice part, boolean anyCase) {
-    this.part = Utf8.copy(part);
+    word = part.toArray();
+    this.part = anyCase ? word.clone() : word;
     ignored = anyCase ? CASE_BIT : 0;
     for (int at = 0; at < this.part.length; at++) {
       this.part[at] |= ignored;
     }
   }
 
-  public boolean isIn(Slice text) {
-    return find(text.bytes(), text.start(), text.end()) >= 0;
+  /** What is looked for. The bytes must not be changed. */
+  public byte[] bytes() {
+    return word;
+  }
+
+  public boolean isAnyCase() {
+    return ignored != 0;
   }
 
   @Override
+  public List<Needle> words() {
+    return part.length == 0 ? List.of() : List.of(this);
+  }
+
+  @Override
+  public boolean isOnlyWords() {
+    return true;
+  }
+
+  @Override
+  public boolean test(Slice text) {
+    return find(text.bytes(), text.start(), text.end()) >= 0;
+  }
+
+  /** Where the first occurrence that lies wholly in the range starts, or -1. */
   public int find(byte[] bytes, int from, int to) {
     if (part.length == 0) {
       return from;
@@ -73,21 +94,17 @@ public final class Needle implements WordTest.Word {
 
   /**
    * A test for one thread and one tile. It remembers how far it has looked in the latest array, so
-   * the values of nested elements, which are overlapping slices of one array, are searched once.
+   * the values of nested elements, which are overlapping slices of one array, are searched once. So
+   * no array that it has seen may change.
    */
-  public WordTest test() {
-    return new WordTest() {
+  public Predicate<Slice> remembering() {
+    return new Predicate<>() {
       private byte[] searched = {};
 
       // No occurrence starts in the searched array from here up to clearTo.
       private int clearFrom;
 
       private int clearTo;
-
-      @Override
-      public List<Needle> words() {
-        return part.length == 0 ? List.of() : List.of(Needle.this);
-      }
 
       @Override
       public boolean test(Slice text) {
