@@ -46,7 +46,7 @@ public final class Needle implements WordTest {
 
   @Override
   public boolean isOnlyWords() {
-    return true;
+    return !isAnyCase();
   }
 
   @Override

@@ -3,9 +3,15 @@ package io.spinecut.tree;
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** A movable view of UTF-8 bytes, so that reading a value allocates nothing. */
 public final class Slice {
+  /** As signed bytes, only those that continue a character are less. */
+  public static final byte FIRST_LEAD = (byte) 0xc0;
+
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final byte[] NOTHING = {};
 
   /** What the objects around a string take, and each of its bytes while it is decoded. */
@@ -47,6 +53,19 @@ public final class Slice {
 
   public int length() {
     return end - start;
+  }
+
+  public int codePoints() {
+    int continuations = 0;
+    int at = start;
+    for (; at < end && at + BYTES.length() <= bytes.length; at += BYTES.length()) {
+      long found = ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).toLong();
+      continuations += Long.bitCount(found << Math.max(0, Long.SIZE - (end - at)));
+    }
+    for (; at < end; at++) {
+      continuations += bytes[at] < FIRST_LEAD ? 1 : 0;
+    }
+    return length() - continuations;
   }
 
   public byte[] toArray() {

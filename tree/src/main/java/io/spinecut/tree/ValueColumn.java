@@ -62,6 +62,12 @@ public interface ValueColumn {
   /** Writes the length in bytes of the value of each given row that has one. */
   void lengths(long[] rows, int[] into);
 
+  /** Writes the length in code points of the value of each given row that has one. */
+  void characters(long[] rows, int[] into);
+
+  /** False only if no value lies in the range. It reads the synopsis, and a filter at most. */
+  boolean mayHave(TextRange range);
+
   /** Copies the value of each given row that has one, so that it ends where the next row starts. */
   void copy(long[] rows, int[] starts, byte[] into);
 

@@ -11,7 +11,7 @@ public interface WordTest extends Predicate<Slice> {
   /** None of them is empty. The list is empty if any value may pass. */
   List<Needle> words();
 
-  /** Whether every value in which {@link Needle#find} finds one of the words passes. */
+  /** Whether every value that has one of the words, byte for byte, passes. */
   default boolean isOnlyWords() {
     return false;
   }

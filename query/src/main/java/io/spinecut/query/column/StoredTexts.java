@@ -78,6 +78,16 @@ public final class StoredTexts extends Texts {
   }
 
   @Override
+  public Numbers lengths(long[] rows) {
+    int[] lengths = scratch.ints();
+    Arrays.fill(lengths, 0, scratch.rows(), 0);
+    if (column != null) {
+      column.characters(rows, lengths);
+    }
+    return NumberMath.counts(scratch, rows, row -> lengths[row]);
+  }
+
+  @Override
   public Numbers numbers(long[] rows) {
     if (column == null) {
       return Numbers.none(scratch);

@@ -2,17 +2,21 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,10 +148,12 @@ public abstract class Texts {
       public void retain(Predicate<Slice> test, long[] rows) {
         Slice changed = new Slice();
         source.retain(
-            value -> {
-              change.apply(changed.set(value.bytes(), value.start(), value.end()));
-              return test.test(changed);
-            },
+            WordTest.of(
+                change.wordsBefore(WordTest.wordsOf(test)),
+                value -> {
+                  change.apply(changed.set(value.bytes(), value.start(), value.end()));
+                  return test.test(changed);
+                }),
             rows);
       }
 
@@ -199,6 +205,24 @@ public abstract class Texts {
     int[] codes = scratch.ints();
     int bound = scratch.isEmpty(rows) ? -1 : codes(rows, codes);
     return bound < 0 ? null : new Representatives(scratch, rows, codes, bound);
+  }
+
+  /** How many code points the strings of these rows have. */
+  public Numbers lengths(long[] rows) {
+    return count(Utf8::codePoints, rows);
+  }
+
+  /** A pure count of something in the string of each of the rows. */
+  public final Numbers count(ToIntFunction<Slice> counter, long[] rows) {
+    Slice slice = new Slice();
+    IntUnaryOperator ofRow =
+        row -> {
+          read(row, slice);
+          return counter.applyAsInt(slice);
+        };
+    return isConstant()
+        ? Numbers.constant(scratch, BigDecimal.valueOf(ofRow.applyAsInt(0))).where(rows)
+        : NumberMath.counts(scratch, rows, ofRow);
   }
 
   /** The numbers that the strings of these rows spell. */

@@ -1,6 +1,8 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import java.util.List;
 
 /** A pure function of one string, which threads may share. */
 @FunctionalInterface
@@ -15,6 +17,11 @@ public interface TextChange {
    */
   default boolean applyInPlace(Slice text) {
     return false;
+  }
+
+  /** Words of which a string has one, if its result has one of those given. Empty if unknown. */
+  default List<Needle> wordsBefore(List<Needle> words) {
+    return List.of();
   }
 
   default String apply(String text) {

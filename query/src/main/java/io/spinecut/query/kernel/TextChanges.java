@@ -6,6 +6,7 @@ import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -28,6 +29,12 @@ public final class TextChanges {
         public boolean applyInPlace(Slice text) {
           changeAsciiCase(text, 'A');
           return Utf8.codePoints(text) == text.length() || lowerBeyondAscii(text);
+        }
+
+        @Override
+        public List<Needle> wordsBefore(List<Needle> words) {
+          List<Needle> before = words.stream().map(TextChanges::beforeLowerCase).toList();
+          return before.stream().anyMatch(word -> word.bytes().length == 0) ? List.of() : before;
         }
       };
   public static final TextChange UPPER_CASE = text -> changeCase(text, 'a');
@@ -69,6 +76,26 @@ public final class TextChanges {
     }
     var _ = detach(text);
     changeAsciiCase(text, firstLetter);
+  }
+
+  /**
+   * The longest part of a word that only ASCII can become in lower case. The Kelvin sign becomes a
+   * k, and a dotted capital I an i and a combining dot.
+   */
+  private static Needle beforeLowerCase(Needle word) {
+    byte[] bytes = word.bytes();
+    Slice longest = new Slice();
+    for (int at = 0, start = 0; at < bytes.length; at++) {
+      int letter = bytes[at] | CASE_BIT;
+      if (letter < 0
+          || letter == 'k'
+          || (letter == 'i' && (at + 1 == bytes.length || bytes[at + 1] < 0))) {
+        start = at + 1;
+      } else if (at + 1 - start > longest.length()) {
+        longest.set(bytes, start, at + 1);
+      }
+    }
+    return new Needle(longest, true);
   }
 
   /** False if some character becomes a longer or a shorter one, or two. */

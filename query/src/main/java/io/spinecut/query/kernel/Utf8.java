@@ -4,16 +4,9 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /** Small operations on slices of UTF-8. */
 public final class Utf8 {
-  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-
-  /** As signed bytes, only those that continue a character are less. */
-  private static final byte FIRST_LEAD = (byte) 0xc0;
-
   private Utf8() {}
 
   /** Byte order, which for UTF-8 is code point order. */
@@ -31,18 +24,7 @@ public final class Utf8 {
   }
 
   public static int codePoints(Slice text) {
-    byte[] bytes = text.bytes();
-    int end = text.end();
-    int continuations = 0;
-    int at = text.start();
-    for (; at < end && at + BYTES.length() <= bytes.length; at += BYTES.length()) {
-      long found = ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).toLong();
-      continuations += Long.bitCount(found << Math.max(0, Long.SIZE - (end - at)));
-    }
-    for (; at < end; at++) {
-      continuations += bytes[at] < FIRST_LEAD ? 1 : 0;
-    }
-    return text.length() - continuations;
+    return text.codePoints();
   }
 
   /** The bytes in the character that starts with this one. */
@@ -66,7 +48,7 @@ public final class Utf8 {
   /** Where the character that ends here starts. */
   public static int startBefore(byte[] bytes, int end) {
     int at = end - 1;
-    while (bytes[at] < FIRST_LEAD) {
+    while (bytes[at] < Slice.FIRST_LEAD) {
       at--;
     }
     return at;

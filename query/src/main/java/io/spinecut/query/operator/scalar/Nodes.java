@@ -168,10 +168,7 @@ public final class Nodes {
 
   /** The value of an attribute on its element's row, and "" on other rows. */
   public static Operator<Texts> attribute(String name) {
-    return stored(
-        "attribute",
-        List.of(name),
-        frame -> new StoredTexts(frame.scratch(), frame.tile().attribute(name)));
+    return SummarizedTexts.stored("attribute", List.of(name), tile -> tile.attribute(name));
   }
 
   public static Operator<long[]> hasAttribute(String name) {
@@ -203,10 +200,7 @@ public final class Nodes {
    * row without child rows: see {@link StringValues}.
    */
   public static Operator<Texts> ownValue(LabelTest test) {
-    return stored(
-        "value",
-        List.of(test),
-        frame -> new StoredTexts(frame.scratch(), frame.tile().value(test)));
+    return SummarizedTexts.stored("value", List.of(test), tile -> tile.value(test));
   }
 
   private static Numbers positions(Frame frame) {

@@ -1,20 +1,19 @@
 package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.ChosenTexts;
-import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
+import io.spinecut.tree.WordTest;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -33,9 +32,7 @@ public final class Strings {
   private Strings() {}
 
   public static Operator<Texts> constant(String text) {
-    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-    return Operator.local(
-        "string", List.of(text), List.of(), frame -> Texts.constant(frame.scratch(), utf8));
+    return new TextFilters.Literal(text);
   }
 
   public static Operator<Texts> choose(
@@ -43,21 +40,27 @@ public final class Strings {
     if (condition == Logic.TRUE || condition == Logic.FALSE) {
       return condition == Logic.TRUE ? chosen : others;
     }
-    return Operator.local(
-        "choose string",
-        List.of(),
-        List.of(condition, chosen, others),
-        frame -> {
-          if (frame.isRuledOut(condition)) {
-            return frame.get(others);
-          }
-          long[] mask = frame.get(condition);
-          int count = frame.scratch().count(mask);
-          if (count == 0 || count == frame.scratch().rows()) {
-            return frame.get(count == 0 ? others : chosen);
-          }
-          return new ChosenTexts(frame.scratch(), mask, frame.get(chosen), frame.get(others));
-        });
+    return new SummarizedTexts(
+        Operator.Scope.CONSTANT, "choose string", List.of(), List.of(condition, chosen, others)) {
+      @Override
+      public Texts evaluate(Frame frame) {
+        if (frame.isRuledOut(condition)) {
+          return frame.get(others);
+        }
+        long[] mask = frame.get(condition);
+        int count = frame.scratch().count(mask);
+        if (count == 0 || count == frame.scratch().rows()) {
+          return frame.get(count == 0 ? others : chosen);
+        }
+        return new ChosenTexts(frame.scratch(), mask, frame.get(chosen), frame.get(others));
+      }
+
+      @Override
+      boolean mayPass(Frame frame, Predicate<Slice> test) {
+        return mayPass(frame, others, test)
+            || (!frame.isRuledOut(condition) && mayPass(frame, chosen, test));
+      }
+    };
   }
 
   public static Operator<long[]> compare(
@@ -65,70 +68,49 @@ public final class Strings {
     if (left.scope() == Operator.Scope.CONSTANT && right.scope() != Operator.Scope.CONSTANT) {
       return compare(right, relation.swapped(), left);
     }
-    if (relation == Relation.EQUAL) {
-      return binary(
-          relation.name(),
-          left,
-          right,
-          (a, b) -> a.length() == b.length() && Utf8.occursAt(a, 0, b));
-    }
-    return binary(relation.name(), left, right, (a, b) -> relation.holds(Utf8.compare(a, b)));
+    return TextFilters.binary(
+        relation.name(),
+        left,
+        right,
+        (a, b) -> relation.holds(Utf8.compare(a, b)),
+        bound -> TextFilters.range(relation, bound),
+        /* opposite= */ relation == Relation.NOT_EQUAL);
   }
 
   public static Operator<long[]> startsWith(Operator<Texts> text, Operator<Texts> prefix) {
-    return binary("starts-with", text, prefix, (a, b) -> Utf8.occursAt(a, 0, b));
+    return TextFilters.binary(
+        "starts-with",
+        text,
+        prefix,
+        (a, b) -> Utf8.occursAt(a, 0, b),
+        TextRange::startingWith,
+        /* opposite= */ false);
   }
 
   public static Operator<long[]> endsWith(Operator<Texts> text, Operator<Texts> suffix) {
-    return binary(
-        "ends-with", text, suffix, (a, b) -> Utf8.occursAt(a, a.length() - b.length(), b));
+    BiPredicate<Slice, Slice> test = (a, b) -> Utf8.occursAt(a, a.length() - b.length(), b);
+    return TextFilters.binary(
+        "ends-with",
+        text,
+        suffix,
+        test,
+        b -> WordTest.of(new Needle(b).words(), a -> test.test(a, b)),
+        /* opposite= */ false);
   }
 
   public static Operator<long[]> contains(Operator<Texts> text, Operator<Texts> part) {
-    return binary("contains", text, part, (a, b) -> new Needle(b).test(a), Needle::new);
-  }
-
-  private static Operator<long[]> binary(
-      String name, Operator<Texts> left, Operator<Texts> right, BiPredicate<Slice, Slice> test) {
-    return binary(name, left, right, test, constant -> value -> test.test(value, constant));
-  }
-
-  private static Operator<long[]> binary(
-      String name,
-      Operator<Texts> left,
-      Operator<Texts> right,
-      BiPredicate<Slice, Slice> test,
-      Function<Slice, Predicate<Slice>> againstConstant) {
-    return Filter.of(
-        name,
-        List.of(),
-        List.of(left, right),
-        (frame, rows) -> {
-          Texts first = frame.get(left);
-          Texts second = frame.get(right);
-          Slice a = new Slice();
-          Slice b = new Slice();
-          if (second.isConstant()) {
-            second.read(0, b);
-            first.retain(againstConstant.apply(b), rows);
-            return;
-          }
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row -> {
-                    first.read(row, a);
-                    second.read(row, b);
-                    return test.test(a, b);
-                  });
-        });
+    return TextFilters.binary(
+        "contains",
+        text,
+        part,
+        (a, b) -> new Needle(b).test(a),
+        Needle::new,
+        /* opposite= */ false);
   }
 
   /** Any pure, thread-safe test, such as a regular expression. The name tells tests apart. */
   public static Operator<long[]> test(String name, Operator<Texts> text, Predicate<Slice> test) {
-    return Filter.of(
-        name, List.of("test"), List.of(text), (frame, rows) -> frame.get(text).retain(test, rows));
+    return TextFilters.unary(name, text, test);
   }
 
   /** Any pure function of one string. Tests on the result still use the input's dictionary. */
@@ -138,38 +120,13 @@ public final class Strings {
 
   /** The number of code points, valid on the rows of the guard. */
   public static Operator<Numbers> length(Operator<long[]> guard, Operator<Texts> text) {
-    return count("string-length", guard, text, Utf8::codePoints);
+    return toNumbers("string-length", guard, text, Texts::lengths);
   }
 
   /** Any pure count of something in one string, valid on the rows of the guard. */
   public static Operator<Numbers> count(
       String name, Operator<long[]> guard, Operator<Texts> text, ToIntFunction<Slice> body) {
-    return Operator.local(
-        name,
-        List.of("count"),
-        List.of(guard, text),
-        Support.within(0),
-        frame -> {
-          Scratch scratch = frame.scratch();
-          long[] rows = frame.get(guard);
-          if (scratch.isEmpty(rows)) {
-            return Numbers.none(scratch);
-          }
-          Texts texts = frame.get(text);
-          if (texts.isConstant()) {
-            Slice only = new Slice();
-            texts.read(0, only);
-            return Numbers.constant(scratch, BigDecimal.valueOf(body.applyAsInt(only))).where(rows);
-          }
-          Slice slice = new Slice();
-          return NumberMath.counts(
-              scratch,
-              rows,
-              row -> {
-                texts.read(row, slice);
-                return body.applyAsInt(slice);
-              });
-        });
+    return toNumbers("count " + name, guard, text, (texts, rows) -> texts.count(body, rows));
   }
 
   /**

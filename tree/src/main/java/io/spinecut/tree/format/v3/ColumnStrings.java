@@ -74,6 +74,17 @@ final class ColumnStrings {
     }
   }
 
+  void characters(long[] chosen, int[] into) {
+    Slice value = new Slice();
+    for (int index = 0; index < places.values; index++) {
+      int row = places.valueRows()[index];
+      if (Bits.get(chosen, row)) {
+        read(row, value);
+        into[row] = value.codePoints();
+      }
+    }
+  }
+
   void copy(long[] chosen, int[] rowStarts, byte[] into) {
     int[] listed = places.valueRows();
     for (int value = 0; value < places.values; value++) {

@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
@@ -170,6 +171,19 @@ final class GatheredColumn implements ValueColumn {
   public void lengths(long[] chosen, int[] into) {
     forEach(
         chosen, column -> column.lengths(chosen, into), (value, row) -> into[row] = value.length());
+  }
+
+  @Override
+  public void characters(long[] chosen, int[] into) {
+    forEach(
+        chosen,
+        column -> column.characters(chosen, into),
+        (value, row) -> into[row] = value.codePoints());
+  }
+
+  @Override
+  public boolean mayHave(TextRange range) {
+    return parts.stream().anyMatch(part -> part.column().mayHave(range));
   }
 
   @Override

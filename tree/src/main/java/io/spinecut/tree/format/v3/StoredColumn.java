@@ -1,6 +1,7 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.PlaneKernels;
@@ -190,6 +191,16 @@ final class StoredColumn implements ValueColumn {
   @Override
   public void lengths(long[] chosen, int[] into) {
     strings().lengths(chosen, into);
+  }
+
+  @Override
+  public void characters(long[] chosen, int[] into) {
+    strings().characters(chosen, into);
+  }
+
+  @Override
+  public boolean mayHave(TextRange range) {
+    return true;
   }
 
   @Override

@@ -1,0 +1,46 @@
+package io.spinecut.query.operator.scalar;
+
+import io.spinecut.query.column.StoredTexts;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
+import io.spinecut.tree.Tile;
+import io.spinecut.tree.ValueColumn;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Strings of which a tile's synopsis can tell that none passes a test. */
+abstract class SummarizedTexts extends Operator<Texts> {
+  SummarizedTexts(Scope scope, String name, List<?> parameters, List<Operator<?>> inputs) {
+    super(scope, name, parameters, inputs);
+  }
+
+  /** False only if no row's string passes a test, which the empty string is known to fail. */
+  abstract boolean mayPass(Frame frame, Predicate<Slice> test);
+
+  /** The same for any strings. */
+  static boolean mayPass(Frame frame, Operator<Texts> texts, Predicate<Slice> test) {
+    return !(texts instanceof SummarizedTexts summarized) || summarized.mayPass(frame, test);
+  }
+
+  /** The values of a tile's column, and "" on other rows. */
+  static Operator<Texts> stored(
+      String name, List<?> parameters, Function<Tile, @Nullable ValueColumn> find) {
+    return new SummarizedTexts(Scope.DOCUMENT, name, parameters, List.of()) {
+      @Override
+      public Texts evaluate(Frame frame) {
+        return new StoredTexts(frame.scratch(), find.apply(frame.tile()));
+      }
+
+      @Override
+      boolean mayPass(Frame frame, Predicate<Slice> test) {
+        ValueColumn column = find.apply(frame.tile());
+        return column != null && (!(test instanceof TextRange range) || column.mayHave(range));
+      }
+    };
+  }
+}

@@ -1,0 +1,118 @@
+package io.spinecut.query.operator.scalar;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
+import io.spinecut.tree.bits.Bits;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Filters on strings, which hand a column each test in a form that it can read. */
+final class TextFilters {
+  private TextFilters() {}
+
+  /** A string that stands in the query, so that its test is made once. */
+  static final class Literal extends Operator<Texts> {
+    private final byte[] utf8;
+
+    Literal(String text) {
+      super(Scope.CONSTANT, "string", List.of(text), List.of());
+      utf8 = Slice.of(text).bytes();
+    }
+
+    @Override
+    public Texts evaluate(Frame frame) {
+      return Texts.constant(frame.scratch(), utf8);
+    }
+  }
+
+  /** The strings that stand in a relation to one, or for "not equal" those that don't. */
+  static TextRange range(Relation relation, Slice bound) {
+    return switch (relation) {
+      case EQUAL, NOT_EQUAL -> TextRange.equalTo(bound);
+      case LESS, LESS_OR_EQUAL -> TextRange.below(bound, relation.holds(0));
+      case GREATER, GREATER_OR_EQUAL -> TextRange.above(bound, relation.holds(0));
+    };
+  }
+
+  static Operator<long[]> unary(String name, Operator<Texts> text, Predicate<Slice> test) {
+    return Filter.of(
+        name,
+        List.of("test"),
+        List.of(text),
+        Support.ANYWHERE,
+        ruledOut(text, test),
+        (frame, rows) -> frame.get(text).retain(test, rows));
+  }
+
+  /**
+   * A test of two strings.
+   *
+   * @param against makes the same test for a second string that doesn't vary
+   * @param opposite whether the rows are wanted that fail what {@code against} makes
+   */
+  static Operator<long[]> binary(
+      String name,
+      Operator<Texts> left,
+      Operator<Texts> right,
+      BiPredicate<Slice, Slice> test,
+      Function<Slice, Predicate<Slice>> against,
+      boolean opposite) {
+    if (right instanceof Literal literal) {
+      Predicate<Slice> fixed = against.apply(new Slice().set(literal.utf8, 0, literal.utf8.length));
+      return Filter.of(
+          name,
+          List.of(),
+          List.of(left, right),
+          Support.ANYWHERE,
+          opposite ? _ -> false : ruledOut(left, fixed),
+          (frame, rows) -> retain(frame, frame.get(left), fixed, opposite, rows));
+    }
+    return Filter.of(
+        name,
+        List.of(),
+        List.of(left, right),
+        (frame, rows) -> {
+          Texts first = frame.get(left);
+          Texts second = frame.get(right);
+          Slice a = new Slice();
+          Slice b = new Slice();
+          if (second.isConstant()) {
+            second.read(0, b);
+            retain(frame, first, against.apply(b), opposite, rows);
+            return;
+          }
+          frame
+              .scratch()
+              .retain(
+                  rows,
+                  row -> {
+                    first.read(row, a);
+                    second.read(row, b);
+                    return test.test(a, b);
+                  });
+        });
+  }
+
+  private static Predicate<Frame> ruledOut(Operator<Texts> text, Predicate<Slice> test) {
+    return !(text instanceof SummarizedTexts) || test.test(new Slice())
+        ? _ -> false
+        : frame -> !SummarizedTexts.mayPass(frame, text, test);
+  }
+
+  private static void retain(
+      Frame frame, Texts texts, Predicate<Slice> test, boolean opposite, long[] rows) {
+    long[] passing = opposite ? frame.scratch().copy(rows) : rows;
+    texts.retain(test, passing);
+    if (opposite) {
+      Bits.andNot(rows, passing, rows, frame.scratch().rows());
+    }
+  }
+}
