@@ -103,8 +103,9 @@ public record Prose(long seed, int words) {
       int slot = (int) (bits >>> 56);
       int word = 2 * Vocabulary.rank(bits);
       long start = style.words[word];
-      if ((position == 0 || slot < SENTENCE_ENDS) && (byte) start >= 'a') {
-        start -= 'a' - 'A';
+      if ((byte) start >= 'a') {
+        // A mask, because a branch on the slot can't be predicted and stalls the loads.
+        start -= (position == 0 ? -1 : slot - SENTENCE_ENDS >> 31) & 'a' - 'A';
       }
       out.reserve().packed(position == 0 ? 0 : style.marks[slot]);
       out.packed(start, style.words[word + 1]);
