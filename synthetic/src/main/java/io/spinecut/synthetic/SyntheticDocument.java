@@ -19,6 +19,7 @@ public record SyntheticDocument(Shape shape, Notation notation, long items, long
 
   private static final int PLAIN_BLOCK = 1 << 15;
   private static final int REALISTIC_BLOCK = 1 << 12;
+  private static final int LONG_SPINE = 1_000;
 
   /** Throws {@link IllegalArgumentException}, with a message for users, if there is no such one. */
   public SyntheticDocument {
@@ -37,13 +38,15 @@ public record SyntheticDocument(Shape shape, Notation notation, long items, long
   /** A document of about {@code bytes} bytes: within 1% from a megabyte up. */
   public static SyntheticDocument ofSize(
       Shape shape, Notation notation, long bytes, long depth, long seed) {
-    SyntheticDocument document = new SyntheticDocument(shape, notation, 256, depth, seed);
+    // A sample of blocks would meet long spines unevenly, and one spine has the same bytes an item.
+    long sampledDepth = shape.isDeep() && depth > LONG_SPINE ? NATURAL_DEPTH : depth;
+    SyntheticDocument document = new SyntheticDocument(shape, notation, 256, sampledDepth, seed);
     // Bytes per item depend a little on the size, so the first estimate is refined once.
     for (int round = 0; round < 2; round++) {
       long items = Math.round((double) bytes / document.text().estimatedBytes() * document.items);
-      document = new SyntheticDocument(shape, notation, Math.max(2, items), depth, seed);
+      document = new SyntheticDocument(shape, notation, Math.max(2, items), sampledDepth, seed);
     }
-    return document;
+    return new SyntheticDocument(shape, notation, document.items, depth, seed);
   }
 
   @Override

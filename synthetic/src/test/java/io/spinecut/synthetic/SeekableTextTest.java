@@ -59,7 +59,7 @@ class SeekableTextTest {
     var document =
         SyntheticDocument.ofSize(Shape.CHAIN, Notation.XML, 1_000_000_000_000_000L, 300_000_000, 1);
     SeekableText text = document.seekable();
-    assertThat(text.size()).isBetween(980_000_000_000_000L, 1_030_000_000_000_000L);
+    assertThat(text.size()).isBetween(1_000_000_000_000_000L, 1_030_000_000_000_000L);
     assertThat(new String(read(text, text.size() - 20_000, 30_000), UTF_8))
         .hasSize(20_000)
         .matches(end ->
