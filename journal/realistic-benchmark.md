@@ -34,6 +34,9 @@ The engine of release 0.1.0 in `bench matrix --seconds 2`, at 256 MB a document 
 Weighted by the mix that is **241 ms a GB**, with a geometric mean of 156 and up to 18 supersteps. It is near the 302 of the outside workload, which was on another host.
 The two attribute-heavy schemas are cheap, because attributes were columns already.
 
+Beside DuckDB's typed tables (`bench/peers.sh --records 1GB`, eight of those cores, shared, at a load of about 60), DuckDB's wait ÷ the release's ran from 0.02 (C6, E5) to 0.32 (E4),
+with a geometric mean of 0.09.
+
 ## Answers without an engine
 
 A busy hour at 32 GB has 122 GB of documents and asks 1,200 texts, none twice. Three ways to know the answers were weighed, and only the last was built.

@@ -131,6 +131,10 @@ class LocalCommandsTest {
     assertThat(shell().error(USAGE, "qeury")).contains("query");
     assertThat(shell().error(USAGE, "generate", "--shape", "ring", "--size", "1"))
         .contains("chain");
+    assertThat(shell().error(USAGE, "generate", "--schema=wiki", "--size=1", "--format=json"))
+        .contains("only as xml");
+    assertThat(shell().error(USAGE, "generate", "--shape=random", "--size=1", "--padded"))
+        .contains("chain");
     assertThat(shell().error(USAGE, "up", "--workers", "2")).contains("3 workers");
     assertThat(shell().error(USAGE, "ls")).contains("spinecut up");
   }
