@@ -28,7 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,23 +45,28 @@ final class Warmup implements AutoCloseable {
   private static final int SLICE_BYTES = 16 << 10;
 
   /** It is over once the compilers have had less than this share of the time of a few rounds. */
-  private static final double QUIET_SHARE = 0.15;
+  private static final double QUIET_SHARE = 0.35;
 
   private static final int QUIET_ROUNDS = 3;
+  private static final int FIRST_SAMPLES = 2;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
   /** How large the documents are, and the most rounds. */
   enum Course {
     /** Enough nodes for the kernels to be compiled. */
-    WORKER(40_000, 1 << 20, 100),
+    WORKER(40_000, 1 << 20, 60, 4),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
-    COORDINATOR(120, 512, 10);
+    COORDINATOR(120, 512, 5, 1);
 
     private final int elements;
     private final int chunkBytes;
     private final int rounds;
 
-    Course(int elements, int chunkBytes, int rounds) {
+    /** How often each task runs. Planning would otherwise take longer than the kernels. */
+    private final int repeats;
+
+    Course(int elements, int chunkBytes, int rounds, int repeats) {
+      this.repeats = repeats;
       this.elements = elements;
       this.chunkBytes = chunkBytes;
       this.rounds = rounds;
@@ -67,6 +75,7 @@ final class Warmup implements AutoCloseable {
 
   private final Course course;
   private final Runnable giveWay;
+  private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private volatile boolean running;
   private volatile boolean closed;
 
@@ -77,17 +86,15 @@ final class Warmup implements AutoCloseable {
   }
 
   /**
-   * Returns after one round, which loads the classes. The other rounds, which are for the JIT, go
+   * Returns once the first samples have loaded most classes. The rest, which is for the JIT, goes
    * on in the background. A failure costs only speed, so it is logged and the node starts all the
    * same.
    */
   void start(NodeIdentity identity) {
-    CompletableFuture<Boolean> loaded = new CompletableFuture<>();
     long start = System.nanoTime();
     List<Clocks> history = new ArrayList<>();
     IntPredicate goOn =
         rounds -> {
-          loaded.complete(true);
           history.add(Clocks.now());
           return rounds < course.rounds
               && !closed
@@ -157,15 +164,19 @@ final class Warmup implements AutoCloseable {
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
   int exercise(NodeIdentity identity, IntPredicate goOn) {
-    List<WarmupSample> samples = WarmupSample.ofSize(course.elements);
-    List<LocalDocument> documents = samples.stream().map(each -> ingest(each, course)).toList();
-    List<WarmupSample> uploads =
-        course == Course.WORKER ? samples : WarmupSample.ofSize(Course.WORKER.elements / 4);
+    List<Supplier<WarmupSample>> makers = WarmupSample.ofSize(course.elements);
+    List<WarmupSample> samples = new ArrayList<>();
+    List<LocalDocument> documents = new CopyOnWriteArrayList<>();
+    AtomicInteger repeats = new AtomicInteger(1);
     TaskRunner runner = new TaskRunner();
     TaskService.Engine engine =
         (upload, task, shared, cancelled) -> {
           Chunk chunk = documents.get(Integer.parseInt(upload)).chunks().get(task.getChunk());
-          return runner.run(shared, chunk, task.getInput().toByteArray(), cancelled);
+          byte[] output = {};
+          for (int left = repeats.get(); left > 0; left--) {
+            output = runner.run(shared, chunk, task.getInput().toByteArray(), cancelled);
+          }
+          return output;
         };
     try (TaskService tasks = new TaskService(engine, 1);
         RpcServer server = RpcServer.start("127.0.0.1", 0, identity, List.of(tasks));
@@ -175,9 +186,17 @@ final class Warmup implements AutoCloseable {
       int round = 0;
       do {
         if (round > 0) {
-          rehearseUpload(uploads.get(round % uploads.size()), course);
+          repeats.set(course.repeats);
+          rehearseUpload(round % makers.size(), samples, course);
         }
-        for (int sample = 0; sample < samples.size(); sample++) {
+        for (int sample = 0; sample < makers.size(); sample++) {
+          if (sample == FIRST_SAMPLES) {
+            loaded.complete(true);
+          }
+          if (round == 0) {
+            samples.add(makers.get(sample).get());
+            documents.add(ingest(samples.getLast(), course));
+          }
           for (String template : samples.get(sample).queries()) {
             giveWay.run();
             var executor =
@@ -195,11 +214,12 @@ final class Warmup implements AutoCloseable {
   }
 
   /** An upload through cold code takes several times the CPU, and takes it from queries. */
-  private static void rehearseUpload(WarmupSample sample, Course course) {
+  private static void rehearseUpload(int index, List<WarmupSample> samples, Course course) {
     if (course == Course.WORKER) {
-      ingest(sample, course).close();
+      ingest(samples.get(index), course).close();
       return;
     }
+    WarmupSample sample = WarmupSample.ofSize(Course.WORKER.elements).get(index).get();
     IngestOptions options = IngestOptions.of(sample.format());
     var source = new ByteArrayInputStream(sample.source().getBytes(StandardCharsets.UTF_8));
     try {

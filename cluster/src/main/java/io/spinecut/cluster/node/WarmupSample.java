@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /**
  * A document for the {@link Warmup}, and queries of each common kind with a place for a number.
@@ -21,16 +22,16 @@ import java.util.SplittableRandom;
 record WarmupSample(Format format, String source, List<String> queries) {
   private static final String LETTERS = "     eeeettaaooiinnsshrdlcumwfgypbvk";
 
-  /** Each is bushy at first and then deep, because the kernels treat spines apart. */
-  static List<WarmupSample> ofSize(int elements) {
+  /** Some are bushy at first and then deep, because the kernels treat spines apart. */
+  static List<Supplier<WarmupSample>> ofSize(int elements) {
     int records = elements / 10;
     return List.of(
-        xml(elements),
-        json(elements / 3),
-        flatJson(records),
-        nestedJson(records),
-        xmlElements(records / 2),
-        xmlAttributes(records / 2));
+        () -> xml(elements),
+        () -> flatJson(records),
+        () -> json(elements / 3),
+        () -> nestedJson(records),
+        () -> xmlElements(records / 2),
+        () -> xmlAttributes(records / 2));
   }
 
   private static WarmupSample flatJson(int records) {
