@@ -40,9 +40,10 @@ public final class LabelTest {
     this.refinement = refinement;
     long passing = 0;
     for (NodeKind kind : kinds) {
-      for (JsonType type : types) {
-        passing |= 1L << Tags.of(kind, type);
-      }
+      passing |= Tags.all(kind);
+    }
+    if (!passesEveryType()) {
+      passing &= types.stream().mapToLong(Tags::all).sum();
     }
     tags = passing;
     nameBytes = name == null ? null : name.getBytes(StandardCharsets.UTF_8);

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two more kinds may be <i>folded</i> into the row of their parent, an element, and have no row
  * until the tile is {@linkplain #unfolded unfolded}: whitespace between that element's children,
- * and <i>fields</i>. A field is an element without attributes, declarations or child rows. A row
- * has at most one folded field of a name, and any node that could be folded may be a row all the
- * same. The fields of one name make a {@linkplain #field lane}.
+ * and <i>fields</i>. A field is an element without attributes or child rows. A row has at most one
+ * folded field of a name, and any node that could be folded may be a row all the same. The fields
+ * of one name make a {@linkplain #field lane}.
  *
  * <p>A <i>mask</i> holds row {@code r} in bit {@code r & 63} of word {@code r >> 6}. A method that
  * fills one overwrites its first {@code (rows() + 63) / 64} words and leaves no bit set past the
@@ -83,6 +83,13 @@ public interface Tile {
 
   /** What {@link #ranks} gives for one row, at less cost. */
   long rank(int row);
+
+  /**
+   * The bytes of sections that the stored tile has read so far, for itself, its views and lanes.
+   */
+  default long bytesRead() {
+    return 0;
+  }
 
   /** How many lanes there are: none in a lane, or in the unfolded or the expanded view. */
   default int fields() {

@@ -77,7 +77,7 @@ class DamageTest {
     Piece piece = ChunkFile.open(MemorySegment.ofArray(file)).piece(0);
     long[] parentheses = new long[8];
     piece.tile(0).parentheses(parentheses);
-    file[8 + Bytes.getInt(file, 8)] ^= 2;
+    file[8] ^= 2;
     assertCorrupt(() -> piece.tile(0).parentheses(parentheses));
     assertThat(ColumnChecks.strings(piece.tile(0).attribute("x"), piece.tile(0).rows()))
         .contains("1", "2.5");

@@ -148,6 +148,55 @@ final class Documents {
     return document.finish();
   }
 
+  /**
+   * Records that nest, with fields before and after their children. A few fields are odd: repeated,
+   * of another type, empty, with an attribute or with children. The seed also chooses the number of
+   * names, how regular their order is, and whether there is whitespace.
+   */
+  static List<Token> records(Random random, int steps) {
+    Documents document = new Documents();
+    int names = List.of(1, 4, 12, 200).get(random.nextInt(4));
+    boolean typed = random.nextBoolean();
+    boolean shuffled = random.nextInt(3) == 0;
+    int indents = typed ? 0 : random.nextInt(12);
+    double oddChance = List.of(0.0, 0.01, 0.1).get(random.nextInt(3));
+    double openChance = List.of(0.1, 0.5, 0.6, 0.95).get(random.nextInt(4));
+    JsonType container = typed ? JsonType.OBJECT : JsonType.NONE;
+    for (int left = steps; left > 0; left--) {
+      boolean opens = document.open.size() < 3 || random.nextDouble() < openChance;
+      if (opens) {
+        document.open(new Label(NodeKind.ELEMENT, "r" + random.nextInt(names), container));
+      } else {
+        document.close();
+      }
+      for (int field = opens ? 0 : random.nextInt(2) * 3; field < names; field++) {
+        if (random.nextInt(3) > (opens ? 0 : 1) && field % 2 == (opens ? 0 : 1)) {
+          document.text(indents == 0 ? "" : "\n" + " ".repeat(random.nextInt(indents)));
+          int name = shuffled ? random.nextInt(names) : field;
+          document.randomField(random, name, typed, random.nextDouble() < oddChance);
+          left--;
+        }
+      }
+      document.text(
+          indents == 0 || document.tokens.getLast().type() == Token.Type.OPEN ? "" : "\t");
+    }
+    return document.finish();
+  }
+
+  private void randomField(Random random, int name, boolean typed, boolean odd) {
+    JsonType type = JsonType.values()[3 + (odd || name % 5 == 4 ? random.nextInt(4) : name % 2)];
+    Label label = new Label(NodeKind.ELEMENT, "f" + name, typed ? type : JsonType.NONE);
+    open(label);
+    switch (odd ? random.nextInt(5) : -1) {
+      case 0 -> attribute("k", "1");
+      case 1 -> open("inner").close();
+      case 2 -> close().open(label);
+      case 3 -> content(Token.COMMENT, "note");
+      default -> {}
+    }
+    text(type == JsonType.NULL ? "" : value(random, name)).close();
+  }
+
   private void randomContent(Random random) {
     String first = value(random, random.nextInt(100));
     String second = random.nextBoolean() ? "" : value(random, random.nextInt(100));

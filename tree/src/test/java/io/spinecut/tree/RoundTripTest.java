@@ -62,6 +62,19 @@ class RoundTripTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"200, 12, 60", "2000, 400, 30", "8000, 40000, 12"})
+  void randomRecords(int steps, int mostRows, int documents) {
+    for (int seed = 0; seed < documents * ROUNDS; seed++) {
+      Random random = new Random(37L * steps + 7919L * seed);
+      List<Token> tokens = Documents.records(random, steps);
+      TileLimits limits =
+          new TileLimits(1 + random.nextInt(mostRows), random.nextInt(8) == 0 ? 20 : 1000);
+      int[] cuts = random.ints(random.nextInt(4), 0, tokens.size()).toArray();
+      check(tokens, Ingested.of(tokens, limits, cuts), random);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void chainsCombsAndCaterpillars(boolean before, boolean after) {
     Random random = new Random(5);

@@ -26,6 +26,7 @@ final class TileChecks {
   private final List<Label> labels;
   private final int[] depths;
   private final long[] ranks;
+  private final long[] holders;
   private final Random random;
 
   private TileChecks(Tile tile, Random random) {
@@ -41,11 +42,9 @@ final class TileChecks {
     int[] opens = new int[rows + 128];
     Bits.list(parentheses, 2 * rows, opens);
     depths = IntStream.range(0, rows).map(row -> 2 * row - opens[row]).toArray();
-    ranks = new long[rows + 128];
-    tile.ranks(ranks);
-    for (int row = rows - 1; row >= 0; row -= 1 + rows / 3) {
-      assertThat(tile.rank(row)).isEqualTo(ranks[row]);
-    }
+    holders = dirtyMask(rows);
+    tile.holders(holders);
+    ranks = ranksOf(tile, random.ints(4, 0, rows).toArray());
   }
 
   static void checkAll(Ingested ingested, Random random) {
@@ -62,15 +61,27 @@ final class TileChecks {
           assertThat(tile.rows()).isBetween(1, Tile.MAX_ROWS);
           TileChecks stored = new TileChecks(tile, random);
           TileChecks expanded = new TileChecks(tile.expanded(), random);
+          TileChecks unfolded = new TileChecks(tile.unfolded(), random);
           stored.checkSelections();
+          unfolded.checkSelections();
           expanded.checkSelections();
           assertThat(expanded.extent()).isEqualTo(skeleton.extent(part));
-          stored.checkAgainst(expanded);
-          stored.checkProfile(manifest.profile());
+          stored.checkFolding(unfolded);
+          unfolded.checkAgainst(expanded);
+          unfolded.checkProfile(manifest.profile());
           expanded.checkProfile(manifest.profile());
         }
       }
     }
+  }
+
+  /** Asks for some ranks one by one first, since the tile may keep all that it has worked out. */
+  private static long[] ranksOf(Tile tile, int[] sampled) {
+    long[] single = Arrays.stream(sampled).mapToLong(tile::rank).toArray();
+    long[] ranks = new long[tile.rows() + 128];
+    tile.ranks(ranks);
+    assertThat(Arrays.stream(sampled).mapToLong(row -> ranks[row]).toArray()).isEqualTo(single);
+    return ranks;
   }
 
   private static boolean hasChildren(Skeleton skeleton, int part) {
@@ -111,6 +122,8 @@ final class TileChecks {
         LabelTest.of(NodeKind.ELEMENT),
         LabelTest.of(NodeKind.TEXT, NodeKind.HOLE),
         LabelTest.named(label.kind(), label.name()),
+        LabelTest.named(label.kind(), label.name()).ofTypes(label.type()),
+        LabelTest.of(NodeKind.ELEMENT).ofTypes(JsonType.STRING, JsonType.OBJECT),
         LabelTest.named(NodeKind.ELEMENT, "absent"),
         new LabelTest(
             Set.of(NodeKind.ELEMENT, NodeKind.ATTRIBUTE),
@@ -119,7 +132,7 @@ final class TileChecks {
   }
 
   private boolean hasChildRows(int row) {
-    return row + 1 < rows && depths[row + 1] > depths[row];
+    return (row + 1 < rows && depths[row + 1] > depths[row]) || Bits.get(holders, row);
   }
 
   private void checkSelections() {
@@ -132,12 +145,93 @@ final class TileChecks {
       long[] mask = dirtyMask(rows);
       tile.select(test, mask);
       assertMask(mask, rows, row -> test.matches(labels.get(row)));
+      checkSynopsis(test);
       @Nullable String[] some = ColumnChecks.check(tile.value(test), rows, random);
       for (int row = 0; row < rows; row++) {
         if (test.matches(labels.get(row)) || some[row] != null) {
           assertThat(some[row]).isEqualTo(all[row]);
         }
       }
+    }
+  }
+
+  /** The stored view's answers are exact, and the others' err on the side of true. */
+  private void checkSynopsis(LabelTest test) {
+    int[] passing =
+        IntStream.range(0, rows)
+            .filter(row -> row != tile.hole() && test.matches(labels.get(row)))
+            .toArray();
+    boolean hasParents = Arrays.stream(passing).anyMatch(this::hasChildRows);
+    boolean isExact = tile.fields() > 0 || tile.hasFoldedText();
+    assertThat(!(passing.length > 0 || isExact) || tile.mayHave(test) == passing.length > 0)
+        .isTrue();
+    assertThat(!(hasParents || isExact) || tile.mayHaveParents(test) == hasParents).isTrue();
+  }
+
+  /** Every unfolded row is a row here, a field in a lane on its parent's row, or whitespace. */
+  private void checkFolding(TileChecks unfolded) {
+    @Nullable String[] own = ColumnChecks.strings(tile.value(ANY), rows);
+    @Nullable String[] values = ColumnChecks.strings(unfolded.tile.value(ANY), unfolded.rows);
+    int[][] fields = new int[tile.fields()][rows];
+    Arrays.stream(fields).forEach(places -> Arrays.fill(places, -1));
+    int[] rowAtDepth = new int[unfolded.rows];
+    boolean[] holds = new boolean[rows];
+    boolean hasBlanks = false;
+    int row = 0;
+    for (int place = 0; place < unfolded.rows; place++) {
+      Label label = unfolded.labels.get(place);
+      int depth = unfolded.depths[place];
+      if (row < rows && ranks[row] == unfolded.ranks[place] && labels.get(row).equals(label)) {
+        assertThat(depths[row]).isEqualTo(depth);
+        assertThat(own[row]).isEqualTo(values[place]);
+        rowAtDepth[depth] = row++;
+        continue;
+      }
+      int parent = rowAtDepth[depth - 1];
+      holds[parent] = true;
+      if (label.kind() == NodeKind.TEXT) {
+        assertThat(values[place]).isBlank();
+        hasBlanks = true;
+      } else {
+        int[] places = fields[tile.findField(LabelTest.named(NodeKind.ELEMENT, label.name()))];
+        assertThat(places[parent]).isEqualTo(-1);
+        places[parent] = place;
+      }
+    }
+    assertThat(row).isEqualTo(rows);
+    assertThat(tile.hasFoldedText()).isEqualTo(hasBlanks);
+    assertThat(tile.findField(LabelTest.named(NodeKind.ELEMENT, "absent"))).isEqualTo(-1);
+    assertMask(holders, rows, holder -> holds[holder]);
+    for (int lane = 0; lane < fields.length; lane += 1 + random.nextInt(1 + fields.length / 4)) {
+      checkLane(tile.field(lane), fields[lane], unfolded, values);
+    }
+  }
+
+  /** The places are the unfolded rows of the fields, or -1. */
+  private void checkLane(Tile lane, int[] places, TileChecks unfolded, @Nullable String[] values) {
+    int[] owners = IntStream.range(0, rows).filter(row -> places[row] >= 0).toArray();
+    long[] fieldRanks =
+        ranksOf(lane, random.ints(3, 0, owners.length).map(i -> owners[i]).toArray());
+    int[] codes = new int[rows + 128];
+    List<Label> dictionary = lane.labels(codes);
+    @Nullable String[] column = ColumnChecks.check(lane.value(ANY), rows, random);
+    for (int row = 0; row < rows; row++) {
+      assertThat(column[row]).isEqualTo(places[row] < 0 ? null : values[places[row]]);
+    }
+    for (int row : owners) {
+      assertThat(dictionary.get(codes[row])).isEqualTo(unfolded.labels.get(places[row]));
+      assertThat(fieldRanks[row]).isEqualTo(unfolded.ranks[places[row]]);
+    }
+    assertThat(lane.isInDocumentOrder())
+        .isEqualTo(
+            IntStream.range(1, owners.length)
+                .allMatch(i -> places[owners[i - 1]] < places[owners[i]]));
+    for (LabelTest test : unfolded.tests()) {
+      long[] mask = dirtyMask(rows);
+      lane.select(test, mask);
+      assertMask(
+          mask, rows, row -> places[row] >= 0 && test.matches(unfolded.labels.get(places[row])));
+      assertThat(lane.mayHave(test) || Bits.isEmpty(mask, rows)).isTrue();
     }
   }
 

@@ -129,7 +129,7 @@ class TokenSinkTest {
     for (Piece piece : ingested.pieces()) {
       IntStream.range(0, piece.skeleton().size())
           .filter(part -> part != piece.skeleton().hole())
-          .forEach(part -> rows.add(piece.tile(part).rows()));
+          .forEach(part -> rows.add(piece.tile(part).unfolded().rows()));
     }
     return rows;
   }

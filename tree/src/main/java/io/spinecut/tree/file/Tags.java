@@ -47,6 +47,11 @@ public final class Tags {
     return ((1L << TYPE_COUNT) - 1) << of(kind);
   }
 
+  /** A set of tags: those of any kind with this type. */
+  public static long all(JsonType type) {
+    return Arrays.stream(KINDS).mapToLong(kind -> 1L << of(kind, type)).sum();
+  }
+
   public static Label label(int tag, byte[] name, int start, int end) {
     return new Label(
         kind(tag), new String(name, start, end - start, StandardCharsets.UTF_8), type(tag));

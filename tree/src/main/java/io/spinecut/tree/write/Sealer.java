@@ -73,7 +73,17 @@ final class Sealer {
   }
 
   ChunkReport finish() {
+    ByteWriter synopsis = new ByteWriter();
+    long start = out.size();
+    for (List<TileForest.Part> parts : pieces) {
+      for (TileForest.Part part : parts) {
+        synopsis.clear();
+        synopsis.write(part.entry().synopsis().bytes(), 0, part.entry().synopsis().bytes().length);
+        var _ = out.append(synopsis);
+      }
+    }
     out.finish(index -> {
+      index.writeVarint(start);
       index.writeVarint(pieces.size());
       pieces.forEach(parts -> writePiece(parts, index));
     });
@@ -134,8 +144,10 @@ final class Sealer {
     for (TileForest.Part part : parts) {
       index.writeVarint(part.parent() + 1L);
       index.writeVarint(part.entry().blob().offset());
-      index.writeVarint(part.entry().blob().length());
-      index.writeInt(part.entry().headerChecksum());
+      Synopsis synopsis = part.entry().synopsis();
+      index.writeVarint(synopsis.bytes().length);
+      index.writeVarint(synopsis.headerBytes());
+      index.writeInt(synopsis.headerChecksum());
       part.entry().extent().write(index);
     }
     Outlines.betweenTiles(parts).write(index);

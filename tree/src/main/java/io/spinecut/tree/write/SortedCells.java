@@ -2,6 +2,7 @@ package io.spinecut.tree.write;
 
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import java.math.BigDecimal;
@@ -18,6 +19,8 @@ final class SortedCells {
   byte[] text = {};
 
   private final byte[] inline = new byte[Bytes.SLACK];
+  private long[] spareValues = {};
+  private int[] spareStarts = {};
 
   /**
    * Takes over some cells.
@@ -47,6 +50,26 @@ final class SortedCells {
       textStarts[slot] = textStart;
       textStart += Cells.textBytes(value);
     }
+  }
+
+  /** Puts some cells in the order of their rows, which are those of a mask. */
+  void sortByRow(int first, int count, long[] mask, int rowCount) {
+    if (spareValues.length < count) {
+      spareValues = new long[count + count / 4];
+      spareStarts = new int[spareValues.length];
+    }
+    int[] before = new int[Bits.words(rowCount)];
+    for (int word = 1; word < before.length; word++) {
+      before[word] = before[word - 1] + Long.bitCount(mask[word - 1]);
+    }
+    for (int cell = first; cell < first + count; cell++) {
+      int row = rows[cell];
+      int slot = before[row >>> 6] + Long.bitCount(mask[row >>> 6] & ((1L << row) - 1));
+      spareValues[slot] = values[cell];
+      spareStarts[slot] = textStarts[cell];
+    }
+    System.arraycopy(spareValues, 0, values, first, count);
+    System.arraycopy(spareStarts, 0, textStarts, first, count);
   }
 
   int length(int cell) {

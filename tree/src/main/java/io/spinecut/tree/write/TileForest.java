@@ -25,17 +25,18 @@ final class TileForest {
    */
   record Entry(
       Blob blob,
-      int headerChecksum,
+      Synopsis synopsis,
       Extent extent,
       int weight,
       byte[] depthCounts,
       Outline outline) {
     /** The part that stands for the hole of a piece. */
     static final Entry HOLE =
-        new Entry(new Blob(0, 0, 0), 0, new Extent(0, 0, 0), 0, new byte[0], Outline.NONE);
+        new Entry(
+            new Blob(0, 0, 0), Synopsis.NONE, new Extent(0, 0, 0), 0, new byte[0], Outline.NONE);
 
     boolean isHole() {
-      return blob.length() == 0;
+      return synopsis.headerBytes() == 0;
     }
   }
 
@@ -116,7 +117,7 @@ final class TileForest {
               part.parent(),
               new Entry(
                   blob,
-                  entry.headerChecksum(),
+                  entry.synopsis(),
                   entry.extent(),
                   entry.weight(),
                   entry.depthCounts(),
@@ -132,7 +133,7 @@ final class TileForest {
       Entry entry = part.entry();
       out.writeVarint(part.parent() + 1L);
       entry.blob().write(out);
-      out.writeInt(entry.headerChecksum());
+      entry.synopsis().write(out);
       entry.extent().write(out);
       out.writeVarint(entry.weight());
       out.writeSized(entry.depthCounts(), 0, entry.depthCounts().length);
@@ -148,7 +149,7 @@ final class TileForest {
               in.readCount() - 1,
               new Entry(
                   Blob.read(in),
-                  in.readInt(),
+                  Synopsis.read(in),
                   Extent.read(in),
                   in.readCount(),
                   in.readSized(),

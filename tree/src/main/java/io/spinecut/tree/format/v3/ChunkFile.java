@@ -23,8 +23,11 @@ public final class ChunkFile implements Chunk {
     this.bytes = bytes;
     BlobFile file = new BlobFile(bytes, StoredFormat.CHUNK);
     ByteReader index = file.index();
+    long synopses = index.readVarint();
     for (int left = index.readCount(); left > 0; left--) {
-      pieces.add(new StoredPiece(file, index));
+      StoredPiece piece = new StoredPiece(file, synopses, index);
+      pieces.add(piece);
+      synopses = piece.endOfSynopses();
     }
   }
 

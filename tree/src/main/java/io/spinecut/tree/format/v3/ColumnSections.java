@@ -1,61 +1,76 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a tile stores for one column: a {@link ColumnHeader}, the set of rows that have a value, and
  * {@link ColumnHeader#SECTIONS} sections. Each is copied out and checked when it is asked for.
+ *
+ * <p>The column's entry in the synopsis is its header and then 32-bit fields: its rows, its set or
+ * -1 for all rows, the start of its first section, and each section's end and CRC32C.
  */
-final class ColumnSections {
+public final class ColumnSections {
+  private static final int ROWS = ColumnHeader.BYTES;
+  private static final int SET = ROWS + 4;
+  private static final int START = SET + 4;
+  private static final int SECTIONS = START + 4;
+  public static final int ENTRY_BYTES = SECTIONS + 8 * ColumnHeader.SECTIONS;
+
   final Scratch scratch;
   private final TileSections tile;
-  private final int number;
-  private final int rows;
-  private final byte[] first;
-  private final long[] present;
+  private final byte[] entry;
+  private long @Nullable [] all;
 
-  ColumnSections(TileSections tile, int number, int rows) {
+  ColumnSections(TileSections tile, byte[] entry) {
     this.tile = tile;
-    this.number = number;
-    this.rows = rows;
+    this.entry = entry;
     scratch = tile.scratch;
-    first = tile.read(TileHeader.numbersSection(number), scratch.kept);
-    present = scratch.kept.mask(rows);
-    RowSets.read(first, ColumnHeader.BYTES, values(), rows, present);
+  }
+
+  /** The checksum that follows a part, and ties it to its place in the tile. */
+  public static int partChecksum(byte[] bytes, int start, int end, int place) {
+    return Bytes.checksum(bytes, start, end) ^ place;
   }
 
   int rows() {
-    return rows;
+    return Bytes.getInt(entry, ROWS);
   }
 
   /** How many rows have a value: at least one. */
   int values() {
-    return Bytes.getInt(first, 0);
+    int set = Bytes.getInt(entry, SET);
+    return set < 0 ? rows() : tile.members(set);
   }
 
   /** An array that starts with the column's header. */
   byte[] header() {
-    return first;
+    return entry;
   }
 
   /** The mask of the rows that have a value. Other columns share it, so it must not be changed. */
   long[] present() {
-    return present;
+    int set = Bytes.getInt(entry, SET);
+    if (set >= 0) {
+      return tile.set(set);
+    }
+    if (all == null) {
+      all = scratch.kept.mask(rows());
+      Bits.fill(all, rows());
+    }
+    return all;
   }
 
   int length(int section) {
-    return tile.length(TileHeader.numbersSection(number) + section) - skipped(section);
+    return start(section + 1) - start(section);
   }
 
   /** An array from the pool that starts with the section. */
   byte[] read(int section, Scratch.Pool pool) {
-    if (section > 0) {
-      return tile.read(TileHeader.numbersSection(number) + section, pool);
-    }
-    byte[] bytes = pool.bytes(length(0));
-    System.arraycopy(first, skipped(0), bytes, 0, length(0));
-    return bytes;
+    return tile.read(
+        start(section), length(section), Bytes.getInt(entry, SECTIONS + 8 * section + 4), pool);
   }
 
   /**
@@ -63,11 +78,10 @@ final class ColumnSections {
    * of its own. That takes {@link ColumnHeader#PART_CHECKSUM_BYTES} after the given length.
    */
   byte[] readPart(int section, int offset, int length, Scratch.Pool pool) {
-    return tile.readPart(
-        TileHeader.numbersSection(number) + section, skipped(section) + offset, length, pool);
+    return tile.readPart(start(section) + offset, length, pool);
   }
 
-  private int skipped(int section) {
-    return section == 0 ? ColumnHeader.BYTES + RowSets.bytes(values(), rows) : 0;
+  private int start(int section) {
+    return Bytes.getInt(entry, section == 0 ? START : SECTIONS + 8 * (section - 1));
   }
 }

@@ -17,7 +17,8 @@ import java.util.function.IntFunction;
 
 /**
  * Streams a whole version in document order, holding one tile at a time. A part with something in
- * its hole is visited twice, up to the hole and from it on, so nothing is kept on any stack.
+ * its hole is visited twice, up to the hole and from it on, so nothing is kept on any stack. It
+ * checks every section, needed or not, so an export also shows that the copy it read is whole.
  */
 public final class DocumentWalk {
   private static final LabelTest ANY = LabelTest.of(NodeKind.values());
@@ -81,8 +82,11 @@ public final class DocumentWalk {
   }
 
   private void emit(Tile stored, Span span) {
-    Namespaces namespaces =
-        stored instanceof StoredTile file ? file.namespaces() : Namespaces.none();
+    Namespaces namespaces = Namespaces.none();
+    if (stored instanceof StoredTile file) {
+      file.sections.checkAll();
+      namespaces = file.namespaces();
+    }
     Tile tile = stored.expanded();
     int rows = tile.rows();
     if (codes.length < rows + 128) {

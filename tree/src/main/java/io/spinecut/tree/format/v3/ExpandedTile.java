@@ -3,224 +3,204 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
-import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.file.Tags;
+import io.spinecut.tree.format.v3.GatheredColumn.Moved;
+import io.spinecut.tree.format.v3.GatheredColumn.Part;
+import io.spinecut.tree.format.v3.TileHeader.Count;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view of a stored tile with a row for every node. */
-final class ExpandedTile implements Tile {
-  private final StoredTile stored;
-  private final Scratch scratch;
-  private final TileLabels labels;
-  private final TileAttributes attributes;
-  private final long[] textOwners;
-  private final int rows;
-  private final int[] codes;
-  private final long[] parentheses;
+final class ExpandedTile extends TileView {
+  private static final LabelTest ELEMENTS = LabelTest.of(NodeKind.ELEMENT);
 
-  /** Where each stored row, the row that holds its own value, and each attribute have gone. */
-  private final int[] rowPlaces;
+  /** For each stored row, how many rows it, its attributes and its own text take. */
+  private int @Nullable [] sizes;
 
-  private final int[] valuePlaces;
-  private final int[] attributePlaces;
-  private final GatheredColumn.@Nullable Part[] parts;
+  private int @Nullable [] attributePlaces;
 
   ExpandedTile(StoredTile stored) {
-    this.stored = stored;
-    scratch = stored.sections.scratch;
-    labels = stored.labelList();
-    attributes = stored.attributes();
-    textOwners = stored.textOwners(scratch.kept);
-    rows = stored.rows() + attributes.count + Bits.count(textOwners, stored.rows());
-    codes = scratch.kept.ints(rows);
-    parentheses = scratch.kept.mask(2 * rows);
-    rowPlaces = scratch.kept.ints(stored.rows());
-    valuePlaces = scratch.kept.ints(stored.rows());
-    attributePlaces = scratch.kept.ints(attributes.count);
-    parts = new GatheredColumn.Part[stored.header.columns()];
-    layOut();
+    super(stored, stored.header.get(Count.EXPANDED_ROWS), stored.header.get(Count.EXPANDED_HOLE));
   }
 
   @Override
-  public int rows() {
-    return rows;
+  Placement place() {
+    int[] copy = scratch.kept.ints(stored.rows());
+    System.arraycopy(sizes(), 0, copy, 0, stored.rows());
+    return new Placement(stored, copy, /* withTexts= */ true);
   }
 
   @Override
-  public int hole() {
-    return stored.hole() < 0 ? -1 : rowPlaces[stored.hole()];
+  void openRows(int[] storedOpens, long[] into) {
+    int[] places = placement().ofRow;
+    int[] own = sizes();
+    for (int row = 0, count = stored.rows(); row < count; row++) {
+      int position = storedOpens[row] + 2 * (places[row] - row);
+      Bits.set(into, position);
+      for (int leaf = 1; leaf < own[row]; leaf++) {
+        Bits.set(into, position + 2 * leaf - 1);
+      }
+    }
   }
 
   @Override
-  public void parentheses(long[] into) {
-    Bits.copy(parentheses, into, 2 * rows);
+  public boolean mayHave(LabelTest test) {
+    return super.mayHave(test)
+        || (stored.header.get(Count.COLUMNS) > 0 && test.matches(TileLabels.TEXT))
+        || (admitsAttributes(test) && labels.next(test, labels.endOfFields) >= 0);
+  }
+
+  @Override
+  public boolean mayHaveParents(LabelTest test) {
+    return stored.mayHaveParents(test)
+        || (test.kinds().contains(NodeKind.ELEMENT) && super.mayHave(test));
   }
 
   @Override
   public void select(LabelTest test, long[] into) {
-    int mark = scratch.temporary.mark();
-    long[] passing = labels.passing(test, scratch.temporary);
-    for (int start = 0; start < rows; start += 64) {
-      long bits = 0;
-      for (int row = start, end = Math.min(start + 64, rows); row < end; row++) {
-        bits |= (passing[codes[row] >>> 6] >>> codes[row] & 1) << row;
+    super.select(test, into);
+    if (test.matches(TileLabels.TEXT)) {
+      long[] owners = stored.textOwners();
+      for (int row = Bits.next(owners, 0, stored.rows());
+          row >= 0;
+          row = Bits.next(owners, row + 1, stored.rows())) {
+        Bits.set(into, valuePlace(row));
       }
-      into[start >>> 6] = bits;
     }
-    scratch.temporary.release(mark);
+    if (admitsAttributes(test) && mayHave(test)) {
+      int mark = scratch.temporary.mark();
+      long[] passing = labels.passing(test, scratch.temporary);
+      int[] codes = stored.attributes().labels;
+      int[] places = attributePlaces();
+      for (int i = 0, count = stored.attributes().count; i < count; i++) {
+        into[places[i] >>> 6] |= (passing[codes[i] >>> 6] >>> codes[i] & 1) << places[i];
+      }
+      scratch.temporary.release(mark);
+    }
   }
 
   @Override
   public List<Label> labels(int[] into) {
-    System.arraycopy(codes, 0, into, 0, rows);
-    return labels;
-  }
-
-  @Override
-  public void forEachLabel(LabelTest test, Consumer<Label> visitor) {
-    stored.forEachLabel(test, visitor);
-  }
-
-  @Override
-  public void forEachNamespace(BiConsumer<String, String> visitor) {
-    stored.forEachNamespace(visitor);
-  }
-
-  @Override
-  public @Nullable ValueColumn attribute(String name) {
-    int code = labels.findAttribute(name, stored.header.rowLabels());
-    if (code < 0) {
-      return null;
+    Arrays.fill(into, 0, rows, labels.textCode());
+    int[] codes = stored.attributes().labels;
+    int[] places = attributePlaces();
+    for (int i = 0, count = stored.attributes().count; i < count; i++) {
+      into[places[i]] = codes[i];
     }
-    int column = labels.column(code);
-    GatheredColumn.Part part =
-        stored.header.isPool(column) ? attributes.withLabel(code) : stored.column(column).asPart();
-    return new GatheredColumn(rows, List.of(moved(part, rowPlaces)), scratch);
+    return super.labels(into);
   }
 
+  /** The values that elements held now belong to text rows. */
   @Override
   public @Nullable ValueColumn value(LabelTest test) {
+    boolean texts = test.matches(TileLabels.TEXT);
+    List<Part> parts = foldedParts(_ -> texts, texts);
     int mark = scratch.temporary.mark();
-    long[] passing = labels.passing(test, scratch.temporary);
-    // The values that elements held now belong to text rows.
-    boolean textPasses = Bits.get(passing, labels.textCode());
-    for (int code = 0; code < stored.header.rowLabels(); code++) {
-      if (labels.kind(code) == NodeKind.ELEMENT && textPasses) {
-        Bits.set(passing, code);
-      } else if (labels.kind(code) == NodeKind.ELEMENT) {
-        Bits.clear(passing, code);
+    int columns = stored.header.get(Count.ROW_COLUMNS);
+    long[] wanted = scratch.temporary.mask(columns);
+    Bits.clearAll(wanted, columns);
+    wanted[0] = texts ? stored.valueColumns(ELEMENTS) : 0;
+    for (int code = labels.next(test, 0); code >= 0; code = labels.next(test, code + 1)) {
+      if (!labels.isElement(code) && labels.column(code) >= 0) {
+        Bits.set(wanted, labels.column(code));
       }
     }
-    long[] wanted = stored.columnsOf(passing, stored.header.labels());
-    List<GatheredColumn.Part> found = new ArrayList<>();
-    for (int column = 0; column < parts.length; column++) {
-      if (Bits.get(wanted, column)) {
-        found.add(part(column));
+    int valueColumns = stored.header.get(Count.VALUE_COLUMNS);
+    List<Moved> ofAttributes = new ArrayList<>();
+    int[] partOfColumn = new int[columns];
+    for (int number = 0; number < columns; number++) {
+      partOfColumn[number] = Bits.get(wanted, number) ? ofAttributes.size() : -1;
+      if (Bits.get(wanted, number) && number < valueColumns) {
+        parts.add(moved(stored.column(number).asPart(), this::valuePlace));
+      } else if (Bits.get(wanted, number)) {
+        StoredColumn column = stored.column(number);
+        ofAttributes.add(
+            new Moved(
+                column, column.valueCount(), _ -> placeAttributes(ofAttributes, partOfColumn)));
       }
     }
     scratch.temporary.release(mark);
-    return found.isEmpty() ? null : new GatheredColumn(rows, found, scratch);
+    parts.addAll(ofAttributes);
+    return gathered(parts);
   }
 
   @Override
   public void ranks(long[] into) {
-    long rank = 0;
-    for (int row = 0; row < rows; row++) {
-      into[row] = rank;
-      rank += labels.kind(codes[row]).isNode() ? 1 : 0;
-    }
-  }
-
-  @Override
-  public long rank(int row) {
-    return IntStream.range(0, row).filter(earlier -> labels.kind(codes[earlier]).isNode()).count();
-  }
-
-  @Override
-  public Tile expanded() {
-    return this;
-  }
-
-  private void layOut() {
     int mark = scratch.temporary.mark();
-    int storedRows = stored.rows();
-    int[] storedCodes = scratch.temporary.ints(storedRows);
-    stored.labels(storedCodes);
-    long[] storedParentheses = scratch.temporary.mask(2 * storedRows);
-    stored.parentheses(storedParentheses);
-    int[] opens = scratch.temporary.ints(storedRows);
-    Bits.list(storedParentheses, 2 * storedRows, opens);
-    Bits.clearAll(parentheses, 2 * rows);
-    int next = 0;
-    int attribute = 0;
-    for (int row = 0; row < storedRows; row++) {
-      int depth = 2 * row - opens[row];
-      rowPlaces[row] = next;
-      valuePlaces[row] = next;
-      place(next++, storedCodes[row], depth);
-      for (; attribute < attributes.count && attributes.rows[attribute] == row; attribute++) {
-        attributePlaces[attribute] = next;
-        place(next++, attributes.labels[attribute], depth + 1);
-      }
-      if (Bits.get(textOwners, row)) {
-        valuePlaces[row] = next;
-        place(next++, labels.textCode(), depth + 1);
-      }
+    long[] notNodes = notNodes();
+    for (int row = 0, rank = 0; row < rows; row++) {
+      into[row] = rank;
+      rank += (int) (~notNodes[row >>> 6] >>> row) & 1;
     }
     scratch.temporary.release(mark);
   }
 
-  private void place(int row, int code, int depth) {
-    codes[row] = code;
-    Bits.set(parentheses, 2 * row - depth);
+  @Override
+  public long rank(int row) {
+    int mark = scratch.temporary.mark();
+    int rank = row - Bits.rank(notNodes(), row);
+    scratch.temporary.release(mark);
+    return rank;
   }
 
-  /** A column's values, on the rows that hold them here. */
-  private GatheredColumn.Part part(int column) {
-    GatheredColumn.Part part = parts[column];
-    if (part == null) {
-      part =
-          column < stored.header.valueColumns()
-              ? moved(stored.column(column).asPart(), valuePlaces)
-              : attributePart(column);
-      parts[column] = part;
+  private static boolean admitsAttributes(LabelTest test) {
+    return (test.tags() >>> Tags.ATTRIBUTE & 1) != 0;
+  }
+
+  /** A temporary mask. */
+  private long[] notNodes() {
+    long[] mask = scratch.temporary.mask(rows);
+    select(TileRanks.NOT_NODES, mask);
+    return mask;
+  }
+
+  private int[] sizes() {
+    if (sizes == null) {
+      sizes = stored.ranks().expandedSizes();
     }
-    return part;
+    return sizes;
   }
 
-  private GatheredColumn.Part attributePart(int column) {
-    GatheredColumn.Part part = stored.column(column).asPart();
-    int[] places = scratch.kept.ints(part.count());
-    if (stored.header.isPool(column)) {
-      for (int i = 0; i < attributes.count; i++) {
-        if (labels.column(attributes.labels[i]) == column) {
-          places[attributes.sources[i]] = attributePlaces[i];
-        }
-      }
-    } else {
-      for (int i = 0; i < part.count(); i++) {
-        int place = rowPlaces[part.rows()[i]] + 1;
-        while (labels.column(codes[place]) != column) {
-          place++;
-        }
+  /** The row that holds a stored row's own value. */
+  private int valuePlace(int row) {
+    return placement().ofRow[row] + sizes()[row] - 1;
+  }
+
+  private int[] attributePlaces() {
+    if (attributePlaces == null) {
+      TileAttributes attributes = stored.attributes();
+      int[] ofRow = placement().ofRow;
+      int[] places = scratch.kept.ints(attributes.count);
+      for (int i = 0, place = 0; i < attributes.count; i++) {
+        place = Math.max(place, ofRow[attributes.rows[i]]) + 1;
         places[i] = place;
       }
+      attributePlaces = places;
     }
-    return new GatheredColumn.Moved(part.column(), places, part.sources(), part.count());
+    return attributePlaces;
   }
 
-  private GatheredColumn.Part moved(GatheredColumn.Part part, int[] places) {
-    int[] newRows = scratch.kept.ints(part.count());
-    for (int i = 0; i < part.count(); i++) {
-      newRows[i] = places[part.rows()[i]];
+  private void placeAttributes(List<Moved> parts, int[] partOfColumn) {
+    int[][] places = new int[parts.size()][];
+    int[][] sources = new int[parts.size()][];
+    Arrays.setAll(places, part -> scratch.kept.ints(parts.get(part).count()));
+    Arrays.setAll(sources, part -> scratch.kept.ints(parts.get(part).count()));
+    int[] counts = new int[parts.size()];
+    TileAttributes attributes = stored.attributes();
+    int[] all = attributePlaces();
+    for (int i = 0; i < attributes.count; i++) {
+      int part = partOfColumn[labels.column(attributes.labels[i])];
+      if (part >= 0) {
+        places[part][counts[part]] = all[i];
+        sources[part][counts[part]++] = attributes.sources[i];
+      }
     }
-    return new GatheredColumn.Moved(part.column(), newRows, part.sources(), part.count());
+    for (int part = 0; part < parts.size(); part++) {
+      parts.get(part).place(places[part], sources[part]);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.spinecut.tree.format.v3;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Values of one or more stored columns, moved to other rows: a union of columns, an attribute out
- * of the pool, or any column of an expanded tile. It costs about a step for each value.
+ * of the pool, or any column of a view. It costs about a step for each value.
  */
 final class GatheredColumn implements ValueColumn {
   private final int rows;
@@ -42,7 +44,52 @@ final class GatheredColumn implements ValueColumn {
     int count();
   }
 
-  record Moved(StoredColumn column, int[] rows, int[] sources, int count) implements Part {}
+  /** Values in any order, of which one may go to many rows. They are placed when first needed. */
+  static final class Moved implements Part {
+    private final StoredColumn column;
+    private final int count;
+    private final Consumer<Moved> placer;
+    private int @Nullable [] rows;
+    private int @Nullable [] sources;
+
+    /** The placer must call {@link #place}. */
+    Moved(StoredColumn column, int count, Consumer<Moved> placer) {
+      this.column = column;
+      this.count = count;
+      this.placer = placer;
+    }
+
+    void place(int[] newRows, int[] sourceRows) {
+      rows = newRows;
+      sources = sourceRows;
+    }
+
+    @Override
+    public StoredColumn column() {
+      return column;
+    }
+
+    @Override
+    public int[] rows() {
+      if (rows == null) {
+        placer.accept(this);
+      }
+      return requireNonNull(rows);
+    }
+
+    @Override
+    public int[] sources() {
+      if (sources == null) {
+        placer.accept(this);
+      }
+      return requireNonNull(sources);
+    }
+
+    @Override
+    public int count() {
+      return count;
+    }
+  }
 
   /** Every value, on its own row. Masks then move a word at a time. */
   record InPlace(StoredColumn column) implements Part {
@@ -229,7 +276,7 @@ final class GatheredColumn implements ValueColumn {
       fromSource(part, source, passing);
       temporary.release(partMark);
     }
-    Bits.copy(passing, chosen, rows);
+    Bits.and(passing, chosen, rows);
     temporary.release(mark);
   }
 

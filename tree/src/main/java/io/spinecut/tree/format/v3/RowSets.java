@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
@@ -52,6 +51,6 @@ public final class RowSets {
 
   private static boolean isList(int members, int rows) {
     int listed = Math.min(members, rows - members);
-    return listed == 0 || (rows <= Tile.MAX_ROWS && listed * ROWS_PER_LISTED_ROW <= rows);
+    return listed == 0 || (rows <= 1 << Short.SIZE && listed * ROWS_PER_LISTED_ROW <= rows);
   }
 }

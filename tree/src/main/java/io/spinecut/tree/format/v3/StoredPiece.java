@@ -15,16 +15,22 @@ final class StoredPiece implements Piece {
   private final Skeleton skeleton;
   private final Rim rim;
   private final long[] offsets;
-  private final int[] lengths;
+
+  /** Where each tile's synopsis starts, and the last ends. */
+  private final long[] synopses;
+
+  private final int[] headerLengths;
 
   /** The checksum of each tile's header, which ties the tile to its place in this file. */
   private final int[] headerChecksums;
 
-  StoredPiece(BlobFile file, ByteReader index) {
+  StoredPiece(BlobFile file, long firstSynopsis, ByteReader index) {
     this.file = file;
     int size = index.readCount();
     offsets = new long[size];
-    lengths = new int[size];
+    synopses = new long[size + 1];
+    synopses[0] = firstSynopsis;
+    headerLengths = new int[size];
     headerChecksums = new int[size];
     int[] parents = new int[size];
     Extent[] extents = new Extent[size];
@@ -32,13 +38,18 @@ final class StoredPiece implements Piece {
     for (int part = 0; part < size; part++) {
       parents[part] = index.readCount() - 1;
       offsets[part] = index.readVarint();
-      lengths[part] = index.readCount();
+      synopses[part + 1] = synopses[part] + index.readCount();
+      headerLengths[part] = index.readCount();
       headerChecksums[part] = index.readInt();
       extents[part] = Extent.read(index);
-      hole = lengths[part] == 0 ? part : hole;
+      hole = headerLengths[part] == 0 ? part : hole;
     }
     skeleton = new Skeleton(parents, extents, hole);
     rim = Rim.read(index);
+  }
+
+  long endOfSynopses() {
+    return synopses[offsets.length];
   }
 
   @Override
@@ -53,7 +64,12 @@ final class StoredPiece implements Piece {
     }
     return new StoredTile(
         new TileSections(
-            file, offsets[part], lengths[part], headerChecksums[part], Scratch.forNewTile()));
+            file,
+            offsets[part],
+            synopses[part],
+            headerLengths[part],
+            headerChecksums[part],
+            Scratch.forNewTile()));
   }
 
   @Override

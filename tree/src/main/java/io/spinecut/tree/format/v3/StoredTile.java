@@ -7,197 +7,221 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.file.Tags;
+import io.spinecut.tree.format.v3.TileHeader.Count;
+import io.spinecut.tree.format.v3.TileHeader.Section;
+import io.spinecut.tree.format.v3.TileHeader.TagSet;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A tile of a {@link ChunkFile}. Each section is read when it is first needed. */
 final class StoredTile implements Tile {
-  private static final LabelTest NOT_NODES =
-      LabelTest.of(NodeKind.TEXT_FRAGMENT, NodeKind.NOTE_FRAGMENT, NodeKind.HOLE);
+  private static final LabelTest ELEMENTS = LabelTest.of(NodeKind.ELEMENT);
+
+  /** The parentheses of rows that are all leaves. */
+  private static final long LEAVES = 0x5555555555555555L;
 
   final TileSections sections;
   final TileHeader header;
-  private final Scratch.Pool temporary;
-  private final @Nullable StoredColumn[] columns;
-  private @Nullable TileLabels labels;
-  private @Nullable Planes codes;
-  private byte @Nullable [] parentheses;
+  final TileLabels labels;
+  private final int rows;
+  private final int hole;
+  private @Nullable StoredColumn @Nullable [] columns;
+  private @Nullable RowCodes codes;
+  private long @Nullable [] parentheses;
+  private long @Nullable [] textOwners;
   private @Nullable TileAttributes attributes;
+  private @Nullable FoldedRuns runs;
+  private @Nullable TileRanks ranks;
+  private @Nullable Tile unfolded;
   private @Nullable Tile expanded;
 
   StoredTile(TileSections sections) {
     this.sections = sections;
     header = sections.header;
-    temporary = sections.scratch.temporary;
-    columns = new StoredColumn[header.columns()];
+    labels = new TileLabels(sections);
+    rows = header.get(Count.ROWS);
+    hole = header.get(Count.HOLE);
   }
 
   @Override
   public int rows() {
-    return header.rows();
+    return rows;
   }
 
   @Override
   public int hole() {
-    return header.hole();
+    return hole;
   }
 
   @Override
   public void parentheses(long[] into) {
-    if (parentheses == null) {
-      parentheses = sections.read(TileHeader.PARENTHESES, sections.scratch.kept);
+    if (parentheses != null) {
+      Bits.copy(parentheses, into, 2 * rows);
+    } else if (header.get(Count.ROOTS) == rows) {
+      Arrays.fill(into, 0, Bits.words(2 * rows), LEAVES);
+      Bits.trim(into, 2 * rows);
+    } else {
+      MemorySegment stored = MemorySegment.ofArray(sections.read(Section.PARENTHESES));
+      MemorySegment.copy(stored, Bytes.LONG, 0, into, 0, Bits.words(2 * rows));
     }
-    MemorySegment.copy(
-        MemorySegment.ofArray(parentheses), Bytes.LONG, 0, into, 0, Bits.words(2 * rows()));
+  }
+
+  /** The same, not to be changed. */
+  long[] parentheses() {
+    if (parentheses == null) {
+      long[] mask = sections.scratch.kept.mask(2 * rows);
+      parentheses(mask);
+      parentheses = mask;
+    }
+    return parentheses;
   }
 
   @Override
   public void select(LabelTest test, long[] into) {
-    int mark = temporary.mark();
-    long[] passing = labelList().passing(test, temporary);
-    boolean holePasses = Bits.get(passing, labelList().holeCode());
-    Bits.trim(passing, header.rowLabels());
-    int passingLabels = Bits.count(passing, header.rowLabels());
-    if (passingLabels == 0) {
-      Bits.clearAll(into, rows());
-    } else if (passingLabels == header.rowLabels()) {
-      Bits.fill(into, rows());
-    } else {
-      codes().select(passing, header.rowLabels(), into, temporary);
+    codes().select(test, into);
+    if (hole >= 0 && test.matches(TileLabels.HOLE)) {
+      Bits.set(into, hole);
+    } else if (hole >= 0) {
+      Bits.clear(into, hole);
     }
-    if (hole() >= 0 && holePasses) {
-      Bits.set(into, hole());
-    } else if (hole() >= 0) {
-      Bits.clear(into, hole());
-    }
-    temporary.release(mark);
   }
 
   @Override
   public boolean mayHave(LabelTest test) {
-    int mark = temporary.mark();
-    boolean found = Bits.rank(labelList().passing(test, temporary), header.rowLabels()) > 0;
-    temporary.release(mark);
-    return found;
+    long tags = header.get(TagSet.OF_ROWS) & test.tags();
+    return tags != 0 && (RowCodes.passesAll(test, tags) || labels.nextOfRows(test, 0) >= 0);
+  }
+
+  @Override
+  public boolean mayHaveParents(LabelTest test) {
+    long tags = header.get(TagSet.OF_PARENTS) & test.tags();
+    if (tags == 0 || RowCodes.passesAll(test, tags)) {
+      return tags != 0;
+    }
+    int code = labels.nextOfRows(test, 0);
+    while (code >= 0 && !labels.isParent(code)) {
+      code = labels.nextOfRows(test, code + 1);
+    }
+    return code >= 0;
   }
 
   @Override
   public List<Label> labels(int[] into) {
-    codes().unpack(into, temporary);
-    if (hole() >= 0) {
-      into[hole()] = labelList().holeCode();
+    codes().unpack(into);
+    if (hole >= 0) {
+      into[hole] = labels.holeCode();
     }
-    return labelList();
+    return labels;
   }
 
   @Override
   public void forEachLabel(LabelTest test, Consumer<Label> visitor) {
-    int mark = temporary.mark();
-    int[] passing = temporary.ints(labelList().size() + 64);
-    int count = Bits.list(labelList().passing(test, temporary), labelList().size(), passing);
-    for (int i = 0; i < count; i++) {
-      visitor.accept(labelList().get(passing[i]));
+    for (int code = labels.next(test, 0); code >= 0; code = labels.next(test, code + 1)) {
+      visitor.accept(labels.get(code));
     }
-    temporary.release(mark);
+    if (test.matches(TileLabels.TEXT)) {
+      visitor.accept(TileLabels.TEXT);
+    }
   }
 
   @Override
   public void forEachNamespace(BiConsumer<String, String> visitor) {
-    if (header.hasNamespaces()) {
-      namespaces().forEach(visitor);
-    }
+    namespaces().forEach(visitor);
   }
 
   @Override
   public @Nullable ValueColumn attribute(String name) {
-    int code = labelList().findAttribute(name, header.rowLabels());
+    int code = findAttribute(name);
     if (code < 0) {
       return null;
     }
-    int column = labelList().column(code);
+    int column = labels.column(code);
     return header.isPool(column)
-        ? new GatheredColumn(rows(), List.of(attributes().withLabel(code)), sections.scratch)
+        ? new GatheredColumn(rows, List.of(attributes().withLabel(code)), sections.scratch)
         : column(column);
   }
 
   @Override
   public @Nullable ValueColumn value(LabelTest test) {
-    int mark = temporary.mark();
-    long[] wanted = columnsOf(labelList().passing(test, temporary), header.rowLabels());
-    int[] numbers = temporary.ints(header.columns());
-    int count = Bits.list(wanted, header.columns(), numbers);
-    ValueColumn found = count == 1 ? column(numbers[0]) : null;
-    if (count > 1) {
-      List<GatheredColumn.Part> parts = new ArrayList<>();
-      for (int i = 0; i < count; i++) {
-        parts.add(column(numbers[i]).asPart());
-      }
-      found = new GatheredColumn(rows(), parts, sections.scratch);
+    if (header.get(Count.VALUE_COLUMNS) == 0) {
+      return null;
     }
-    temporary.release(mark);
-    return found;
+    long wanted = valueColumns(test);
+    if (Long.bitCount(wanted) <= 1) {
+      return wanted == 0 ? null : column(Long.numberOfTrailingZeros(wanted));
+    }
+    List<GatheredColumn.Part> parts = new ArrayList<>();
+    for (; wanted != 0; wanted &= wanted - 1) {
+      parts.add(column(Long.numberOfTrailingZeros(wanted)).asPart());
+    }
+    return new GatheredColumn(rows, parts, sections.scratch);
   }
 
   @Override
   public void ranks(long[] into) {
-    Arrays.fill(into, 0, rows(), 1);
-    forEachCorrection((mask, amount) -> add(amount, mask, into), row -> into[row]++);
-    long rank = 0;
-    for (int row = 0, rows = rows(); row < rows; row++) {
-      long nodes = into[row];
-      into[row] = rank;
-      rank += nodes;
+    int[] ofRow = ranks().all().ofRow;
+    for (int row = 0; row < rows; row++) {
+      into[row] = ofRow[row];
     }
   }
 
   @Override
   public long rank(int row) {
-    long[] rank = {row};
-    forEachCorrection(
-        (mask, amount) -> {
-          Bits.trim(mask, row);
-          rank[0] += (long) amount * Bits.count(mask, row);
-        },
-        owner -> rank[0] += owner < row ? 1 : 0);
-    return rank[0];
+    return ranks().ofRow(row);
   }
 
-  /**
-   * Most rows stand for one node. This gives the masks of rows that stand for so many more, which
-   * may be changed, and single rows that stand for one more.
-   */
-  private void forEachCorrection(ObjIntConsumer<long[]> masks, IntConsumer singles) {
-    int mark = temporary.mark();
-    long[] some = temporary.mask(rows());
-    select(NOT_NODES, some);
-    masks.accept(some, -1);
-    masks.accept(textOwners(temporary), 1);
-    if (header.pooled() > 0) {
-      Arrays.stream(attributes().rows, 0, attributes().count).forEach(singles);
+  @Override
+  public long bytesRead() {
+    return sections.bytesRead;
+  }
+
+  @Override
+  public int fields() {
+    return header.get(Count.LANES);
+  }
+
+  @Override
+  public int findField(LabelTest named) {
+    int code =
+        named.name() == null || (named.tags() & Tags.all(NodeKind.ELEMENT)) == 0
+            ? -1
+            : labels.frequent.nextNamed(named, labels.firstField, labels.endOfFields);
+    return code < 0 ? -1 : labels.frequent.home(code);
+  }
+
+  @Override
+  public Tile field(int index) {
+    return new Lane(this, Objects.checkIndex(index, fields()));
+  }
+
+  @Override
+  public boolean hasFoldedText() {
+    return header.get(Count.BLANKS) > 0;
+  }
+
+  @Override
+  public void holders(long[] into) {
+    if (isFolded()) {
+      Bits.copy(sections.set(header.get(Count.HOLDERS)), into, rows);
     } else {
-      for (int column = header.valueColumns(); column < header.columns(); column++) {
-        column(column).present(some);
-        masks.accept(some, 1);
-      }
+      Bits.clearAll(into, rows);
     }
-    temporary.release(mark);
   }
 
-  private void add(int amount, long[] mask, long[] into) {
-    for (int word = 0, words = Bits.words(rows()); word < words; word++) {
-      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
-        into[word << 6 | Long.numberOfTrailingZeros(bits)] += amount;
-      }
+  @Override
+  public Tile unfolded() {
+    if (unfolded == null) {
+      unfolded = isFolded() ? new UnfoldedTile(this) : this;
     }
+    return unfolded;
   }
 
   @Override
@@ -208,48 +232,54 @@ final class StoredTile implements Tile {
     return expanded;
   }
 
-  /** A temporary mask of the columns that hold values of the passing labels below a code. */
-  long[] columnsOf(long[] passing, int endCode) {
-    long[] wanted = temporary.mask(header.columns());
-    Bits.clearAll(wanted, header.columns());
-    int[] passingCodes = temporary.ints(endCode + 64);
-    for (int i = Bits.list(passing, endCode, passingCodes) - 1; i >= 0; i--) {
-      int column = passingCodes[i] < endCode ? labelList().column(passingCodes[i]) : -1;
-      if (column >= 0) {
-        Bits.set(wanted, column);
-      }
+  boolean isFolded() {
+    return header.get(Count.HOLDERS) >= 0;
+  }
+
+  /** The code of an attribute, or -1. */
+  int findAttribute(String name) {
+    return header.get(Count.ROW_COLUMNS) == header.get(Count.VALUE_COLUMNS)
+        ? -1
+        : labels.findAttribute(name);
+  }
+
+  /** The set of the columns, of which there are at most 64, with own values of rows that pass. */
+  long valueColumns(LabelTest test) {
+    long wanted = 0;
+    for (int code = labels.nextOfRows(test, 0);
+        code >= 0;
+        code = labels.nextOfRows(test, code + 1)) {
+      int column = labels.column(code);
+      wanted |= column < 0 ? 0 : 1L << column;
     }
     return wanted;
   }
 
-  /** A mask, from the pool, of the elements that have an own value. */
-  long[] textOwners(Scratch.Pool pool) {
-    long[] owners = pool.mask(rows());
-    int mark = temporary.mark();
-    long[] valued = temporary.mask(rows());
-    Bits.clearAll(valued, rows());
-    for (int column = 0; column < header.valueColumns(); column++) {
-      column(column).present(owners);
-      Bits.or(owners, valued, rows());
+  /** The mask of the elements that have an own value, not to be changed. */
+  long[] textOwners() {
+    if (textOwners == null) {
+      Scratch scratch = sections.scratch;
+      long[] owners = scratch.kept.mask(rows);
+      Bits.clearAll(owners, rows);
+      for (int column = 0; column < header.get(Count.VALUE_COLUMNS); column++) {
+        Bits.or(sections.column(column).present(), owners, rows);
+      }
+      if (header.get(Count.VALUE_COLUMNS) > 0) {
+        int mark = scratch.temporary.mark();
+        long[] elements = scratch.temporary.mask(rows);
+        select(ELEMENTS, elements);
+        Bits.and(elements, owners, rows);
+        scratch.temporary.release(mark);
+      }
+      textOwners = owners;
     }
-    select(LabelTest.of(NodeKind.ELEMENT), owners);
-    Bits.and(valued, owners, rows());
-    temporary.release(mark);
-    return owners;
+    return textOwners;
   }
 
   Namespaces namespaces() {
-    return header.hasNamespaces()
-        ? Namespaces.read(
-            sections.read(header.namespacesSection(), sections.scratch.kept), sections.scratch.kept)
+    return sections.has(Section.NAMESPACES)
+        ? Namespaces.read(sections.read(Section.NAMESPACES), sections.scratch.kept)
         : Namespaces.none();
-  }
-
-  TileLabels labelList() {
-    if (labels == null) {
-      labels = new TileLabels(sections);
-    }
-    return labels;
   }
 
   TileAttributes attributes() {
@@ -259,22 +289,35 @@ final class StoredTile implements Tile {
     return attributes;
   }
 
+  FoldedRuns runs() {
+    if (runs == null) {
+      runs = new FoldedRuns(this);
+    }
+    return runs;
+  }
+
+  TileRanks ranks() {
+    if (ranks == null) {
+      ranks = new TileRanks(this);
+    }
+    return ranks;
+  }
+
   StoredColumn column(int number) {
+    if (columns == null) {
+      columns = new StoredColumn[header.get(Count.COLUMNS)];
+    }
     StoredColumn column = columns[number];
     if (column == null) {
-      column =
-          new StoredColumn(
-              new ColumnSections(
-                  sections, number, header.isPool(number) ? header.pooled() : rows()));
+      column = new StoredColumn(sections.column(number));
       columns[number] = column;
     }
     return column;
   }
 
-  private Planes codes() {
+  private RowCodes codes() {
     if (codes == null) {
-      byte[] bytes = sections.read(TileHeader.CODES, sections.scratch.kept);
-      codes = new Planes(bytes, 0, rows(), Planes.bitsFor(header.rowLabels() - 1));
+      codes = new RowCodes(sections, labels);
     }
     return codes;
   }

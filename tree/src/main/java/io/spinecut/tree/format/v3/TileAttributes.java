@@ -1,9 +1,13 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.Packing;
+import io.spinecut.tree.format.v3.TileHeader.Count;
+import io.spinecut.tree.format.v3.TileHeader.Section;
 import java.util.Arrays;
 
 /**
@@ -12,6 +16,8 @@ import java.util.Arrays;
  * order of their columns.
  */
 final class TileAttributes {
+  private static final LabelTest ALL = LabelTest.of(NodeKind.ATTRIBUTE);
+
   final int count;
   final int[] rows;
   final int[] labels;
@@ -25,16 +31,18 @@ final class TileAttributes {
     this.tile = tile;
     TileHeader header = tile.header;
     Scratch.Pool kept = tile.sections.scratch.kept;
-    boolean listed = tile.sections.length(TileHeader.ATTRIBUTE_ORDER) > 0;
-    byte[] order = tile.sections.read(TileHeader.ATTRIBUTE_ORDER, kept);
+    boolean listed = tile.sections.has(Section.ATTRIBUTE_ORDER);
+    byte[] order = tile.sections.read(Section.ATTRIBUTE_ORDER);
     int total = listed ? Bytes.getInt(order, 0) : 0;
-    for (int column = header.valueColumns(); !listed && column < header.columns(); column++) {
+    for (int column = header.get(Count.VALUE_COLUMNS);
+        !listed && column < header.get(Count.ROW_COLUMNS);
+        column++) {
       total += tile.column(column).valueCount();
     }
     count = total;
     rows = kept.ints(count);
     labels = kept.ints(count);
-    sources = header.pooled() > 0 ? kept.ints(count) : rows;
+    sources = header.get(Count.POOLED) > 0 ? kept.ints(count) : rows;
     if (listed) {
       readOrder(Packing.unpack(order, 4, kept::bytes));
     } else if (count > 0) {
@@ -57,7 +65,9 @@ final class TileAttributes {
       }
     }
     return new GatheredColumn.Moved(
-        tile.column(tile.labelList().column(label)), matchRows, matchSources, matches);
+        tile.column(tile.labels.column(label)),
+        matches,
+        moved -> moved.place(matchRows, matchSources));
   }
 
   private void readOrder(ByteReader in) {
@@ -66,8 +76,8 @@ final class TileAttributes {
     for (int i = 0; i < count; i++) {
       row += in.readCount();
       rows[i] = row;
-      labels[i] = tile.header.rowLabels() + in.readCount();
-      sources[i] = tile.header.isPool(tile.labelList().column(labels[i])) ? pooled++ : row;
+      labels[i] = in.readCount();
+      sources[i] = tile.header.isPool(tile.labels.column(labels[i])) ? pooled++ : row;
     }
   }
 
@@ -76,19 +86,28 @@ final class TileAttributes {
     TileHeader header = tile.header;
     Scratch.Pool temporary = tile.sections.scratch.temporary;
     int mark = temporary.mark();
-    int[] next = temporary.ints(header.rows() + 1);
-    Arrays.fill(next, 0, header.rows() + 1, 0);
-    for (int column = header.valueColumns(); column < header.columns(); column++) {
+    int first = header.get(Count.VALUE_COLUMNS);
+    int end = header.get(Count.ROW_COLUMNS);
+    int[] labelOfColumn = temporary.ints(end);
+    for (int label = tile.labels.next(ALL, 0);
+        label >= 0;
+        label = tile.labels.next(ALL, label + 1)) {
+      labelOfColumn[tile.labels.column(label)] = label;
+    }
+    int[] next = temporary.ints(tile.rows() + 1);
+    Arrays.fill(next, 0, tile.rows() + 1, 0);
+    for (int column = first; column < end; column++) {
       GatheredColumn.Part part = tile.column(column).asPart();
       for (int i = 0; i < part.count(); i++) {
         next[part.rows()[i] + 1]++;
       }
     }
-    for (int row = 0; row < header.rows(); row++) {
+    for (int row = 0; row < tile.rows(); row++) {
       next[row + 1] += next[row];
     }
-    for (int label = header.rowLabels(); label < header.labels(); label++) {
-      GatheredColumn.Part part = tile.column(tile.labelList().column(label)).asPart();
+    for (int column = first; column < end; column++) {
+      GatheredColumn.Part part = tile.column(column).asPart();
+      int label = labelOfColumn[column];
       for (int i = 0; i < part.count(); i++) {
         int place = next[part.rows()[i]]++;
         rows[place] = part.rows()[i];

@@ -1,80 +1,187 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.bits.ByteReader;
-import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 
 /**
- * The start of a stored tile, as 32-bit fields: the header's length, these components, and for each
- * section its end within the tile and its CRC32C. The sections follow without gaps. The chunk's
- * index holds the header's CRC32C.
+ * All that opening a tile reads. It starts the tile's <i>synopsis</i>, which lies in the chunk's
+ * index and goes on with an entry for each {@linkplain ColumnSections column}.
  *
- * @param rowLabels how many labels rows have; the attributes' labels are numbered after them
- * @param valueColumns how many columns hold own values; the attributes' columns come after them
- * @param pooled how many attributes share the last column, which is indexed by them and not by row
- * @param hasNamespaces whether one more section follows the columns; the header's length tells
+ * <p>The header is the {@link Count}s, the {@link TagSet}s and a <i>reference</i> to each {@link
+ * Section}: its start in the tile, its length and its CRC32C. Then come six tables:
+ *
+ * <ul>
+ *   <li>for each page of rare labels, a reference and its first code;
+ *   <li>for each {@linkplain RowSets set of rows}, a reference with its size in place of a length;
+ *   <li>for each column, the CRC32C of its entry;
+ *   <li>for each lane, 16 bits each for its first label, its set, its column plus one, and whether
+ *       it is in document order;
+ *   <li>for each of the fields' labels, 16 bits for the set of the rows with such a field;
+ *   <li>the {@link LabelPage} of the frequent labels.
+ * </ul>
  */
-public record TileHeader(
-    int rows,
-    int hole,
-    int rowLabels,
-    int labels,
-    int valueColumns,
-    int columns,
-    int pooled,
-    boolean hasNamespaces) {
-  static final int PARENTHESES = 0;
-  static final int LABELS = 1;
-  static final int CODES = 2;
-  static final int ATTRIBUTE_ORDER = 3;
-  static final int FIXED_BYTES = 32;
-
-  private static final int FIXED_SECTIONS = 4;
-  private static final int COLUMNS_FIELD = 24;
-
-  static int numbersSection(int column) {
-    return FIXED_SECTIONS + ColumnHeader.SECTIONS * column;
+public final class TileHeader {
+  /** The 32-bit fields. */
+  public enum Count {
+    ROWS,
+    HOLE,
+    /** The rows without a parent. If that is all of them, no parentheses are stored. */
+    ROOTS,
+    UNFOLDED_ROWS,
+    UNFOLDED_HOLE,
+    EXPANDED_ROWS,
+    EXPANDED_HOLE,
+    LABELS,
+    /** The labels in the header: first those of rows, then of fields, then of attributes. */
+    FREQUENT_LABELS,
+    FIRST_FIELD_LABEL,
+    END_OF_FIELD_LABELS,
+    /** See {@link RowCodes}. */
+    DIRECT_CODES,
+    PAGES,
+    SETS,
+    /** The set of the rows with folded children, or -1. */
+    HOLDERS,
+    LANES,
+    /** The first columns, which hold the own values of rows. */
+    VALUE_COLUMNS,
+    /** Those and the attributes' columns. The lanes' come next. */
+    ROW_COLUMNS,
+    COLUMNS,
+    /** How many attributes share the last of their columns, in which the nth is on row n. */
+    POOLED,
+    /** How many whitespace nodes are folded. The last column then has their distinct values. */
+    BLANKS
   }
 
-  /** Where a section's end and checksum stand in the header. */
-  public static int entry(int section) {
-    return FIXED_BYTES + 8 * section;
+  /** The 64-bit fields, each a set of the tags of some labels. */
+  public enum TagSet {
+    OF_ROWS,
+    OF_PARENTS,
+    /** Of the rows that have no direct code. */
+    ESCAPED,
+    RARE
   }
 
-  int namespacesSection() {
-    return numbersSection(columns);
+  /** The sections that any tile may have. */
+  public enum Section {
+    PARENTHESES,
+    CODES,
+    ESCAPES,
+    ATTRIBUTE_ORDER,
+    RUNS,
+    NAMESPACES
   }
 
-  public int bytes() {
-    return entry(namespacesSection() + (hasNamespaces ? 1 : 0));
+  public static final int REFERENCE_BYTES = 12;
+
+  private static final int TAG_SETS = 4 * Count.values().length;
+  private static final int SECTIONS = TAG_SETS + 8 * TagSet.values().length;
+  public static final int FIXED_BYTES = SECTIONS + REFERENCE_BYTES * Section.values().length;
+
+  private static final int PAGE_BYTES = REFERENCE_BYTES + 4;
+  private static final int LANE_BYTES = 8;
+
+  private final byte[] bytes;
+
+  /** A view of the start of an array. */
+  public TileHeader(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int get(Count count) {
+    return Bytes.getInt(bytes, 4 * count.ordinal());
+  }
+
+  public void set(Count count, int value) {
+    Bytes.setInt(bytes, 4 * count.ordinal(), value);
+  }
+
+  public long get(TagSet set) {
+    return Bytes.getLong(bytes, TAG_SETS + 8 * set.ordinal());
+  }
+
+  public void add(TagSet set, int tag) {
+    Bytes.setLong(bytes, TAG_SETS + 8 * set.ordinal(), get(set) | 1L << tag);
   }
 
   public boolean isPool(int column) {
-    return pooled > 0 && column == columns - 1;
+    return get(Count.POOLED) > 0 && column == get(Count.ROW_COLUMNS) - 1;
   }
 
-  /** Writes the header with its sections left blank. */
-  public void write(ByteWriter out) {
-    for (int field :
-        new int[] {bytes(), rows, hole, rowLabels, labels, valueColumns, columns, pooled}) {
-      out.writeInt(field);
-    }
-    while (out.size() < bytes()) {
-      out.writeLong(0);
-    }
+  public static int reference(Section section) {
+    return SECTIONS + REFERENCE_BYTES * section.ordinal();
   }
 
-  static TileHeader read(byte[] header) {
-    ByteReader in = new ByteReader(header, 4);
-    int columns = Bytes.getInt(header, COLUMNS_FIELD);
-    return new TileHeader(
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        Bytes.getInt(header, 0) > entry(numbersSection(columns)));
+  static int pageReference(int page) {
+    return FIXED_BYTES + PAGE_BYTES * page;
+  }
+
+  /** The first code of a page of rare labels, or the end of the last page. */
+  int firstCode(int page) {
+    return page == get(Count.PAGES)
+        ? get(Count.LABELS)
+        : Bytes.getInt(bytes, pageReference(page) + REFERENCE_BYTES);
+  }
+
+  int setReference(int set) {
+    return pageReference(get(Count.PAGES)) + REFERENCE_BYTES * set;
+  }
+
+  int start(int reference) {
+    return Bytes.getInt(bytes, reference);
+  }
+
+  int size(int reference) {
+    return Bytes.getInt(bytes, reference + 4);
+  }
+
+  int checksum(int reference) {
+    return Bytes.getInt(bytes, reference + 8);
+  }
+
+  int columnChecksum(int column) {
+    return Bytes.getInt(bytes, setReference(get(Count.SETS)) + 4 * column);
+  }
+
+  /** A lane's first label, or the end of the last lane's labels. */
+  int firstLabel(int lane) {
+    return lane == get(Count.LANES) ? get(Count.END_OF_FIELD_LABELS) : laneField(lane, 0);
+  }
+
+  int laneSet(int lane) {
+    return laneField(lane, 1);
+  }
+
+  /** -1 if all of the lane's fields are empty. */
+  int laneColumn(int lane) {
+    return laneField(lane, 2) - 1;
+  }
+
+  boolean isInDocumentOrder(int lane) {
+    return laneField(lane, 3) != 0;
+  }
+
+  int fieldSet(int code) {
+    return Bytes.getInt(bytes, fieldSetStart(code)) & 0xFFFF;
+  }
+
+  int frequentLabelsStart() {
+    return fieldSetStart(get(Count.END_OF_FIELD_LABELS));
+  }
+
+  private int fieldSetStart(int code) {
+    return laneStart(get(Count.LANES)) + 2 * (code - get(Count.FIRST_FIELD_LABEL));
+  }
+
+  private int laneField(int lane, int field) {
+    return (int) (Bytes.getLong(bytes, laneStart(lane)) >>> (16 * field)) & 0xFFFF;
+  }
+
+  private int laneStart(int lane) {
+    return setReference(get(Count.SETS)) + 4 * get(Count.COLUMNS) + LANE_BYTES * lane;
   }
 }

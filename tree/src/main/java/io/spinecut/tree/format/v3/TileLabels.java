@@ -1,38 +1,48 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.bits.Bits;
-import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.Tags;
-import java.nio.charset.StandardCharsets;
+import io.spinecut.tree.format.v3.TileHeader.Count;
+import io.spinecut.tree.format.v3.TileHeader.TagSet;
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.RandomAccess;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The labels of a stored tile by code, followed by two that aren't stored: the hole's, and that of
- * the text nodes in own values.
+ * the text nodes without a row. A label that both rows and fields have is listed twice.
  *
- * <p>The section holds a hash byte for each label, a 16-bit entry for each with its tag and column,
- * the 32-bit end of each name, and the names. A name is found by scanning the hashes a word at a
- * time, so a tile with thousands of names is not much slower to query than one with ten.
+ * <p>The labels of the frequent names are in the header. The others are spread over pages by the
+ * hash of their name, so a look-up in a tile with thousands of names reads one small page at most.
  */
-public final class TileLabels extends AbstractList<Label> implements RandomAccess {
-  public static final int TAG_BITS = 6;
-  private static final long LOW_BITS = 0x0101010101010101L;
+final class TileLabels extends AbstractList<Label> implements RandomAccess {
+  static final Label HOLE = new Label(NodeKind.HOLE, "", JsonType.NONE);
+  static final Label TEXT = new Label(NodeKind.TEXT, "", JsonType.NONE);
 
-  private final byte[] bytes;
-  private final int stored;
-  private @Nullable Label @Nullable [] labels;
+  final LabelPage frequent;
+  final int firstField;
+  final int endOfFields;
+  final int stored;
+  private final TileSections sections;
+  private final TileHeader header;
+  private @Nullable LabelPage @Nullable [] rare;
+  private LabelPage latest;
 
   TileLabels(TileSections sections) {
-    bytes = sections.read(TileHeader.LABELS, sections.scratch.kept);
-    stored = sections.header.labels();
+    this.sections = sections;
+    header = sections.header;
+    frequent =
+        new LabelPage(
+            header.bytes(), header.frequentLabelsStart(), 0, header.get(Count.FREQUENT_LABELS));
+    latest = frequent;
+    firstField = header.get(Count.FIRST_FIELD_LABEL);
+    endOfFields = header.get(Count.END_OF_FIELD_LABELS);
+    stored = header.get(Count.LABELS);
   }
 
   int holeCode() {
@@ -50,85 +60,107 @@ public final class TileLabels extends AbstractList<Label> implements RandomAcces
 
   @Override
   public Label get(int code) {
-    if (labels == null) {
-      labels = new Label[size()];
+    if (code < stored) {
+      return pageWith(code).label(code);
     }
-    Label label = labels[code];
-    if (label == null) {
-      label = Tags.label(tag(code), bytes, nameStart(code), nameStart(code + 1));
-      labels[code] = label;
-    }
-    return label;
+    return code == holeCode() ? HOLE : TEXT;
   }
 
-  NodeKind kind(int code) {
-    return Tags.kind(tag(code));
+  boolean isField(int code) {
+    return code >= firstField && code < endOfFields;
+  }
+
+  boolean isAttribute(int code) {
+    return pageWith(code).tag(code) == Tags.ATTRIBUTE;
+  }
+
+  boolean isRow(int code) {
+    return code < firstField || (code >= frequent.endCode && !isAttribute(code));
+  }
+
+  boolean isElement(int code) {
+    return Tags.kind(pageWith(code).tag(code)) == NodeKind.ELEMENT;
+  }
+
+  boolean isParent(int code) {
+    return pageWith(code).isParent(code);
   }
 
   /** The column with a stored label's values, or -1. */
   int column(int code) {
-    return (entry(code) >>> TAG_BITS) - 1;
+    int home = pageWith(code).home(code);
+    return isField(code) ? header.laneColumn(home) : home;
+  }
+
+  /** The first stored code from the given one on that passes, or -1. */
+  int next(LabelTest test, int from) {
+    int code = frequent.next(test, from, stored);
+    if (code >= 0 || (header.get(TagSet.RARE) & test.tags()) == 0) {
+      return code;
+    }
+    if (test.name() != null) {
+      return frequent.nextNamed(test, 0, stored) >= 0
+          ? -1
+          : rarePage(LabelPage.pageOf(test.nameHash(), header.get(Count.PAGES)))
+              .next(test, from, stored);
+    }
+    for (int first = Math.max(from, frequent.endCode); first < stored && code < 0; ) {
+      LabelPage page = pageWith(first);
+      code = page.next(test, first, stored);
+      first = page.endCode;
+    }
+    return code;
+  }
+
+  /** The same for the labels of rows. */
+  int nextOfRows(LabelTest test, int from) {
+    int code = next(test, from);
+    while (code >= 0 && !isRow(code)) {
+      code = next(test, Math.max(code + 1, frequent.endCode));
+    }
+    return code;
   }
 
   /** The code of an attribute, or -1. */
-  int findAttribute(String name, int firstCode) {
-    int code = nextNamed(name.getBytes(StandardCharsets.UTF_8), firstCode);
-    return code < stored ? code : -1;
+  int findAttribute(String name) {
+    return next(LabelTest.named(NodeKind.ATTRIBUTE, name), endOfFields);
   }
 
-  /** A mask, from the pool, of the codes that pass. */
+  /** A mask, from the pool, of the stored codes that pass. */
   long[] passing(LabelTest test, Scratch.Pool pool) {
-    long tags = test.tags();
-    byte[] name = test.nameBytes();
-    Predicate<Label> refinement = test.refinement();
-    long[] passing = pool.mask(size());
-    Bits.clearAll(passing, size());
-    for (int code = nextNamed(name, 0); code < size(); code = nextNamed(name, code + 1)) {
-      if ((tags >>> tag(code) & 1) != 0 && (refinement == null || refinement.test(get(code)))) {
-        Bits.set(passing, code);
-      }
+    long[] passing = pool.mask(stored);
+    Bits.clearAll(passing, stored);
+    for (int code = next(test, 0); code >= 0; code = next(test, code + 1)) {
+      Bits.set(passing, code);
     }
     return passing;
   }
 
-  /** The first code from the given one on that has the name, if one is given; else the size. */
-  private int nextNamed(byte @Nullable [] name, int from) {
-    if (name == null) {
-      return from;
+  private LabelPage pageWith(int code) {
+    if (code < frequent.endCode) {
+      return frequent;
     }
-    long wanted = (hash(name, 0, name.length) & 0xFF) * LOW_BITS;
-    for (int first = from; first < stored; first += 8) {
-      long differences = Bytes.getLong(bytes, first) ^ wanted;
-      for (long hits = (differences - LOW_BITS) & ~differences & LOW_BITS << 7;
-          hits != 0;
-          hits &= hits - 1) {
-        int code = first + Long.numberOfTrailingZeros(hits) / 8;
-        if (code < stored
-            && Arrays.equals(bytes, nameStart(code), nameStart(code + 1), name, 0, name.length)) {
-          return code;
-        }
+    if (code < latest.firstCode || code >= latest.endCode) {
+      int page = 0;
+      for (int step = header.get(Count.PAGES) / 2; step > 0; step /= 2) {
+        page += header.firstCode(page + step) <= code ? step : 0;
       }
+      latest = rarePage(page);
     }
-    return name.length == 0 ? Math.max(from, stored) : size();
+    return latest;
   }
 
-  public static byte hash(byte[] name, int start, int end) {
-    return (byte) (LabelTest.hash(name, start, end) >>> 24);
-  }
-
-  private int entry(int code) {
-    return Bytes.getInt(bytes, stored + 2 * code) & 0xFFFF;
-  }
-
-  private int tag(int code) {
-    if (code < stored) {
-      return entry(code) & ((1 << TAG_BITS) - 1);
+  private LabelPage rarePage(int number) {
+    if (rare == null) {
+      rare = new LabelPage[header.get(Count.PAGES)];
     }
-    return Tags.of(code == holeCode() ? NodeKind.HOLE : NodeKind.TEXT);
-  }
-
-  private int nameStart(int code) {
-    return 7 * stored
-        + (code == 0 ? 0 : Bytes.getInt(bytes, 3 * stored + 4 * (Math.min(code, stored) - 1)));
+    LabelPage page = rare[number];
+    if (page == null) {
+      page =
+          new LabelPage(
+              sections.readPage(number), 0, header.firstCode(number), header.firstCode(number + 1));
+      rare[number] = page;
+    }
+    return page;
   }
 }

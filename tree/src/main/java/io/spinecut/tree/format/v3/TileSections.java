@@ -5,63 +5,144 @@ import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.format.v3.TileHeader.Count;
+import io.spinecut.tree.format.v3.TileHeader.Section;
+import org.jspecify.annotations.Nullable;
 
-/** Copies the sections of one tile out of its file, and checks the copies. */
+/** Copies the synopsis and the sections of one tile out of its file, and checks the copies. */
 final class TileSections {
   final TileHeader header;
   final Scratch scratch;
+
+  /** How much has been read, the synopsis apart. */
+  long bytesRead;
+
   private final BlobFile file;
-  private final long offset;
-  private final byte[] table;
+  private final long body;
+  private final long columnEntries;
+  private long @Nullable [] @Nullable [] sets;
 
-  TileSections(BlobFile file, long offset, int length, int headerChecksum, Scratch scratch) {
+  /**
+   * Reads the header.
+   *
+   * @param body where the tile's sections start in the file
+   * @param synopsis where its header does
+   */
+  TileSections(
+      BlobFile file, long body, long synopsis, int headerBytes, int checksum, Scratch scratch) {
     this.file = file;
-    this.offset = offset;
+    this.body = body;
     this.scratch = scratch;
-    int headerBytes = file.readInt(offset);
-    if (headerBytes < TileHeader.FIXED_BYTES || headerBytes > length) {
-      throw damaged(0);
+    columnEntries = synopsis + headerBytes;
+    header = new TileHeader(copy(synopsis, headerBytes, checksum, scratch.kept));
+  }
+
+  boolean has(Section section) {
+    return header.size(TileHeader.reference(section)) > 0;
+  }
+
+  /** An array that starts with the section, and lasts as long as the tile. */
+  byte[] read(Section section) {
+    return read(TileHeader.reference(section), scratch.kept);
+  }
+
+  byte[] readPage(int page) {
+    return read(TileHeader.pageReference(page), scratch.kept);
+  }
+
+  int members(int set) {
+    return header.size(header.setReference(set));
+  }
+
+  /** The mask of a set of rows, which must not be changed. */
+  long[] set(int set) {
+    if (sets == null) {
+      sets = new long[header.get(Count.SETS)][];
     }
-    table = copy(0, headerBytes, headerChecksum, scratch.kept);
-    header = TileHeader.read(table);
+    long[] mask = sets[set];
+    if (mask == null) {
+      int mark = scratch.temporary.mark();
+      mask = scratch.kept.mask(header.get(Count.ROWS));
+      RowSets.read(readSet(set), 0, members(set), header.get(Count.ROWS), mask);
+      scratch.temporary.release(mark);
+      sets[set] = mask;
+    }
+    return mask;
   }
 
-  int length(int section) {
-    return Bytes.getInt(table, TileHeader.entry(section)) - start(section);
+  ColumnSections column(int number) {
+    return new ColumnSections(
+        this,
+        copy(
+            columnEntries + (long) ColumnSections.ENTRY_BYTES * number,
+            ColumnSections.ENTRY_BYTES,
+            header.columnChecksum(number),
+            scratch.kept));
   }
 
-  /** An array from the pool that starts with the section. */
-  byte[] read(int section, Scratch.Pool pool) {
-    return copy(
-        start(section), length(section), Bytes.getInt(table, TileHeader.entry(section) + 4), pool);
+  /** An array from the pool that starts with some bytes of the tile. */
+  byte[] read(int start, int length, int checksum, Scratch.Pool pool) {
+    bytesRead += length;
+    return copy(body + start, length, checksum, pool);
   }
 
-  /** The same for a part of it that is followed by its own checksum. */
-  byte[] readPart(int section, int from, int length, Scratch.Pool pool) {
-    int start = start(section) + from;
+  /** The same for bytes that are followed by their {@linkplain ColumnSections#partChecksum own}. */
+  byte[] readPart(int start, int length, Scratch.Pool pool) {
     byte[] bytes = pool.bytes(length + ColumnHeader.PART_CHECKSUM_BYTES);
-    file.copy(offset + start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
-    if (Bytes.checksum(bytes, 0, length) != Bytes.getInt(bytes, length)) {
-      throw damaged(start);
+    bytesRead += length;
+    file.copy(body + start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
+    if (ColumnSections.partChecksum(bytes, 0, length, start) != Bytes.getInt(bytes, length)) {
+      throw damaged(body + start);
     }
     return bytes;
   }
 
-  private int start(int section) {
-    return section == 0 ? header.bytes() : Bytes.getInt(table, TileHeader.entry(section - 1));
+  /** Checks every byte of the tile. */
+  void checkAll() {
+    Scratch.Pool pool = scratch.temporary;
+    int mark = pool.mark();
+    for (Section section : Section.values()) {
+      read(TileHeader.reference(section), pool);
+      pool.release(mark);
+    }
+    for (int page = 0; page < header.get(Count.PAGES); page++) {
+      read(TileHeader.pageReference(page), pool);
+      pool.release(mark);
+    }
+    for (int set = 0; set < header.get(Count.SETS); set++) {
+      readSet(set);
+      pool.release(mark);
+    }
+    for (int number = 0; number < header.get(Count.COLUMNS); number++) {
+      ColumnSections column = column(number);
+      for (int section = 0; section < ColumnHeader.SECTIONS; section++) {
+        column.read(section, pool);
+        pool.release(mark);
+      }
+    }
   }
 
-  private byte[] copy(int start, int length, int checksum, Scratch.Pool pool) {
+  private byte[] read(int reference, Scratch.Pool pool) {
+    return read(header.start(reference), header.size(reference), header.checksum(reference), pool);
+  }
+
+  private byte[] readSet(int set) {
+    int reference = header.setReference(set);
+    int length = RowSets.bytes(members(set), header.get(Count.ROWS));
+    return read(header.start(reference), length, header.checksum(reference), scratch.temporary);
+  }
+
+  private byte[] copy(long offset, int length, int checksum, Scratch.Pool pool) {
     byte[] bytes = pool.bytes(length);
-    file.copy(offset + start, bytes, length);
+    file.copy(offset, bytes, length);
     if (Bytes.checksum(bytes, 0, length) != checksum) {
-      throw damaged(start);
+      throw damaged(offset);
     }
     return bytes;
   }
 
-  private SpinecutException damaged(int start) {
+  private static SpinecutException damaged(long offset) {
     return StoredFormat.CHUNK.corrupt(
-        "the checksum of the section at byte " + (offset + start) + " doesn't match");
+        "the checksum of the section at byte " + offset + " doesn't match");
   }
 }

@@ -1,0 +1,153 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Planes;
+import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.file.Packing;
+import io.spinecut.tree.format.v3.TileHeader.Section;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the folded nodes of a tile stand. Those between two of its parentheses are a <i>run</i>,
+ * and fill the <i>gap</i> before the second. Records are alike, so a tile has few distinct runs.
+ *
+ * <p>A run is a list of <i>members</i>. Members {@code 2n} and {@code 2n + 1} are a field with the
+ * nth of the fields' labels, without and with a value. Those after them are the distinct whitespace
+ * texts.
+ *
+ * <p>The section holds how many gaps are filled and how many runs are distinct, the set of those
+ * gaps, and each one's run as planes. Then, packed, come the runs' lengths and their 16-bit
+ * members.
+ */
+final class FoldedRuns {
+  /** How many gaps are filled. They are numbered in order. */
+  final int gaps;
+
+  final int runs;
+  final int firstBlank;
+
+  /** By gap. */
+  final int[] runOf;
+
+  /** Where each run starts in {@link #members}, and the last ends. */
+  final int[] starts;
+
+  final int[] members;
+
+  /** How many nodes each run has, the texts of its fields included. */
+  final int[] nodes;
+
+  private final StoredTile tile;
+  private final Scratch scratch;
+
+  /** The parentheses that follow a filled gap. */
+  private final long[] filled;
+
+  private int @Nullable [] positions;
+  private int @Nullable [] lastRows;
+  private int @Nullable [] owners;
+
+  FoldedRuns(StoredTile tile) {
+    this.tile = tile;
+    scratch = tile.sections.scratch;
+    firstBlank = 2 * (tile.labels.endOfFields - tile.labels.firstField);
+    byte[] bytes = tile.sections.read(Section.RUNS);
+    gaps = tile.isFolded() ? Bytes.getInt(bytes, 0) : 0;
+    runs = tile.isFolded() ? Bytes.getInt(bytes, 4) : 0;
+    filled = scratch.kept.mask(2 * tile.rows());
+    RowSets.read(bytes, 8, gaps, 2 * tile.rows(), filled);
+    runOf = scratch.kept.ints(gaps);
+    starts = scratch.kept.ints(runs + 1);
+    nodes = scratch.kept.ints(runs);
+    starts[0] = 0;
+    members = tile.isFolded() ? readRuns(bytes) : new int[0];
+  }
+
+  private int[] readRuns(byte[] bytes) {
+    int at = 8 + RowSets.bytes(gaps, 2 * tile.rows());
+    Planes planes = new Planes(bytes, at, gaps, Planes.bitsFor(runs - 1));
+    planes.unpack(runOf, scratch.temporary);
+    ByteReader in = Packing.unpack(bytes, planes.end(), scratch.kept::bytes);
+    in.readSums(runs, starts);
+    int[] all = scratch.kept.ints(starts[runs]);
+    for (int run = 0; run < runs; run++) {
+      int count = 0;
+      for (int i = starts[run]; i < starts[run + 1]; i++) {
+        all[i] = Bytes.getInt(in.array(), in.position() + 2 * i) & 0xFFFF;
+        count += nodesIn(all[i]);
+      }
+      nodes[run] = count;
+    }
+    return all;
+  }
+
+  /** 2 for a field with a value, and otherwise 1. */
+  int nodesIn(int member) {
+    return 1 + (member & (member - firstBlank) >>> 31);
+  }
+
+  /** How many filled gaps come before a parenthesis. */
+  int gapsBefore(int position) {
+    return Bits.rank(filled, position + 1);
+  }
+
+  /** Whether the gap just before a parenthesis is filled. */
+  boolean isFilled(int position) {
+    return Bits.get(filled, position);
+  }
+
+  /** For each gap, how many parentheses come before it. */
+  int[] positions() {
+    if (positions == null) {
+      positions = scratch.kept.ints(gaps);
+      var _ = Bits.list(filled, 2 * tile.rows(), positions);
+    }
+    return positions;
+  }
+
+  /** For each gap, the last row that opens before it. */
+  int[] lastRows() {
+    if (lastRows == null) {
+      int[] rows = scratch.kept.ints(gaps);
+      int[] at = positions();
+      long[] parentheses = tile.parentheses();
+      int mark = scratch.temporary.mark();
+      int[] lastBeforeWord = scratch.temporary.ints(Bits.words(2 * tile.rows()));
+      for (int word = 0, last = -1; word < Bits.words(2 * tile.rows()); word++) {
+        lastBeforeWord[word] = last;
+        last += Long.bitCount(parentheses[word]);
+      }
+      for (int gap = 0; gap < gaps; gap++) {
+        int word = at[gap] >>> 6;
+        rows[gap] = lastBeforeWord[word] + Long.bitCount(parentheses[word] & ((1L << at[gap]) - 1));
+      }
+      scratch.temporary.release(mark);
+      lastRows = rows;
+    }
+    return lastRows;
+  }
+
+  /** For each gap, the row whose children fill it. */
+  int[] owners() {
+    if (owners == null) {
+      int[] rows = scratch.kept.ints(gaps);
+      long[] parentheses = tile.parentheses();
+      int mark = scratch.temporary.mark();
+      int[] openAt = scratch.temporary.ints(tile.rows() + 2);
+      // Nothing branches on the shape: what a close or an empty gap writes is written over later.
+      for (int position = 0, depth = 0, row = 0, gap = 0; gap < gaps; position++) {
+        int opens = (int) (parentheses[position >>> 6] >>> position) & 1;
+        rows[gap] = openAt[depth];
+        gap += (int) (filled[position >>> 6] >>> position) & 1;
+        openAt[depth + 1] = row;
+        row += opens;
+        depth += 2 * opens - 1;
+      }
+      scratch.temporary.release(mark);
+      owners = rows;
+    }
+    return owners;
+  }
+}

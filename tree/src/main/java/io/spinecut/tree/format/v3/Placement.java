@@ -1,0 +1,154 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.bits.Scratch;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Numbers the nodes of a stored tile in document order: as the rows of a view, or as ranks. Only
+ * rows and {@linkplain FoldedRuns gaps} are numbered one by one. Whatever is asked about folded
+ * nodes is worked out once for each distinct run, and then copied to the gaps.
+ */
+final class Placement {
+  /** Each row's place, and then the end of the last. */
+  final int[] ofRow;
+
+  /** The place of each gap's first node. */
+  final int[] ofGap;
+
+  private final FoldedRuns runs;
+  private final boolean withTexts;
+  private final Scratch.Pool temporary;
+
+  /**
+   * Takes over an array.
+   *
+   * @param sizes how many places each row takes without its children
+   * @param withTexts whether a field's value takes a place after the field
+   */
+  Placement(StoredTile tile, int[] sizes, boolean withTexts) {
+    this.withTexts = withTexts;
+    runs = tile.runs();
+    temporary = tile.sections.scratch.temporary;
+    ofRow = sizes;
+    ofGap = tile.sections.scratch.kept.ints(runs.gaps);
+    int[] lastRows = runs.lastRows();
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      ofGap[gap] = sizes[lastRows[gap]];
+      sizes[lastRows[gap]] += size(runs.runOf[gap]);
+    }
+    for (int row = 0, place = 0, rows = tile.rows(); row <= rows; row++) {
+      int size = sizes[row];
+      ofRow[row] = place;
+      place += size;
+    }
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      ofGap[gap] += ofRow[lastRows[gap]];
+    }
+  }
+
+  /** How many places a member takes. */
+  int width(int member) {
+    return withTexts ? runs.nodesIn(member) : 1;
+  }
+
+  /**
+   * Sets bits for the folded nodes in a mask.
+   *
+   * @param patterns each member's bits, lowest first
+   * @param bitsPerPlace how many of them a place has
+   * @param starts where each gap's bits go
+   */
+  void stamp(IntUnaryOperator patterns, int bitsPerPlace, int[] starts, long[] into) {
+    int mark = temporary.mark();
+    int[] firstWords = temporary.ints(runs.runs + 1);
+    firstWords[0] = 0;
+    for (int run = 0; run < runs.runs; run++) {
+      firstWords[run + 1] = firstWords[run] + (bitsPerPlace * size(run) + 63) / 64;
+    }
+    long[] words = temporary.longs(firstWords[runs.runs]);
+    Arrays.fill(words, 0, firstWords[runs.runs] + 1, 0);
+    for (int run = 0; run < runs.runs; run++) {
+      for (int i = runs.starts[run], at = 64 * firstWords[run]; i < runs.starts[run + 1]; i++) {
+        or(patterns.applyAsInt(runs.members[i]), words, at);
+        at += bitsPerPlace * width(runs.members[i]);
+      }
+    }
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      int run = runs.runOf[gap];
+      or(words[firstWords[run]], into, starts[gap]);
+      for (int word = 1; word < firstWords[run + 1] - firstWords[run]; word++) {
+        or(words[firstWords[run] + word], into, starts[gap] + 64 * word);
+      }
+    }
+    temporary.release(mark);
+  }
+
+  /** Writes a number at each folded node's place: its member's, or the one for a field's text. */
+  void spread(IntUnaryOperator numbers, int ofText, int[] into) {
+    int mark = temporary.mark();
+    int[] firsts = temporary.ints(runs.runs);
+    int[] table = temporary.ints(2 * runs.starts[runs.runs]);
+    for (int run = 0, at = 0; run < runs.runs; run++) {
+      firsts[run] = at;
+      for (int i = runs.starts[run]; i < runs.starts[run + 1]; i++) {
+        table[at] = numbers.applyAsInt(runs.members[i]);
+        table[at + 1] = ofText;
+        at += width(runs.members[i]);
+      }
+    }
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      int run = runs.runOf[gap];
+      System.arraycopy(table, firsts[run], into, ofGap[gap], size(run));
+    }
+    temporary.release(mark);
+  }
+
+  /**
+   * Lists some of the folded nodes, in document order.
+   *
+   * @param lists which list each member goes to, or -1
+   * @param ofValues whether to give the place of a field's value, and not of the field
+   * @param places takes each list's places
+   * @param sources takes each field's row, and each whitespace's number
+   */
+  void list(IntUnaryOperator lists, boolean ofValues, int[][] places, int[][] sources) {
+    int mark = temporary.mark();
+    int[] firsts = temporary.ints(runs.runs + 1);
+    int[] wanted = temporary.ints(3 * runs.starts[runs.runs]);
+    int end = 0;
+    for (int run = 0; run < runs.runs; run++) {
+      firsts[run] = end;
+      for (int i = runs.starts[run], offset = 0; i < runs.starts[run + 1]; i++) {
+        int member = runs.members[i];
+        wanted[end] = lists.applyAsInt(member);
+        wanted[end + 1] = ofValues ? offset + width(member) - 1 : offset;
+        wanted[end + 2] = member - runs.firstBlank;
+        end += wanted[end] < 0 ? 0 : 3;
+        offset += width(member);
+      }
+    }
+    firsts[runs.runs] = end;
+    int[] owners = runs.owners();
+    int[] counts = new int[places.length];
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      int run = runs.runOf[gap];
+      for (int i = firsts[run]; i < firsts[run + 1]; i += 3) {
+        int list = wanted[i];
+        int next = counts[list]++;
+        places[list][next] = ofGap[gap] + wanted[i + 1];
+        sources[list][next] = wanted[i + 2] < 0 ? owners[gap] : wanted[i + 2];
+      }
+    }
+    temporary.release(mark);
+  }
+
+  private int size(int run) {
+    return withTexts ? runs.nodes[run] : runs.starts[run + 1] - runs.starts[run];
+  }
+
+  private static void or(long bits, long[] into, int at) {
+    into[at >>> 6] |= bits << at;
+    into[(at >>> 6) + 1] |= bits >>> 1 >>> ~at;
+  }
+}

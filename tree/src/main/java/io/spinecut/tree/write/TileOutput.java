@@ -1,0 +1,147 @@
+package io.spinecut.tree.write;
+
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.format.v3.ColumnHeader;
+import io.spinecut.tree.format.v3.ColumnSections;
+import io.spinecut.tree.format.v3.RowSets;
+import io.spinecut.tree.format.v3.TileHeader;
+import io.spinecut.tree.format.v3.TileHeader.Count;
+import io.spinecut.tree.format.v3.TileHeader.Section;
+import java.util.Arrays;
+import java.util.List;
+
+/** Collects the sections of a tile, and puts its synopsis together. See {@link TileHeader}. */
+final class TileOutput implements ColumnOutput {
+  final TileHeader header = new TileHeader(new byte[TileHeader.FIXED_BYTES]);
+  final ByteWriter fieldSets = new ByteWriter();
+  final ByteWriter frequentLabels = new ByteWriter();
+
+  private final ByteWriter body = new ByteWriter();
+  private final ByteWriter pages = new ByteWriter();
+  private final ByteWriter sets = new ByteWriter();
+  private final ByteWriter columnChecksums = new ByteWriter();
+  private final ByteWriter lanes = new ByteWriter();
+  private final ByteWriter columnEntries = new ByteWriter();
+  private final ByteWriter columnSections = new ByteWriter();
+  private final ByteWriter reference = new ByteWriter();
+  private final List<ByteWriter> tables =
+      List.of(pages, sets, columnChecksums, lanes, fieldSets, frequentLabels);
+  private int sectionStart;
+
+  void clear() {
+    Arrays.fill(header.bytes(), (byte) 0);
+    tables.forEach(ByteWriter::clear);
+    body.clear();
+    columnEntries.clear();
+    sectionStart = 0;
+  }
+
+  @Override
+  public ByteWriter body() {
+    return body;
+  }
+
+  @Override
+  public ByteWriter header() {
+    return columnEntries;
+  }
+
+  /** Ends one of the sections that any tile may have. */
+  void end(Section section) {
+    reference.clear();
+    refer(body.size() - sectionStart, reference);
+    System.arraycopy(
+        reference.array(), 0, header.bytes(), TileHeader.reference(section), reference.size());
+  }
+
+  void endPage(int firstCode) {
+    refer(body.size() - sectionStart, pages);
+    pages.writeInt(firstCode);
+    increment(Count.PAGES);
+  }
+
+  /** Stores a set of the tile's rows unless an equal one is stored, and returns its number. */
+  int addSet(long[] mask) {
+    int members = Bits.count(mask, header.get(Count.ROWS));
+    int start = body.size();
+    RowSets.write(mask, members, header.get(Count.ROWS), body);
+    byte[] bytes = body.array();
+    int length = body.size() - start;
+    for (int at = 0; at < sets.size(); at += TileHeader.REFERENCE_BYTES) {
+      int other = Bytes.getInt(sets.array(), at);
+      if (Bytes.getInt(sets.array(), at + 4) == members
+          && Arrays.equals(bytes, start, start + length, bytes, other, other + length)) {
+        body.resize(start);
+        return at / TileHeader.REFERENCE_BYTES;
+      }
+    }
+    refer(members, sets);
+    return increment(Count.SETS);
+  }
+
+  /** The column is -1 if the lane has none. */
+  void addLane(int firstLabel, int set, int column, boolean isInDocumentOrder) {
+    for (int field : new int[] {firstLabel, set, column + 1, isInDocumentOrder ? 1 : 0}) {
+      lanes.writeShort(field);
+    }
+    increment(Count.LANES);
+  }
+
+  /**
+   * Starts a column of so many rows. Its values are on those in the set, or on all if that is -1.
+   */
+  void beginColumn(int rows, int set) {
+    columnSections.clear();
+    columnSections.writeInt(rows);
+    columnSections.writeInt(set);
+    columnSections.writeInt(sectionStart);
+  }
+
+  @Override
+  public void endSection() {
+    columnSections.writeInt(body.size());
+    columnSections.writeInt(Bytes.checksum(body.array(), sectionStart, body.size()));
+    sectionStart = body.size();
+  }
+
+  @Override
+  public void endPart(int start) {
+    body.writeInt(ColumnSections.partChecksum(body.array(), start, body.size(), start));
+  }
+
+  void endColumn() {
+    int start = ColumnSections.ENTRY_BYTES * increment(Count.COLUMNS);
+    columnEntries.write(columnSections.array(), 0, columnSections.size());
+    if (columnEntries.size() != start + ColumnSections.ENTRY_BYTES) {
+      throw new IllegalStateException(
+          "a column has a header of %d bytes and %d sections"
+              .formatted(ColumnHeader.BYTES, ColumnHeader.SECTIONS));
+    }
+    columnChecksums.writeInt(Bytes.checksum(columnEntries.array(), start, columnEntries.size()));
+  }
+
+  Synopsis synopsis() {
+    ByteWriter out = new ByteWriter();
+    out.write(header.bytes(), 0, TileHeader.FIXED_BYTES);
+    tables.forEach(table -> out.write(table.array(), 0, table.size()));
+    int headerBytes = out.size();
+    out.write(columnEntries.array(), 0, columnEntries.size());
+    return new Synopsis(out.toArray(), headerBytes);
+  }
+
+  /** Ends a section, and writes a reference to it. */
+  private void refer(int size, ByteWriter out) {
+    out.writeInt(sectionStart);
+    out.writeInt(size);
+    out.writeInt(Bytes.checksum(body.array(), sectionStart, body.size()));
+    sectionStart = body.size();
+  }
+
+  /** Returns the count before. */
+  private int increment(Count count) {
+    header.set(count, header.get(count) + 1);
+    return header.get(count) - 1;
+  }
+}
