@@ -39,10 +39,7 @@ final class Link extends ClientCall.Listener<TaskResults> {
 
   /** Sends a call's request, or throws. */
   synchronized void start(long number, SentCall call, Order request) {
-    if (broken != null) {
-      throw broken;
-    }
-    if (stream == null) {
+    if (stream == null && broken == null) {
       // It must not share the fate of whatever call this thread is serving.
       Context previous = Context.ROOT.attach();
       try {
@@ -52,6 +49,9 @@ final class Link extends ClientCall.Listener<TaskResults> {
       } finally {
         Context.ROOT.detach(previous);
       }
+    }
+    if (broken != null) {
+      throw broken;
     }
     calls.put(number, call);
     send(request);

@@ -11,6 +11,7 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.security.TestIdentity;
@@ -147,6 +148,18 @@ class ClusterExecutorTest {
       for (Superstep.Task task : tasks) {
         assertThat(Arrays.equals(outputs.get(task.chunk()), task.input())).isTrue();
       }
+    }
+  }
+
+  @Test
+  void aStreamThatFailsAsItStartsLosesItsCallAtOnce() {
+    Channels channels = new Channels(TestIdentity.NODE);
+    Channel refusing = channels.get("127.0.0.1:" + FreePorts.next());
+    channels.close();
+    try (Dispatcher dispatcher = new Dispatcher(_ -> refusing, HedgePolicy.DEFAULT)) {
+      assertThatThrownBy(() -> dispatcher.executor("q", new OnOneWorker("upload")).run(SUPERSTEP))
+          .hasMessageContaining("no copy")
+          .hasMessageNotContaining("silent");
     }
   }
 
