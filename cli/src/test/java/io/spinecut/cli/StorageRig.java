@@ -43,7 +43,9 @@ final class StorageRig implements AutoCloseable {
           0,
           Duration.ofHours(1),
           Duration.ofMillis(50),
-          512 << 10);
+          512 << 10,
+          true,
+          0);
 
   final Catalog catalog = InProcessCatalog.create();
   final List<RpcServer> workers = new ArrayList<>();

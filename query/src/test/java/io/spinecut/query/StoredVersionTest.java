@@ -2,25 +2,34 @@ package io.spinecut.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spinecut.formats.Exporter;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Rim;
+import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.format.Chunks;
+import io.spinecut.tree.format.NodeDigest;
+import io.spinecut.tree.format.v2.OldChunk;
 import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.write.ChunkConverter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -34,6 +43,7 @@ class StoredVersionTest {
   @Parameter String name = "";
 
   private final List<Chunk> chunks = new ArrayList<>();
+  private final List<MemorySegment> files = new ArrayList<>();
   private Path folder;
   private Manifest manifest;
 
@@ -44,6 +54,7 @@ class StoredVersionTest {
     for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
       var bytes = MemorySegment.ofArray(Files.readAllBytes(folder.resolve(chunk + ".chunk")));
       assertThat(ChunkFile.verify(bytes)).isEqualTo(manifest.chunkChecksum(chunk));
+      files.add(bytes);
       chunks.add(Chunks.open(bytes));
     }
   }
@@ -65,6 +76,32 @@ class StoredVersionTest {
           assertThat(answer(fields[0])).as(fields[0]).isEqualTo(fields[1]);
         });
     assertThat(answer("count(//*)")).isEqualTo(Long.toString(manifest.elements()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 50, 32_768})
+  void isTheSameOnceConverted(int tileRows) throws IOException {
+    assumeTrue(OldChunk.isOld(files.getFirst()));
+    List<ChunkReport> reports = new ArrayList<>();
+    chunks.clear();
+    for (MemorySegment old : files) {
+      var out = new ByteArrayOutputStream();
+      reports.add(ChunkConverter.convert(old, out, TileLimits.ofRows(tileRows)));
+      MemorySegment converted = MemorySegment.ofArray(out.toByteArray());
+      assertThat(digest(converted)).isEqualTo(digest(old));
+      chunks.add(ChunkFile.open(converted));
+    }
+    assertThat(digest(files.get(1))).isNotEqualTo(digest(files.get(2)));
+    Manifest before = manifest;
+    manifest = Manifest.fromBytes(before.converted(reports).toBytes());
+    assertThat(manifest.depth()).isEqualTo(before.depth());
+    assertThat(manifest.rim()).isNotEqualTo(Rim.UNKNOWN);
+    exportsItsSource();
+    givesTheSameAnswers();
+  }
+
+  private static String digest(MemorySegment chunk) {
+    return HexFormat.of().formatHex(NodeDigest.of(chunk, () -> {}));
   }
 
   private String answer(String query) {

@@ -87,7 +87,7 @@ final class Archive {
       placement.addChunkGroups(turn);
     }
     for (int turn = 0; turn < files.size(); turn++) {
-      placement.addGroups(Groups.of(dealer.group(turn), files.get(turn)));
+      placement.addGroups(Groups.of(dealer.group(turn), files.get(turn), 0));
     }
     // Beside a miniature's chunks the manifest would outweigh whole workers, so it counts no bytes.
     files.getFirst().add(manifestFile);

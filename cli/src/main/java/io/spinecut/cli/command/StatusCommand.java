@@ -7,6 +7,7 @@ import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.JsonObject;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -38,13 +39,16 @@ final class StatusCommand extends ClientCommand {
                 catalog.count("voters"),
                 status.leader().orElse("none")));
     terminal.println(
-        "%s in %s: %d short of copies, %d out of reach%s\n"
+        "%s in %s: %d short of copies, %d out of reach%s%s\n"
             .formatted(
                 Counts.of(status.json().count("versions"), "version"),
                 Counts.of(chunks.count("total"), "chunk"),
                 chunks.count("underReplicated"),
                 chunks.count("unavailable"),
-                status.acceptsIngest() ? "" : "; ingest is refused"));
+                status.acceptsIngest() ? "" : "; ingest is refused",
+                status.json().has("conversion")
+                    ? conversion(status.json().object("conversion"))
+                    : ""));
     TextTable table = new TextTable("node", "role", "state", "machine", "address", "free");
     for (JsonObject node : status.json().objects("nodes")) {
       table.row(
@@ -61,5 +65,17 @@ final class StatusCommand extends ClientCommand {
       terminal.hint(
           "start the nodes that are down, even if their folders are lost; on a local cluster 'spinecut up' does that");
     }
+  }
+
+  private static String conversion(JsonObject left) {
+    if (left.count("versionsLeft") == 0) {
+      return "";
+    }
+    List<String> older = left.texts("olderNodes");
+    return "\nto be converted to the new format: %s of %s%s"
+        .formatted(
+            Counts.of(left.count("chunksLeft"), "chunk"),
+            Counts.of(left.count("versionsLeft"), "version"),
+            older.isEmpty() ? "" : "; first upgrade or forget " + String.join(", ", older));
   }
 }

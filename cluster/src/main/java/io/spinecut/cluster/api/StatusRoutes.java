@@ -12,6 +12,7 @@ import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Health;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,6 +80,13 @@ public final class StatusRoutes {
         .put("total", status.storage().chunks())
         .put("underReplicated", status.storage().underReplicated())
         .put("unavailable", status.storage().unavailable());
+    Backlog backlog = Backlog.of(view);
+    ArrayNode older =
+        body.putObject("conversion")
+            .put("versionsLeft", backlog.placements().size())
+            .put("chunksLeft", backlog.chunksLeft())
+            .putArray("olderNodes");
+    backlog.olderNodes().forEach(older::add);
     body.putObject("queries").put("running", status.running()).put("queued", status.queued());
     ArrayNode nodes = body.putArray("nodes");
     for (VoterStatus voter : status.voters()) {

@@ -37,6 +37,14 @@ public interface Catalog extends AutoCloseable {
 
   int RECENT_QUERIES = 50;
 
+  /** Ends the ID of a conversion to version 3 of chunks. No other ID is as long. */
+  String CONVERTED = "c3";
+
+  /** The upload ID under which an upload's files are stored once they are converted. */
+  static String converted(String uploadId) {
+    return uploadId + CONVERTED;
+  }
+
   /**
    * Adds or updates a member. It becomes active, except that a draining one stays draining. With a
    * new disk id, the copies on its former disk stop counting.
@@ -111,6 +119,16 @@ public interface Catalog extends AutoCloseable {
   Optional<Upload> upload(String uploadId);
 
   /**
+   * Switches a version to its {@linkplain #converted converted} files, if it still has this
+   * upload's; repeating it returns the same. The old files go once nothing holds them. Refuses as
+   * {@link #commit} does a placement, and with {@code NO_SUCH_VERSION} or {@code OLDER_VOTERS}.
+   */
+  Version convert(String uploadId, Placement placement, ByteString info);
+
+  /** Shows in the upload's placement how far its conversion is. Refuses as {@link #convert}. */
+  void noteConversion(String uploadId, int chunks);
+
+  /**
    * The state of each upload, in order. Files may be deleted on {@code ABORTED} and {@code DELETED}
    * only. This bypasses the log and may lag, which is safe because those two are final.
    */
@@ -137,6 +155,9 @@ public interface Catalog extends AutoCloseable {
    * removed. Refuses with {@code NO_SUCH_DOCUMENT} or {@code NO_SUCH_VERSION}.
    */
   Version resolve(String document, long version, Duration hold);
+
+  /** Renews the hold on the files that {@link #resolve} found, unless the version is removed. */
+  void hold(Version version, Duration hold);
 
   /** Removes every version and aborts the document's open uploads. Returns what was removed. */
   List<Version> removeDocument(String document);

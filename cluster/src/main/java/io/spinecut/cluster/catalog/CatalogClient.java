@@ -135,6 +135,19 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
+  public Version convert(String uploadId, Placement placement, ByteString info) {
+    var convert =
+        Command.Convert.newBuilder().setUploadId(uploadId).setPlacement(placement).setInfo(info);
+    return send(command().setConvert(convert)).getVersions(0);
+  }
+
+  @Override
+  public void noteConversion(String uploadId, int chunks) {
+    var note = Command.Convert.newBuilder().setUploadId(uploadId).setConvertedChunks(chunks);
+    send(command().setConvert(note));
+  }
+
+  @Override
   public List<Upload.State> uploadStates(List<String> uploadIds) {
     var ids = Command.UploadIds.newBuilder().addAllIds(uploadIds);
     return send(command().setGetUploadStates(ids)).getUploadStatesList();
@@ -166,6 +179,15 @@ final class CatalogClient implements Catalog {
   public Version resolve(String document, long version, Duration hold) {
     var name = versionName(document, version).setHoldMillis(hold.toMillis());
     return send(command().setResolve(name)).getVersions(0);
+  }
+
+  @Override
+  public void hold(Version version, Duration hold) {
+    var name =
+        versionName(version.getDocument(), version.getNumber())
+            .setHoldMillis(hold.toMillis())
+            .setUploadId(version.getUploadId());
+    send(command().setResolve(name));
   }
 
   @Override

@@ -12,6 +12,8 @@ import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.formats.Prolog;
+import io.spinecut.formats.SliceReport;
+import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,12 +66,14 @@ final class Checkpoints {
     return new SavedWork(upload, series, parts.hashCode(), requests);
   }
 
-  /** What has lost all three of its workers counts as never sent. */
+  /** What has lost all three of its workers, or has an older format, counts as never sent. */
   private Optional<SavedWork.Request> read(OpenUpload upload, Segment segment) {
     List<SavedSlice> slices = new ArrayList<>();
     for (SavedFile file = segment.getCheckpoint(); survives(file); ) {
       Checkpoint checkpoint = read(upload, file);
-      checkpoint.getSlicesList().stream().filter(s -> survives(s.getDraft())).forEach(slices::add);
+      checkpoint.getSlicesList().stream()
+          .filter(s -> survives(s.getDraft()) && isCurrent(s))
+          .forEach(slices::add);
       if (!checkpoint.hasPrevious()) {
         Prolog prolog = Prolog.fromBytes(checkpoint.getProlog().toByteArray());
         var check =
@@ -79,6 +83,18 @@ final class Checkpoints {
       file = checkpoint.getPrevious();
     }
     return Optional.empty();
+  }
+
+  private static boolean isCurrent(SavedSlice slice) {
+    try {
+      var _ = SliceReport.fromBytes(slice.getReport().toByteArray());
+      return true;
+    } catch (SpinecutException e) {
+      if (!e.code().equals("UNSUPPORTED_FORMAT_VERSION")) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private boolean survives(SavedFile file) {

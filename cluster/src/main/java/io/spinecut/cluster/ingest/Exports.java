@@ -111,7 +111,7 @@ public final class Exports {
       if (now - renewedNanos > RENEW_NANOS) {
         renewedNanos = now;
         try {
-          resolve(version.getDocument(), version.getNumber());
+          peers.catalog().hold(version, HOLD);
         } catch (SpinecutException removedOrUnreachable) {
           // The last hold lasts a while yet. If the files go first, reading them fails.
         }

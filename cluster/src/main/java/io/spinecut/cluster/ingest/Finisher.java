@@ -11,6 +11,7 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
 import io.spinecut.cluster.ingest.proto.SealRequest;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
@@ -95,10 +96,7 @@ final class Finisher {
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
     Version version = commit(VersionInfo.of(file, manifest, sourceChecksum));
-    // A rival finisher may have committed first, with slices cut in other places.
-    if (VersionInfo.of(version).manifestFile().equals(file)) {
-      manifests.remember(version, manifest);
-    }
+    manifests.remember(version, file, manifest);
     return version;
   }
 
@@ -184,6 +182,7 @@ final class Finisher {
       Placement placement =
           Placement.newBuilder()
               .setUploadId(upload.id())
+              .setChunkFormat(Backlog.CHUNK_FORMAT)
               .addAllGroups(concurrency.map(piles, CONFIRM_WIDTH, this::confirm))
               .addAllChunkGroups(chunkGroups)
               .build();
@@ -200,9 +199,11 @@ final class Finisher {
 
   private Group confirm(Pile pile) {
     List<Member> holders =
-        services.replicator().confirm(List.copyOf(pile.holders), holding(pile.index), pile.files);
+        services
+            .replicator()
+            .confirm(List.copyOf(pile.holders), holding(pile.index), pile.files, List.of());
     pile.holders.addAll(Roster.disks(holders));
-    return Groups.of(holders, pile.files);
+    return Groups.of(holders, pile.files, 0);
   }
 
   private List<Long> draftDisks(int chunk) {

@@ -6,6 +6,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.IngestGrpc;
 import io.spinecut.cluster.ingest.proto.Product;
@@ -27,6 +28,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Serves an {@link IngestWorker} over gRPC. A call waits until its memory is free, and reads no
@@ -67,6 +69,7 @@ public final class IngestEndpoint implements BindableService {
         .addMethod(
             IngestGrpc.getExtractMethod(), ServerCalls.asyncServerStreamingCall(this::extract))
         .addMethod(IngestGrpc.getSealMethod(), ServerCalls.asyncUnaryCall(this::seal))
+        .addMethod(IngestGrpc.getConvertMethod(), ServerCalls.asyncUnaryCall(this::convert))
         .build();
   }
 
@@ -131,17 +134,27 @@ public final class IngestEndpoint implements BindableService {
   }
 
   private void seal(SealRequest request, StreamObserver<Product> reply) {
+    // The runs that come in cost no more than the draft's own, and are copied once.
     Replies.unary(
         reply,
-        () -> {
-          // The runs that come in cost no more than the draft's own, and are copied once.
-          int units = reserve(2 * FileName.parse(request.getOwn().getFile()).length());
-          try {
-            return worker.seal(request);
-          } finally {
-            memory.release(units);
-          }
-        });
+        () ->
+            within(
+                2 * FileName.parse(request.getOwn().getFile()).length(),
+                () -> worker.seal(request)));
+  }
+
+  /** Besides a sealer's memory, it has one old tile decoded. */
+  private void convert(ConvertRequest request, StreamObserver<Product> reply) {
+    Replies.unary(reply, () -> within(WORKING_BYTES, () -> worker.convert(request)));
+  }
+
+  private Product within(long bytes, Supplier<Product> work) {
+    int units = reserve(bytes);
+    try {
+      return work.get();
+    } finally {
+      memory.release(units);
+    }
   }
 
   /** It reserves nothing: sealers that hold memory wait for it, and it only streams. */

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
@@ -23,6 +24,12 @@ public interface IngestService {
 
   /** Gathers a chunk's runs, and returns once the sealed chunk is durable on the target. */
   Product seal(SealRequest request);
+
+  /**
+   * Writes an old chunk in the newest format, and returns once that is durable on the target and
+   * has been read back with the same nodes.
+   */
+  Product convert(ConvertRequest request);
 
   /** Reaches the service of any worker. */
   interface Network {

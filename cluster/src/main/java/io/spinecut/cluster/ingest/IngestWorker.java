@@ -1,6 +1,7 @@
 package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.DraftCopies;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.Product;
@@ -14,13 +15,17 @@ import io.spinecut.cluster.storage.StorageService;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.format.NodeDigest;
 import io.spinecut.tree.spine.ChunkPlan;
+import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.write.ChunkConverter;
 import io.spinecut.tree.write.Draft;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -28,6 +33,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -101,15 +107,8 @@ public final class IngestWorker {
   }
 
   public Product seal(SealRequest request) {
-    Target target = request.getTarget();
-    Holding drafts = Holdings.drafts(target.getHolding().getUpload());
     DraftCopies own = request.getOwn();
-    files.fill(
-        FillRequest.newBuilder()
-            .setTarget(Holdings.target(target.getDisk(), drafts))
-            .addFiles(own.getFile())
-            .addAllSources(own.getSourcesList())
-            .build());
+    Holding drafts = bring(own.getFile(), own.getSourcesList(), request.getTarget());
     ChunkPlan plan = ChunkPlan.fromBytes(request.getPlan().toByteArray());
     List<ByteBuffer> fetched = new ArrayList<>();
     for (Run run : plan.incoming()) {
@@ -144,6 +143,52 @@ public final class IngestWorker {
                 : store.write(request.getTarget(), FileName.Kind.CHUNK, plan.chunk(), content),
         sealer,
         () -> {});
+  }
+
+  /** Makes sure that a file is among the drafts of the target's upload, and returns those. */
+  private Holding bring(String file, List<Source> sources, Target target) {
+    Holding drafts = Holdings.drafts(target.getHolding().getUpload());
+    files.fill(
+        FillRequest.newBuilder()
+            .setTarget(Holdings.target(target.getDisk(), drafts))
+            .addFiles(file)
+            .addAllSources(sources)
+            .build());
+    return drafts;
+  }
+
+  public Product convert(ConvertRequest request) {
+    FileName file = FileName.parse(request.getFile());
+    Target target = request.getTarget();
+    Holding holding =
+        request.hasOwn() && files.list(request.getOwn()).contains(file)
+            ? request.getOwn()
+            : bring(request.getFile(), request.getSourcesList(), target);
+    Product product =
+        store.withMapped(
+            holding,
+            file,
+            old ->
+                produce(
+                    content -> store.write(target, FileName.Kind.CHUNK, file.number(), content),
+                    out ->
+                        WorkerStore.readMapping(
+                            () -> ChunkConverter.convert(old, out, tiles).toBytes()),
+                    () -> {}));
+    byte[] written = digest(target.getHolding(), FileName.parse(product.getFile()));
+    if (!Arrays.equals(written, digest(holding, file))) {
+      throw Manifest.conversionDiffers();
+    }
+    return product;
+  }
+
+  private byte[] digest(Holding holding, FileName chunk) {
+    return store.withMapped(
+        holding,
+        chunk,
+        bytes ->
+            compute.run(
+                () -> WorkerStore.readMapping(() -> NodeDigest.of(bytes, compute::giveWay))));
   }
 
   /** Reads a run from this worker's own copy of its draft, or else from another's. */

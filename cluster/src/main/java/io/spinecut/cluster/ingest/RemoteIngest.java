@@ -8,6 +8,7 @@ import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
+import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.IngestGrpc;
 import io.spinecut.cluster.ingest.proto.Product;
@@ -24,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Calls a worker's {@link IngestService} over gRPC. */
 public final class RemoteIngest implements IngestService {
@@ -90,10 +92,18 @@ public final class RemoteIngest implements IngestService {
 
   @Override
   public Product seal(SealRequest request) {
+    return compute(stub -> stub.seal(request));
+  }
+
+  @Override
+  public Product convert(ConvertRequest request) {
+    return compute(stub -> stub.convert(request));
+  }
+
+  private Product compute(Function<IngestGrpc.IngestBlockingStub, Product> call) {
     try {
-      return IngestGrpc.newBlockingStub(channel)
-          .withDeadlineAfter(timeout.multipliedBy(PATIENCE))
-          .seal(request);
+      return call.apply(
+          IngestGrpc.newBlockingStub(channel).withDeadlineAfter(timeout.multipliedBy(PATIENCE)));
     } catch (StatusRuntimeException e) {
       throw RpcErrors.fromStatus(e);
     }

@@ -8,6 +8,7 @@ import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
@@ -48,10 +49,7 @@ final class Replicator {
       Member worker = roster.idlest(roster.team(preferred));
       Product product = make(worker, holding, maker);
       try {
-        List<Long> first = List.of(worker.getDiskId());
-        return new Stored(
-            product,
-            Roster.disks(copy(first, preferred, holding, List.of(product.getFile()), first)));
+        return spread(product, List.of(worker.getDiskId()), preferred, holding);
       } catch (SpinecutException e) {
         if (e.code().equals("NO_SOURCE")) {
           roster.suspect(worker);
@@ -77,9 +75,7 @@ final class Replicator {
               .mapToObj(i -> team.get(i).getDiskId())
               .toList();
       try {
-        List<String> file = List.of(first.get().getFile());
-        return new Stored(
-            first.get(), Roster.disks(copy(synced, preferred, holding, file, synced)));
+        return spread(first.get(), synced, preferred, holding);
       } catch (SpinecutException e) {
         requireRetryable(e);
       }
@@ -120,11 +116,12 @@ final class Replicator {
 
   /**
    * Asks three workers afresh, by disk id, whether they have the files, and has them copy what they
-   * lack from the holders. Returns the three that said yes.
+   * lack from the holders, or else from the others. Returns the three that said yes.
    */
-  List<Member> confirm(List<Long> holders, Holding holding, List<FileName> files) {
+  List<Member> confirm(
+      List<Long> holders, Holding holding, List<FileName> files, List<Source> others) {
     List<String> names = files.stream().map(FileName::toString).toList();
-    return persist(() -> copy(List.of(), holders, holding, names, holders));
+    return persist(() -> copy(List.of(), holders, holding, names, holders, others));
   }
 
   private Product make(Member worker, Holding holding, Maker maker) {
@@ -139,13 +136,20 @@ final class Replicator {
     }
   }
 
+  private Stored spread(Product product, List<Long> synced, List<Long> preferred, Holding holding) {
+    List<String> file = List.of(product.getFile());
+    return new Stored(
+        product, Roster.disks(copy(synced, preferred, holding, file, synced, List.of())));
+  }
+
   /** Fills a team until all three have the files, replacing members that fail. */
   private List<Member> copy(
       List<Long> synced,
       List<Long> preferred,
       Holding holding,
       List<String> files,
-      List<Long> holders) {
+      List<Long> holders,
+      List<Source> others) {
     Set<Long> done = new LinkedHashSet<>(synced);
     for (int round = 1; ; round++) {
       List<Member> team = roster.team(Stream.concat(done.stream(), preferred.stream()).toList());
@@ -156,6 +160,7 @@ final class Replicator {
           FillRequest.newBuilder()
               .addAllFiles(files)
               .addAllSources(roster.sources(sources, holding))
+              .addAllSources(others)
               .build();
       List<Optional<SpinecutException>> failures =
           peers.concurrency().map(targets, Catalog.COPIES, w -> fill(w, holding, request));

@@ -84,6 +84,10 @@ public final class Uploads {
     return new Exports(services, manifests);
   }
 
+  public Conversions conversions(String node) {
+    return new Conversions(node, services, manifests);
+  }
+
   /**
    * Stores a whole source, compressed or not, and returns once it is on three machines. If its key
    * has a version, or gets one from another request meanwhile, this must be that version's source.

@@ -5,6 +5,7 @@ import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.UploadRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.rpc.Channels;
@@ -18,13 +19,15 @@ import io.spinecut.cluster.storage.StorageSettings;
 import java.security.SecureRandom;
 import java.time.Duration;
 
-/** A coordinator's part in storage: manifests, uploads, exports and the healer. */
+/** A coordinator's part in storage: manifests, uploads, exports, the healer and conversion. */
 public final class CoordinatorStorage implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(200);
 
   private final Manifests manifests;
   private final Uploads uploads;
   private final Chore healer;
+  private final Conversions conversions;
+  private final Chore converter;
 
   private CoordinatorStorage(
       String node, Catalog catalog, CatalogView view, Channels channels, StorageSettings settings) {
@@ -44,6 +47,8 @@ public final class CoordinatorStorage implements AutoCloseable {
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
     healer = new Chore("healer", TICK, TICK, new Healer(node, peers, manifests)::tick);
+    conversions = uploads.conversions(node);
+    converter = new Chore("conversion", TICK, TICK, conversions::tick);
   }
 
   /** The caller keeps the view fresh. The channels should carry no queries. */
@@ -70,5 +75,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   @Override
   public void close() {
     healer.close();
+    converter.close();
+    conversions.close();
   }
 }

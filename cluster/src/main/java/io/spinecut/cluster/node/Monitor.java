@@ -11,6 +11,7 @@ import io.spinecut.cluster.scheduler.Dispatcher;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
+import io.spinecut.cluster.storage.Backlog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,7 @@ final class Monitor {
       // A worker that was only briefly silent should not be shunned for a whole interval.
       boolean wrongly = watch.last != null && dispatcher.isSuspect(member.getId());
       if (!watch.pending && (wrongly || now - watch.dueNanos >= 0)) {
-        watch.ping(now + interval);
+        watch.ping(now + interval, Backlog.isOlder(member));
       }
     }
     if (watches.size() > members.size()) {
@@ -168,7 +169,7 @@ final class Monitor {
           && member.getDiskId() == other.getDiskId();
     }
 
-    void ping(long nextDueNanos) {
+    void ping(long nextDueNanos, boolean takenForOlder) {
       Channel channel = channels.get(member.getAddress());
       dueNanos = nextDueNanos;
       pending = true;
@@ -179,6 +180,7 @@ final class Monitor {
               PingRequest.newBuilder()
                   .setNode(member.getId())
                   .setDiskId(member.getDiskId())
+                  .setTakenForOlder(takenForOlder)
                   .build(),
               this);
     }

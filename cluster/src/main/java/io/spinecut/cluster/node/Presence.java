@@ -7,6 +7,7 @@ import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
@@ -25,7 +26,7 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
   private final Member member;
   private final Supplier<Heartbeat> heartbeat;
   private volatile long pingedNanos;
-  private boolean registered;
+  private volatile boolean registered;
 
   Presence(NodeConfig config, Member.Role role, long diskId, Supplier<Heartbeat> heartbeat) {
     this.heartbeat = heartbeat;
@@ -36,6 +37,7 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
             .setMachine(config.machine())
             .setRack(config.rack())
             .setDiskId(diskId)
+            .setChunkFormat(Backlog.CHUNK_FORMAT)
             .setCores(config.workerThreads())
             .build();
   }
@@ -68,6 +70,9 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
             throw SpinecutException.unavailable("WRONG_NODE", "another node has this address now");
           }
           pingedNanos = System.nanoTime();
+          if (request.getTakenForOlder()) {
+            registered = false;
+          }
           return heartbeat.get();
         });
   }

@@ -60,7 +60,7 @@ final class Leases implements AutoCloseable {
   private void renew(Execution execution) {
     try {
       if (execution.key.laterPage() != null) {
-        hold(execution.entry);
+        catalog.hold(execution.entry.getVersion(), LEASE);
         return;
       }
       QueryEntry entry = catalog.pin(execution.entry, LEASE);

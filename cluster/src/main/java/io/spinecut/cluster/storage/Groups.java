@@ -17,14 +17,16 @@ import java.util.List;
 public final class Groups {
   private Groups() {}
 
-  /** A group as an ingest commits it: these disks hold these files, since generation 0. */
-  public static Group of(List<Member> holders, List<FileName> files) {
+  /** A group as it is committed: these disks hold these files, since its present generation. */
+  public static Group of(List<Member> holders, List<FileName> files, long generation) {
     Group.Builder group =
         Group.newBuilder()
+            .setGeneration(generation)
             .setDigest(FileName.digest(files))
             .setBytes(files.stream().mapToLong(FileName::length).sum())
             .setChunks((int) files.stream().filter(f -> f.kind() == FileName.Kind.CHUNK).count());
-    holders.forEach(holder -> group.addDisks(holder.getDiskId()).putJoined(holder.getDiskId(), 0));
+    holders.forEach(
+        holder -> group.addDisks(holder.getDiskId()).putJoined(holder.getDiskId(), generation));
     return group.build();
   }
 

@@ -54,14 +54,16 @@ public final class Manifests {
     Manifest manifest = cache.getIfPresent(version.getUploadId());
     if (manifest == null) {
       manifest = Manifest.fromBytes(read(VersionInfo.of(version).manifestFile(), sources));
-      remember(version, manifest);
+      cache.put(version.getUploadId(), manifest);
     }
     return manifest;
   }
 
-  /** Saves the first query of a new version a read. */
-  public void remember(Version version, Manifest manifest) {
-    cache.put(version.getUploadId(), manifest);
+  /** Saves the first query of a new version a read, unless a rival committed another manifest. */
+  public void remember(Version version, FileName file, Manifest manifest) {
+    if (VersionInfo.of(version).manifestFile().equals(file)) {
+      cache.put(version.getUploadId(), manifest);
+    }
   }
 
   private byte[] read(FileName file, List<Source> sources) {

@@ -15,6 +15,8 @@ import java.time.Duration;
  * @param uploadLease how long an interrupted upload with an ID can be resumed
  * @param checkpointInterval how often a running upload records what it has saved
  * @param maxSliceBytes the most source that becomes one chunk
+ * @param converts whether versions in an older format are converted
+ * @param convertBytesPerSecond how much of their chunks one worker converts
  */
 public record StorageSettings(
     Duration callTimeout,
@@ -26,7 +28,9 @@ public record StorageSettings(
     long reserveBytes,
     Duration uploadLease,
     Duration checkpointInterval,
-    int maxSliceBytes) {
+    int maxSliceBytes,
+    boolean converts,
+    long convertBytesPerSecond) {
 
   /** The defaults, except where a system property gives another value. */
   public static StorageSettings fromSystemProperties() {
@@ -40,7 +44,9 @@ public record StorageSettings(
         number("reserveBytes", 64 << 20),
         Duration.ofMillis(number("uploadLeaseMillis", Duration.ofHours(24).toMillis())),
         Duration.ofMillis(number("checkpointIntervalMillis", 2_000)),
-        Math.clamp(number("maxSliceBytes", 64 << 20), 64, 1 << 30));
+        Math.clamp(number("maxSliceBytes", 64 << 20), 64, 1 << 30),
+        number("convert", 1) != 0,
+        number("convertBytesPerSecond", 10 << 20));
   }
 
   /** A small store is scrubbed often, a large one about a tenth of the time, and any one daily. */

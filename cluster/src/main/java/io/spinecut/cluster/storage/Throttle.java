@@ -3,20 +3,20 @@ package io.spinecut.cluster.storage;
 import java.time.Duration;
 
 /** Holds one thread to a number of bytes a second. Time spent idle earns no credit. */
-final class Throttle {
+public final class Throttle {
   private final Concurrency concurrency;
   private final long bytesPerSecond;
   private long dueNanos;
 
   /** A rate of 0 means no limit. */
-  Throttle(Concurrency concurrency, long bytesPerSecond) {
+  public Throttle(Concurrency concurrency, long bytesPerSecond) {
     this.concurrency = concurrency;
     this.bytesPerSecond = bytesPerSecond;
     this.dueNanos = concurrency.nanoTime();
   }
 
   /** Call it after handling the bytes. */
-  void spend(long bytes) {
+  public void spend(long bytes) {
     if (bytesPerSecond == 0) {
       return;
     }

@@ -377,8 +377,9 @@ public final class WorkerStore implements AutoCloseable {
     if (failing || !label.exists()) {
       failing = !label.probe();
     }
+    long free = freeBytes();
     Inventory.Builder inventory =
-        Inventory.newBuilder().setDisk(diskId()).setAcceptsData(acceptsData());
+        Inventory.newBuilder().setDisk(diskId()).setAcceptsData(free > 0).setFreeBytes(free);
     for (Holding holding : holdings()) {
       List<String> names = list(folder(holding));
       if (!isDurable(holding)) {

@@ -2,8 +2,10 @@ package io.spinecut.cluster.node;
 
 import static io.spinecut.cluster.node.StoredFolder.TOTAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.rpc.Channels;
@@ -32,7 +34,7 @@ class StoredFolderTest {
   @Parameter String name = "";
   @TempDir Path dir;
 
-  private final Parts nodes = new Parts();
+  private Parts nodes = new Parts();
   private StoredFolder folder;
 
   @BeforeEach
@@ -64,6 +66,27 @@ class StoredFolderTest {
   }
 
   @Test
+  void theBackupRestoresAfterTheVersionsWereConvertedAndTheirOldFilesDeleted() throws IOException {
+    assumeTrue(name.equals("2.zip"), "it is slow, and the same for every old format");
+    ApiUser ada = start();
+    TestCluster.await(() -> ada.get("/v1/documents").status() == 200);
+    TestCluster.await(
+        () -> ada.get("/v1/status").expect(200).at("/conversion/versionsLeft").asInt() == 0);
+    assertDocuments(ada);
+    assertThat(ada.query("new", "list", TOTAL).answer()).isEqualTo("4501500");
+    TestCluster.await(this::hasOnlyConvertedFiles);
+    nodes.close();
+    nodes = new Parts();
+    theBackupRestores();
+  }
+
+  private boolean hasOnlyConvertedFiles() {
+    return StoredFolder.WORKERS.stream()
+        .flatMap(id -> Stream.of(dir.resolve(id + "/data/holdings").toFile().list()))
+        .allMatch(holding -> holding.matches("\\w{32}" + Catalog.CONVERTED + "-\\d.*"));
+  }
+
+  @Test
   void theBackupRestores() throws IOException {
     NodeConfig c1 = folder.config("c1", "catalog");
     Files.move(c1.dir(), dir.resolve("lost"));
@@ -73,6 +96,8 @@ class StoredFolderTest {
       ApiUser admin =
           revoked.withToken(new CatalogAdmin(channels, c1.catalogAddresses()).newAdminToken());
       TestCluster.await(() -> admin.get("/v1/documents").status() == 200);
+      TestCluster.await(() -> admin.get("/v1/documents/list/content").status() == 200);
+      TestCluster.await(() -> admin.get("/v1/documents/object/content").status() == 200);
       assertDocuments(admin);
     }
   }

@@ -16,7 +16,7 @@ public enum StoredFormat {
   DRAFT("SPdr", 4),
   RUN("SPru", 3),
   CHUNK("SPch", 3),
-  DRAFT_REPORT("SPdp"),
+  DRAFT_REPORT("SPdp", 2),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp", 2),
   MANIFEST("SPma", 2);
@@ -33,6 +33,11 @@ public enum StoredFormat {
   StoredFormat(String letters, int version) {
     this.version = version;
     magic = Bytes.getInt(letters.getBytes(StandardCharsets.US_ASCII), 0);
+  }
+
+  /** The version that this release writes. */
+  public int version() {
+    return version;
   }
 
   /** The magic letters and the version. */

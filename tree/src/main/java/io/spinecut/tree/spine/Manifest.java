@@ -8,6 +8,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
+import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
@@ -15,6 +16,7 @@ import io.spinecut.tree.file.StoredFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** All that is known of a version without reading a chunk. It is immutable. */
 public final class Manifest implements Layout {
@@ -65,16 +67,6 @@ public final class Manifest implements Layout {
     if (plan.unclosed() != 0 || plan.extraCloses() != 0 || plan.chunkCount() != reports.size()) {
       throw new IllegalArgumentException("the plan and the reports aren't of one whole document");
     }
-    List<StoredChunk> chunks = new ArrayList<>();
-    Census census = new Census();
-    DepthProfile depths = new DepthProfile();
-    for (ChunkReport report : reports) {
-      if (report.mismatch() != null) {
-        throw new IllegalArgumentException("the document is malformed: " + report.mismatch());
-      }
-      chunks.add(new StoredChunk(report.bytes(), report.cost, report.checksum()));
-      report.addTo(census, depths);
-    }
     List<SpinePlan.PlacedPiece> placed = plan.pieces();
     List<PieceEntry> pieces = new ArrayList<>();
     for (SpinePlan.PlacedPiece piece : placed) {
@@ -89,8 +81,55 @@ public final class Manifest implements Layout {
               piece.slot(),
               reports.get(piece.chunk()).extents.get(piece.slot())));
     }
+    return of(pieces, reports, format, sourceBytes, null);
+  }
+
+  /**
+   * The same document in other chunks, each of which has the pieces of the one that it replaces.
+   *
+   * @throws SpinecutException if their sizes or their counts of nodes differ
+   */
+  public Manifest converted(List<ChunkReport> reports) {
+    List<PieceEntry> pieces = new ArrayList<>();
+    boolean same = true;
+    for (int piece = 0; piece < skeleton.size(); piece++) {
+      Extent extent = reports.get(pieceChunks[piece]).extents.get(pieceSlots[piece]);
+      same &= extent.equals(skeleton.extent(piece));
+      pieces.add(
+          new PieceEntry(skeleton.parent(piece), pieceChunks[piece], pieceSlots[piece], extent));
+    }
+    Manifest converted = of(pieces, reports, format, sourceBytes, depths);
+    if (!same || converted.elements() != elements()) {
+      throw conversionDiffers();
+    }
+    return converted;
+  }
+
+  public static SpinecutException conversionDiffers() {
+    return new SpinecutException(
+        SpinecutException.Kind.INTERNAL,
+        "CONVERSION_DIFFERS",
+        "The converted chunks don't hold the same nodes as the old ones.");
+  }
+
+  private static Manifest of(
+      List<PieceEntry> pieces,
+      List<ChunkReport> reports,
+      String format,
+      long sourceBytes,
+      @Nullable DepthProfile knownDepths) {
+    List<StoredChunk> chunks = new ArrayList<>();
+    Census census = new Census();
+    DepthProfile depths = new DepthProfile();
+    for (ChunkReport report : reports) {
+      if (report.mismatch() != null) {
+        throw new IllegalArgumentException("the document is malformed: " + report.mismatch());
+      }
+      chunks.add(new StoredChunk(report.bytes(), report.cost, report.checksum()));
+      report.addTo(census, depths);
+    }
     List<Outline> outlines =
-        placed.stream()
+        pieces.stream()
             .map(piece -> reports.get(piece.chunk()).outlines.get(piece.slot()))
             .toList();
     return new Manifest(
@@ -99,7 +138,7 @@ public final class Manifest implements Layout {
         chunks,
         pieces,
         census,
-        depths,
+        knownDepths == null ? depths : knownDepths,
         outlines.stream().map(Outline::rim).reduce(Rim.NONE, Rim::or),
         skeleton -> Crown.of(skeleton, piece -> outlines.get(piece).spine()));
   }

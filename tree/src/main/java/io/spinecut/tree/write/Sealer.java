@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one chunk file piece by piece, checking each close against its open on the way. */
 final class Sealer {
   private final BlobWriter out;
-  private final Tiler tiler;
+  final Tiler tiler;
   final Workspace workspace = Workspace.take();
   private final PackedColumns columns = new PackedColumns();
   private final Census census = new Census();

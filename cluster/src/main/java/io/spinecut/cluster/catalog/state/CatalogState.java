@@ -92,6 +92,12 @@ public final class CatalogState {
    * other command must enter the log.
    */
   public synchronized Optional<Result> read(Command command) {
+    if (command.hasConvert() && timeline.format() == 1) {
+      // It must stay out of the log, where a voter of the earlier release would stop at it.
+      return Optional.of(
+          Refusals.toResult(
+              SpinecutException.unavailable("OLDER_VOTERS", "Not every voter is upgraded.")));
+    }
     boolean mayLag = command.hasGetChanges() || command.hasGetUploadStates();
     if (!mayLag || timeline.isRestored()) {
       return Optional.empty();
@@ -228,6 +234,7 @@ public final class CatalogState {
               .getGetUploadStates()
               .getIdsList()
               .forEach(id -> result.addUploadStates(uploads.state(id)));
+      case CONVERT -> result.addVersions(documents.convert(command.getConvert()));
       case GET_PLACEMENT ->
           placements.get(command.getGetPlacement()).ifPresent(result::setPlacement);
       case CHANGE_PLACEMENT -> result.setPlacement(placements.change(command.getChangePlacement()));

@@ -12,14 +12,19 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.SpinecutException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Documents and their versions. A version is the later life of an upload: {@code COMMITTED}, then
- * {@code REMOVED} while a hold remains on it, then {@code DELETED}.
+ * {@code REMOVED} while a hold remains on it, then {@code DELETED}. Conversion hands the version on
+ * to another upload, and the first then ends in the same way.
  */
 final class Documents {
   /** The holder of holds that nobody releases. A query's holder has a control character in it. */
   private static final String ANYONE = "anyone";
+
+  /** Queries that started before their pin may be reading the files that a conversion retires. */
+  private static final long RETIRED_MILLIS = 10_000;
 
   private final Timeline timeline;
   private final Placements placements;
@@ -72,8 +77,9 @@ final class Documents {
 
   Version resolveAndHold(Command.VersionName name) {
     Version version = resolve(name.getDocument(), name.getNumber());
-    if (name.getHoldMillis() > 0) {
-      hold(version.getUploadId(), ANYONE, name.getHoldMillis());
+    String files = name.getUploadId().isEmpty() ? version.getUploadId() : name.getUploadId();
+    if (name.getHoldMillis() > 0 && hasFiles(files)) {
+      hold(files, ANYONE, name.getHoldMillis());
     }
     return version;
   }
@@ -107,6 +113,43 @@ final class Documents {
     return current(version);
   }
 
+  Version convert(Command.Convert request) {
+    String id = Catalog.converted(request.getUploadId());
+    Optional<Upload> done = uploads.get(id);
+    if (done.isPresent()) {
+      return current(done.get().getVersion());
+    }
+    Upload old =
+        uploads
+            .get(request.getUploadId())
+            .filter(upload -> upload.getState() == Upload.State.COMMITTED)
+            .orElseThrow(() -> Refusals.notFound("NO_SUCH_VERSION", "The version is removed."));
+    if (!request.hasPlacement()) {
+      Placement placement = placements.get(old.getId()).orElseThrow();
+      placements.put(
+          placement.toBuilder().setConvertedChunks(request.getConvertedChunks()).build());
+      return current(old.getVersion());
+    }
+    placements.checkDurable(request.getPlacement());
+    Version version =
+        old.getVersion().toBuilder().setUploadId(id).setInfo(request.getInfo()).build();
+    placements.put(request.getPlacement().toBuilder().setUploadId(id).build());
+    uploads.put(old.toBuilder().setId(id).setVersion(version).build(), id);
+    versions.put(StringValue.of(id), version.getDocument(), Table.ordered(version.getNumber()));
+    trim(document(version.getDocument()).toBuilder());
+    hold(old.getId(), ANYONE, RETIRED_MILLIS);
+    deleteUnlessHeld(old);
+    return current(version);
+  }
+
+  /** The version with the files that it had or, if those are deleted, with its converted ones. */
+  Optional<Version> withFiles(Version version) {
+    return Stream.of(version.getUploadId(), Catalog.converted(version.getUploadId()))
+        .filter(this::hasFiles)
+        .findFirst()
+        .map(id -> version(StringValue.of(id)));
+  }
+
   /** Removes every version, and the retention setting with them. */
   List<Version> removeAll(String name) {
     List<Version> removed = versions.values(name).stream().map(this::version).toList();
@@ -130,8 +173,8 @@ final class Documents {
         existing(retention.getDocument()).toBuilder().setKeepVersions(retention.getKeepVersions()));
   }
 
-  boolean hasFiles(String uploadId) {
-    Upload.State state = uploads.get(uploadId).orElseThrow().getState();
+  private boolean hasFiles(String uploadId) {
+    Upload.State state = uploads.get(uploadId).map(Upload::getState).orElse(Upload.State.UNKNOWN);
     return state == Upload.State.COMMITTED || state == Upload.State.REMOVED;
   }
 

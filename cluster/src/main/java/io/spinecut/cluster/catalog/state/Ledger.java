@@ -71,13 +71,14 @@ final class Ledger {
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
     }
-    if (!documents.hasFiles(entry.getVersion().getUploadId())) {
+    Optional<Version> version = documents.withFiles(entry.getVersion());
+    if (version.isEmpty()) {
       return expire(entry);
     }
-    documents.hold(entry.getVersion().getUploadId(), holder(entry), pin.getLeaseMillis());
+    documents.hold(version.get().getUploadId(), holder(entry), pin.getLeaseMillis());
     return save(
         withExpiry(entry, UNANSWERED_MILLIS + pin.getLeaseMillis())
-            .setVersion(documents.current(entry.getVersion()))
+            .setVersion(version.get())
             .setPins(entry.getPins() + 1));
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.StringValue;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -44,8 +45,16 @@ final class Uploads {
     return uploads.get(id);
   }
 
+  /** A conversion has no record until its switch, which can't come once its source is deleted. */
   Upload.State state(String id) {
-    return get(id).map(Upload::getState).orElse(Upload.State.UNKNOWN);
+    Optional<Upload> known = get(id);
+    if (known.isPresent() || !id.endsWith(Catalog.CONVERTED)) {
+      return known.map(Upload::getState).orElse(Upload.State.UNKNOWN);
+    }
+    return get(id.substring(0, id.length() - Catalog.CONVERTED.length()))
+        .filter(source -> source.getState() == Upload.State.DELETED)
+        .map(_ -> Upload.State.ABORTED)
+        .orElse(Upload.State.UNKNOWN);
   }
 
   Upload begin(Command.BeginUpload request) {

@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +55,7 @@ final class Schedule {
   private final Map<Worker, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
   private final Set<Long> removed = new HashSet<>();
   private final List<Worker> draining = new ArrayList<>();
+  private final Map<Long, Sample> oldVersions = new LinkedHashMap<>();
   private final int racks;
 
   Schedule(long seed, List<Sample> samples) {
@@ -69,6 +72,23 @@ final class Schedule {
       cluster.addCoordinator().startHealing();
       clients.add(
           new Client(cluster, samples.get(random.nextInt(samples.size())), DOCUMENT, "key" + key));
+    }
+  }
+
+  /** Makes it a cluster that an earlier release has left two versions on. */
+  Schedule upgraded() {
+    for (int i = 0; i < 2; i++) {
+      OldVersion old = pick(OldVersion.ALL);
+      oldVersions.put(old.plant(cluster).getNumber(), old.sample());
+    }
+    invariants.durable();
+    cluster.coordinators.forEach(this::startConverting);
+    return this;
+  }
+
+  private void startConverting(Coordinator coordinator) {
+    if (!oldVersions.isEmpty()) {
+      coordinator.startConverting(upTo(500));
     }
   }
 
@@ -140,6 +160,9 @@ final class Schedule {
       }
       case ADD_WORKER -> addWorker(random.nextInt(7));
       case REMOVE_VERSION -> {
+        if (oldVersions.size() > 1 && oldVersions.remove(1L) != null) {
+          cluster.catalog.removeVersion(OldVersion.DOCUMENT, 1);
+        }
         Version version = clients.getFirst().acknowledged;
         if (version == null || !removed.add(version.getNumber())) {
           return;
@@ -179,6 +202,7 @@ final class Schedule {
       if (!coordinator.process.isAlive() && random.nextDouble() < chance) {
         coordinator.start();
         coordinator.startHealing();
+        startConverting(coordinator);
       }
     }
   }
@@ -192,6 +216,14 @@ final class Schedule {
     cluster.workers.forEach(Worker::scrub);
     Coordinator coordinator = cluster.coordinators.getFirst();
     coordinator.start();
+    if (!oldVersions.isEmpty()) {
+      coordinator.run(coordinator.conversions()::pass);
+      cluster.sleep(SimulatedCluster.SETTINGS.uploadLease());
+      assertThat(cluster.catalog.versions(OldVersion.DOCUMENT))
+          .allMatch(version -> version.getUploadId().endsWith(Catalog.CONVERTED), "CONVERTED")
+          .map(Version::getNumber)
+          .containsExactlyElementsOf(oldVersions.keySet());
+    }
     for (int pass = 0; coordinator.run(coordinator.healer()::pass); pass++) {
       assertThat(pass).as("HEALED: the healer never rests").isLessThan(MAX_HEALING_PASSES);
     }
@@ -211,7 +243,9 @@ final class Schedule {
     }
     expected.removeAll(removed);
     List<Version> versions =
-        cluster.catalog.documents().isEmpty() ? List.of() : cluster.catalog.versions(DOCUMENT);
+        cluster.catalog.documents().stream().anyMatch(each -> each.getName().equals(DOCUMENT))
+            ? cluster.catalog.versions(DOCUMENT)
+            : List.of();
     assertThat(versions)
         .map(Version::getNumber)
         .as("ONCE")
@@ -225,6 +259,9 @@ final class Schedule {
         .filter(worker -> !lost.contains(worker.machine))
         .forEach(Worker::start);
     cluster.coordinators.getFirst().start();
+    oldVersions.forEach((number, sample) ->
+        invariants.exact(
+            cluster.catalog.resolve(OldVersion.DOCUMENT, number, Duration.ZERO), sample));
     for (Client client : clients) {
       Version version = client.acknowledged;
       if (version != null && !removed.contains(version.getNumber())) {

@@ -4,13 +4,16 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.IngestService;
 import io.spinecut.cluster.ingest.IngestWorker;
 import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Healer;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
@@ -53,7 +56,9 @@ public final class SimulatedCluster implements AutoCloseable {
           0,
           Duration.ofSeconds(60),
           Duration.ofMillis(10),
-          6 << 10);
+          6 << 10,
+          true,
+          1 << 20);
 
   private static final long LATENCY_NANOS = 2_000_000;
   private static final TileLimits TILES = new TileLimits(256, 256);
@@ -146,6 +151,9 @@ public final class SimulatedCluster implements AutoCloseable {
         process.sleep(TIMEOUT);
         throw SpinecutException.unavailable("NODE_UNREACHABLE", "lost");
       }
+      if (method.getName().equals("convert")) {
+        count("chunk converted");
+      }
       Object[] sent = copy(arguments);
       Scheduler.Job<Optional<Object>> job =
           worker.process.fork(() -> {
@@ -210,6 +218,7 @@ public final class SimulatedCluster implements AutoCloseable {
               .setRack(rack)
               .setDiskId(store.diskId())
               .setCores(1)
+              .setChunkFormat(Backlog.CHUNK_FORMAT)
               .build());
     }
 
@@ -230,6 +239,7 @@ public final class SimulatedCluster implements AutoCloseable {
   public final class Coordinator extends Node {
     private @Nullable Uploads uploads;
     private @Nullable Healer healer;
+    private @Nullable Conversions conversions;
 
     Coordinator(String id) {
       super(id);
@@ -237,6 +247,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Uploads uploads() {
       return Objects.requireNonNull(uploads);
+    }
+
+    Conversions conversions() {
+      return Objects.requireNonNull(conversions);
     }
 
     public Healer healer() {
@@ -263,12 +277,18 @@ public final class SimulatedCluster implements AutoCloseable {
               new Random(scheduler.random.nextLong()),
               64 << 20);
       healer = new Healer(id, peers, manifests);
+      conversions = uploads.conversions(id);
       view.refresh();
       repeat(Duration.ofMillis(40), view::refresh);
     }
 
     void startHealing() {
       repeat(SETTINGS.healInterval(), healer()::pass);
+    }
+
+    /** Also without the lease, so that two convert the same version at once. */
+    void startConverting(Duration interval) {
+      repeat(interval, conversions()::pass);
     }
 
     private void repeat(Duration interval, Runnable work) {
@@ -297,7 +317,7 @@ public final class SimulatedCluster implements AutoCloseable {
       if (!fails || !isIsolated() && scheduler.random.nextBoolean()) {
         Optional<Object> result = invoke(catalog, method, arguments);
         count(method.getName() + (fails ? " with a lost reply" : ""));
-        if (method.getName().equals("commit")) {
+        if (method.getName().matches("commit|convert")) {
           check.run();
         }
         scheduler.dawdle(2 * LATENCY_NANOS);
@@ -327,6 +347,11 @@ public final class SimulatedCluster implements AutoCloseable {
     @Override
     public Product seal(SealRequest request) {
       return worker.seal(request);
+    }
+
+    @Override
+    public Product convert(ConvertRequest request) {
+      return worker.convert(request);
     }
   }
 

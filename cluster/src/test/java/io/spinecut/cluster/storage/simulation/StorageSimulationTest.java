@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,28 +17,7 @@ final class StorageSimulationTest {
 
   @Test
   void everyScheduleKeepsTheInvariants() {
-    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
-    Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-    LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES)
-        .parallel()
-        .forEach(seed -> {
-          try {
-            new Schedule(seed, SAMPLES)
-                .run()
-                .forEach((event, n) -> counts.merge(event, n, Integer::sum));
-          } catch (RuntimeException | AssertionError e) {
-            failures.put(seed, e);
-          }
-        });
-    System.out.println(SCHEDULES + " schedules: " + counts);
-    if (!failures.isEmpty()) {
-      failures.entrySet().stream().limit(20).forEach(System.out::println);
-      throw new AssertionError(
-          failures.size()
-              + " schedules failed; the first has seed "
-              + failures.keySet().iterator().next(),
-          failures.values().iterator().next());
-    }
+    Map<String, Integer> counts = run(SCHEDULES, seed -> new Schedule(seed, SAMPLES));
     if (SCHEDULES >= 1_000) {
       assertThat(counts)
           .containsKeys(
@@ -46,6 +26,39 @@ final class StorageSimulationTest {
       assertThat(Schedule.Fault.values())
           .allMatch(fault -> counts.getOrDefault(fault.name(), 0) >= 100);
     }
+  }
+
+  @Test
+  void soDoesEveryScheduleWithOldVersionsToConvert() {
+    Map<String, Integer> counts =
+        run(Math.ceilDiv(SCHEDULES, 3), seed -> new Schedule(seed, SAMPLES).upgraded());
+    if (SCHEDULES >= 1_000) {
+      assertThat(counts).containsKeys("chunk converted", "convert", "convert with a lost reply");
+    }
+  }
+
+  private static Map<String, Integer> run(int schedules, LongFunction<Schedule> schedule) {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + schedules)
+        .parallel()
+        .forEach(seed -> {
+          try {
+            schedule.apply(seed).run().forEach((event, n) -> counts.merge(event, n, Integer::sum));
+          } catch (RuntimeException | AssertionError e) {
+            failures.put(seed, e);
+          }
+        });
+    System.out.println(schedules + " schedules: " + counts);
+    if (!failures.isEmpty()) {
+      failures.entrySet().stream().limit(20).forEach(System.out::println);
+      throw new AssertionError(
+          failures.size()
+              + " schedules failed; the first has seed "
+              + failures.keySet().iterator().next(),
+          failures.values().iterator().next());
+    }
+    return counts;
   }
 
   @Test

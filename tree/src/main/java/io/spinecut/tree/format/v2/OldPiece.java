@@ -38,6 +38,29 @@ public final class OldPiece {
     if (part == skeleton.hole()) {
       throw new IllegalArgumentException("the hole has no tile");
     }
-    new OldTile(new Sections(file, tiles[part])).visit(visitor);
+    tile(part).visit(visitor, visitor);
+  }
+
+  /** Goes through the whole piece. A tile with a hole is decoded twice, and only one at a time. */
+  public void visit(RowVisitor visitor) {
+    int enclosing = -1;
+    for (int part = 0; part <= tiles.length; part++) {
+      int parent = part < tiles.length ? skeleton.parent(part) : -1;
+      for (; enclosing != parent; enclosing = skeleton.parent(enclosing)) {
+        tile(enclosing).visit(null, visitor);
+      }
+      if (part == skeleton.hole()) {
+        visitor.hole();
+      } else if (part + 1 < tiles.length && skeleton.parent(part + 1) == part) {
+        tile(part).visit(visitor, null);
+        enclosing = part;
+      } else if (part < tiles.length) {
+        visit(part, visitor);
+      }
+    }
+  }
+
+  private OldTile tile(int part) {
+    return new OldTile(new Sections(file, tiles[part]));
   }
 }

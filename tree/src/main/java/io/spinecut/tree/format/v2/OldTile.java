@@ -8,6 +8,7 @@ import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes an old tile, front to back and once. */
 final class OldTile {
@@ -23,6 +24,8 @@ final class OldTile {
   private static final int TYPE_COUNT = 7;
   private static final NodeKind[] KINDS = NodeKind.values();
   private static final JsonType[] TYPES = JsonType.values();
+
+  private static final RowVisitor NOBODY = new RowVisitor() {};
 
   private final Sections sections;
   private final Scratch.Pool pool;
@@ -81,7 +84,9 @@ final class OldTile {
     untilNamespace = namespaces.readCount();
   }
 
-  void visit(RowVisitor visitor) {
+  /** Takes a visitor for each side of the hole, which is visited itself only if both are given. */
+  void visit(@Nullable RowVisitor before, @Nullable RowVisitor after) {
+    RowVisitor visitor = before == null ? NOBODY : before;
     byte[] parentheses = sections.read(PARENTHESES);
     int[] codes = pool.ints(rows);
     new Planes(sections.read(CODES), 0, rows, Planes.bitsFor(rowLabels - 1))
@@ -90,7 +95,11 @@ final class OldTile {
       if ((parentheses[position >>> 3] >>> (position & 7) & 1) == 0) {
         visitor.close();
       } else if (row == hole) {
+        if (after == null) {
+          return;
+        }
         visitor.hole();
+        visitor = after;
         position++;
         row++;
       } else {

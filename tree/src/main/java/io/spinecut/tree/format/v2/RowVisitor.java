@@ -9,16 +9,16 @@ import io.spinecut.tree.Slice;
  * attributes, its own value or its child rows, and a close. A slice is valid only during the call.
  */
 public interface RowVisitor {
-  void open(NodeKind kind, JsonType type, Slice name);
+  default void open(NodeKind kind, JsonType type, Slice name) {}
 
-  void namespace(Slice name, Slice value);
+  default void namespace(Slice name, Slice value) {}
 
-  void attribute(Slice name, Slice value);
+  default void attribute(Slice name, Slice value) {}
 
-  void value(Slice value);
+  default void value(Slice value) {}
 
-  void close();
+  default void close() {}
 
   /** The hole, which has no open and no close. */
-  void hole();
+  default void hole() {}
 }

@@ -61,6 +61,12 @@ public final class DocumentWalk {
         });
   }
 
+  /** Streams one piece, with nothing in its hole. */
+  public static void walk(Piece piece, DocumentVisitor visitor) {
+    DocumentWalk walk = new DocumentWalk(visitor);
+    traverse(piece.skeleton(), Span.WHOLE, (part, span) -> walk.emit(piece.tile(part), span));
+  }
+
   private static void traverse(Skeleton skeleton, Span span, PartVisitor visitor) {
     int hole = skeleton.hole();
     int enclosing = span == Span.AFTER_HOLE ? skeleton.parent(hole) : -1;

@@ -1,0 +1,310 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.ConvertedFiles.Held;
+import io.spinecut.cluster.ingest.proto.ConvertRequest;
+import io.spinecut.cluster.ingest.proto.ConvertedGroup;
+import io.spinecut.cluster.storage.Backlog;
+import io.spinecut.cluster.storage.Copies;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Throttle;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.spine.ChunkReport;
+import io.spinecut.tree.spine.Manifest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to convert one version: writes each group's chunks anew beside the old ones, then a
+ * manifest, confirms every copy, and only then switches. The new files have the same groups, and an
+ * upload ID that follows from the old one, so any later attempt finds what this one has done.
+ */
+final class Conversion {
+  private static final Logger LOG = LoggerFactory.getLogger(Conversion.class);
+  private static final int CONFIRM_WIDTH = 64;
+
+  /** New chunks are expected to take at most this many times the space of the old. */
+  private static final double GROWTH = 1.5;
+
+  /**
+   * One group's chunks, and where its new files are.
+   *
+   * @param holders the disks that may have some, and then those that have the old ones
+   * @param moved whatever else was seen of it
+   */
+  private record Pile(
+      int index,
+      List<Integer> chunks,
+      Holding holding,
+      SequencedSet<Long> holders,
+      List<Source> moved) {}
+
+  private final Services services;
+  private final Peers peers;
+  private final Manifests manifests;
+  private final Version version;
+  private final Placement old;
+  private final ConvertedFiles found;
+  private final BooleanSupplier stopped;
+  private final String upload;
+  private final List<Pile> piles = new ArrayList<>();
+  private final AtomicInteger converted = new AtomicInteger();
+  private final AtomicLong notedNanos;
+
+  Conversion(
+      Services services,
+      Manifests manifests,
+      Version version,
+      Placement old,
+      ConvertedFiles found,
+      BooleanSupplier stopped) {
+    this.services = services;
+    this.peers = services.peers();
+    this.manifests = manifests;
+    this.version = version;
+    this.old = old;
+    this.found = found;
+    this.stopped = stopped;
+    this.upload = Catalog.converted(version.getUploadId());
+    this.notedNanos = new AtomicLong(peers.concurrency().nanoTime());
+    for (int group = 0; group < old.getGroupsCount(); group++) {
+      piles.add(pile(group));
+    }
+    for (int chunk = 0; chunk < old.getChunkGroupsCount(); chunk++) {
+      piles.get(old.getChunkGroups(chunk)).chunks.add(chunk);
+    }
+  }
+
+  /**
+   * A group that has moved did so in a history that a restore has undone. It goes on from there.
+   */
+  private Pile pile(int group) {
+    List<Held> seen = found.like(Holdings.of(upload, group, 0));
+    long latest = seen.stream().mapToLong(held -> held.holding().getSince()).max().orElse(0);
+    SequencedSet<Long> holders = new LinkedHashSet<>();
+    seen.forEach(held -> holders.add(held.worker().getDiskId()));
+    holders.addAll(old.getGroups(group).getDisksList());
+    return new Pile(
+        group,
+        new ArrayList<>(),
+        Holdings.of(upload, group, latest),
+        holders,
+        latest == 0 ? List.of() : seen.stream().map(Held::source).toList());
+  }
+
+  /** Switches to the files of an earlier attempt, if that got as far as the manifest. */
+  boolean adopt() {
+    for (var each : found.list(Holdings.of(upload, 0, 0), FileName.Kind.MANIFEST).entrySet()) {
+      Supplier<Version> attempt =
+          () -> commit(each.getKey(), Manifest.fromBytes(read(each.getKey(), each.getValue())));
+      if (unlessLost(attempt).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Converts what is left, and switches. */
+  boolean run() {
+    requireRoom();
+    note();
+    Manifest before = manifests.load(version);
+    var saved = found.list(Holdings.drafts(upload), FileName.Kind.CHECKPOINT);
+    Map<Long, FileName> checkpoints = new HashMap<>();
+    saved.keySet().forEach(file -> checkpoints.put(file.number(), file));
+    ChunkReport[] reports = new ChunkReport[before.chunkCount()];
+    peers
+        .concurrency()
+        .map(
+            piles,
+            Math.max(1, services.roster().workers().size()),
+            pile -> {
+              ConvertedGroup group =
+                  Optional.ofNullable(checkpoints.get((long) pile.index))
+                      .flatMap(file ->
+                          unlessLost(() -> resume(pile, file, saved.getOrDefault(file, List.of()))))
+                      .orElseGet(() -> convert(pile, before));
+              for (int i = 0; i < pile.chunks.size(); i++) {
+                reports[pile.chunks.get(i)] = report(group.getReports(i));
+              }
+              return pile;
+            });
+    Manifest after = before.converted(List.of(reports));
+    byte[] content = after.toBytes();
+    FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
+    Pile first = piles.getFirst();
+    keep(first, services.replicator().store(disks(first), first.holding, file, content));
+    manifests.remember(commit(file, after), file, after);
+    return true;
+  }
+
+  /** A conversion that filled the disks would stop ingest, and never free anything. */
+  private void requireRoom() {
+    Map<Long, Long> needed = new HashMap<>();
+    for (Pile pile : piles) {
+      Group group = old.getGroups(pile.index);
+      long bytes = (long) (GROWTH * group.getBytes());
+      group.getDisksList().forEach(disk -> needed.merge(disk, bytes, Long::sum));
+      for (Held held : found.like(Holdings.of(upload, pile.index, 0))) {
+        needed.merge(held.worker().getDiskId(), -held.bytes(), Long::sum);
+      }
+    }
+    for (Member worker : found.workers()) {
+      long bytes = needed.getOrDefault(worker.getDiskId(), 0L);
+      if (bytes > found.freeBytes(worker)) {
+        throw SpinecutException.unavailable(
+            "DISK_FULL", worker.getId() + " needs " + bytes + " free bytes for the new files");
+      }
+    }
+  }
+
+  private ConvertedGroup resume(Pile pile, FileName checkpoint, List<Source> sources) {
+    ConvertedGroup group = Envelope.unwrap(read(checkpoint, sources), ConvertedGroup.parser());
+    List<FileName> files = new ArrayList<>();
+    for (int i = 0; i < pile.chunks.size(); i++) {
+      ChunkReport report = report(group.getReports(i));
+      files.add(
+          new FileName(FileName.Kind.CHUNK, pile.chunks.get(i), report.bytes(), report.checksum()));
+    }
+    confirm(pile, files);
+    advance(files.size());
+    return group;
+  }
+
+  private ConvertedGroup convert(Pile pile, Manifest before) {
+    ConvertedGroup.Builder group = ConvertedGroup.newBuilder();
+    Throttle throttle = new Throttle(peers.concurrency(), peers.settings().convertBytesPerSecond());
+    for (int chunk : pile.chunks) {
+      FileName file = Manifests.chunkFile(before, chunk);
+      Replicator.Maker converter =
+          (worker, target) ->
+              services
+                  .network()
+                  .ingest(worker.getAddress())
+                  .convert(request(pile, file, worker).setTarget(target).build());
+      Replicator.Stored stored = services.replicator().store(disks(pile), pile.holding, converter);
+      keep(pile, stored);
+      group.addReports(stored.product().getReport());
+      advance(1);
+      throttle.spend(file.length());
+    }
+    byte[] content = Envelope.wrap(group.build());
+    FileName file = FileName.of(FileName.Kind.CHECKPOINT, pile.index, content);
+    services.replicator().store(disks(pile), Holdings.drafts(upload), file, content);
+    return group.build();
+  }
+
+  private ConvertRequest.Builder request(Pile pile, FileName file, Member worker) {
+    Placement now = peers.view().placement(version);
+    ConvertRequest.Builder request =
+        ConvertRequest.newBuilder()
+            .setFile(file.toString())
+            .addAllSources(Groups.sources(peers.view(), now, pile.index));
+    return now.getGroups(pile.index).containsJoined(worker.getDiskId())
+        ? request.setOwn(Groups.holding(now, pile.index, worker.getDiskId()))
+        : request;
+  }
+
+  private void advance(int chunks) {
+    converted.addAndGet(chunks);
+    if (stopped.getAsBoolean()) {
+      throw SpinecutException.unavailable("CONVERSION_STOPPED", "another node goes on with it");
+    }
+    long now = peers.concurrency().nanoTime();
+    long last = notedNanos.get();
+    if (now - last >= peers.settings().healInterval().toNanos()
+        && notedNanos.compareAndSet(last, now)) {
+      unlessLost(() -> {
+        note();
+        return true;
+      });
+    }
+  }
+
+  /** Shows the progress. It throws if the version is gone, or the catalog can't switch yet. */
+  private void note() {
+    peers.catalog().noteConversion(version.getUploadId(), converted.get());
+  }
+
+  private Version commit(FileName file, Manifest manifest) {
+    Placement placement =
+        Placement.newBuilder()
+            .setChunkFormat(Backlog.CHUNK_FORMAT)
+            .addAllChunkGroups(old.getChunkGroupsList())
+            .addAllGroups(
+                peers
+                    .concurrency()
+                    .map(piles, CONFIRM_WIDTH, pile -> confirm(pile, files(pile, file, manifest))))
+            .build();
+    VersionInfo info = VersionInfo.of(file, manifest, VersionInfo.of(version).sourceChecksum());
+    Version switched = peers.catalog().convert(version.getUploadId(), placement, info.toBytes());
+    LOG.info("Version {} of '{}' is converted", version.getNumber(), version.getDocument());
+    return switched;
+  }
+
+  private static List<FileName> files(Pile pile, FileName manifestFile, Manifest manifest) {
+    List<FileName> files = new ArrayList<>(pile.index == 0 ? List.of(manifestFile) : List.of());
+    pile.chunks.forEach(chunk -> files.add(Manifests.chunkFile(manifest, chunk)));
+    return files;
+  }
+
+  private Group confirm(Pile pile, List<FileName> files) {
+    List<Member> holders =
+        services.replicator().confirm(disks(pile), pile.holding, files, pile.moved);
+    Roster.disks(holders).reversed().forEach(pile.holders::addFirst);
+    return Groups.of(holders, files, pile.holding.getSince());
+  }
+
+  private static void keep(Pile pile, Replicator.Stored stored) {
+    stored.disks().reversed().forEach(pile.holders::addFirst);
+  }
+
+  private static List<Long> disks(Pile pile) {
+    return List.copyOf(pile.holders);
+  }
+
+  private static ChunkReport report(ByteString bytes) {
+    return ChunkReport.fromBytes(bytes.toByteArray());
+  }
+
+  private byte[] read(FileName file, List<Source> sources) {
+    return new Copies(peers.network()).read(file, sources);
+  }
+
+  /** Empty after a retryable failure: what an earlier attempt wrote may have been lost since. */
+  private static <T> Optional<T> unlessLost(Supplier<T> work) {
+    try {
+      return Optional.of(work.get());
+    } catch (SpinecutException e) {
+      if (!e.retryable()) {
+        throw e;
+      }
+      LOG.info("A conversion goes on without part of its work: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

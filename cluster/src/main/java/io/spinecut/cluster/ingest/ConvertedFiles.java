@@ -1,0 +1,123 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
+import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.tree.SpinecutException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What the workers that answered have of some versions' conversions. The catalog knows nothing of
+ * these files until the switch, and a restored one may have forgotten it.
+ */
+final class ConvertedFiles {
+  private static final int WIDTH = 64;
+
+  /** A holding that was seen on a worker. */
+  record Held(Member worker, Holding holding, long bytes) {
+    Source source() {
+      return Holdings.source(worker.getAddress(), holding);
+    }
+  }
+
+  private final Peers peers;
+  private final Map<Member, Long> freeBytes = new LinkedHashMap<>();
+  private final Map<Holding, List<Held>> byGroup = new HashMap<>();
+
+  private ConvertedFiles(Peers peers) {
+    this.peers = peers;
+  }
+
+  static ConvertedFiles survey(Peers peers, List<Placement> placements) {
+    Set<String> uploads =
+        placements.stream()
+            .map(placement -> Catalog.converted(placement.getUploadId()))
+            .collect(Collectors.toSet());
+    List<Member> workers =
+        peers.view().members().stream()
+            .filter(member -> member.getRole() == Member.Role.WORKER)
+            .filter(member -> member.getState() != Member.State.DEAD)
+            .toList();
+    ConvertedFiles found = new ConvertedFiles(peers);
+    List<Optional<Inventory>> replies =
+        peers.concurrency().map(workers, WIDTH, worker -> found.ask(worker, uploads));
+    for (int i = 0; i < workers.size(); i++) {
+      Member worker = workers.get(i);
+      replies.get(i).ifPresent(inventory -> found.add(worker, inventory));
+    }
+    return found;
+  }
+
+  private Optional<Inventory> ask(Member worker, Set<String> uploads) {
+    try {
+      Inventory whole = peers.storage(worker).inventory(InventoryRequest.getDefaultInstance());
+      Inventory.Builder wanted = whole.toBuilder().clearEntries();
+      whole.getEntriesList().stream()
+          .filter(entry -> uploads.contains(entry.getHolding().getUpload()))
+          .forEach(wanted::addEntries);
+      return Optional.of(wanted.build()).filter(reply -> reply.getDisk() == worker.getDiskId());
+    } catch (SpinecutException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  private void add(Member worker, Inventory inventory) {
+    freeBytes.put(worker, inventory.getFreeBytes());
+    for (Inventory.Entry entry : inventory.getEntriesList()) {
+      byGroup
+          .computeIfAbsent(
+              entry.getHolding().toBuilder().clearSince().build(), _ -> new ArrayList<>())
+          .add(new Held(worker, entry.getHolding(), entry.getBytes()));
+    }
+  }
+
+  Set<Member> workers() {
+    return freeBytes.keySet();
+  }
+
+  long freeBytes(Member worker) {
+    return freeBytes.getOrDefault(worker, 0L);
+  }
+
+  /** Every holding of the same upload and group as one that has never moved. */
+  List<Held> like(Holding holding) {
+    return byGroup.getOrDefault(holding, List.of());
+  }
+
+  /** Lists those holdings' files of one kind, each with where it is. */
+  Map<FileName, List<Source>> list(Holding holding, FileName.Kind kind) {
+    List<Held> holdings = like(holding);
+    List<List<FileName>> listed = peers.concurrency().map(holdings, WIDTH, this::list);
+    Map<FileName, List<Source>> files = new LinkedHashMap<>();
+    for (int i = 0; i < holdings.size(); i++) {
+      for (FileName file : listed.get(i)) {
+        if (file.kind() == kind) {
+          files.computeIfAbsent(file, _ -> new ArrayList<>()).add(holdings.get(i).source());
+        }
+      }
+    }
+    return files;
+  }
+
+  private List<FileName> list(Held held) {
+    try {
+      return peers.storage(held.worker).list(held.holding);
+    } catch (SpinecutException unreachable) {
+      return List.of();
+    }
+  }
+}

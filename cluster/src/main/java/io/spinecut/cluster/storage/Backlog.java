@@ -1,0 +1,41 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.tree.file.StoredFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What is still to be converted.
+ *
+ * @param placements of the versions whose chunks have an older format
+ * @param olderNodes the workers and coordinators, up or down, that can't read the newest
+ */
+public record Backlog(List<Placement> placements, List<String> olderNodes) {
+  public static final int CHUNK_FORMAT = StoredFormat.CHUNK.version();
+
+  public static Backlog of(CatalogView view) {
+    List<Placement> all = view.placements();
+    Set<String> uploads = all.stream().map(Placement::getUploadId).collect(Collectors.toSet());
+    return new Backlog(
+        all.stream()
+            .filter(placement -> placement.getChunkFormat() < CHUNK_FORMAT)
+            .filter(placement -> !uploads.contains(Catalog.converted(placement.getUploadId())))
+            .toList(),
+        view.members().stream().filter(Backlog::isOlder).map(Member::getId).toList());
+  }
+
+  public static boolean isOlder(Member member) {
+    return member.getChunkFormat() < CHUNK_FORMAT;
+  }
+
+  public long chunksLeft() {
+    return placements.stream()
+        .mapToLong(placement -> placement.getChunkGroupsCount() - placement.getConvertedChunks())
+        .sum();
+  }
+}

@@ -1,0 +1,86 @@
+package io.spinecut.cluster.storage.simulation;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Dealer;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.formats.Format;
+import io.spinecut.tree.spine.Manifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** The files of a version that an earlier release stored, which can be put on a cluster. */
+record OldVersion(Sample sample, Map<FileName, byte[]> files) {
+  static final String DOCUMENT = "old";
+  static final List<OldVersion> ALL =
+      Stream.of("1/xml", "1/json", "2/xml").map(OldVersion::read).toList();
+
+  private static final int GROUPS = 3;
+
+  private static OldVersion read(String name) {
+    Path folder = Path.of("../query/src/test/resources/stored", name);
+    try {
+      Map<FileName, byte[]> files = new LinkedHashMap<>();
+      byte[] manifest = Files.readAllBytes(folder.resolve("manifest"));
+      files.put(FileName.of(FileName.Kind.MANIFEST, 0, manifest), manifest);
+      for (int chunk = 0; chunk < Manifest.fromBytes(manifest).chunkCount(); chunk++) {
+        byte[] bytes = Files.readAllBytes(folder.resolve(chunk + ".chunk"));
+        files.put(FileName.of(FileName.Kind.CHUNK, chunk, bytes), bytes);
+      }
+      Format format = Format.parse(folder.getFileName().toString());
+      return new OldVersion(Sample.of(format, Files.readAllBytes(folder.resolve("source"))), files);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes and commits it as that release did. */
+  Version plant(SimulatedCluster cluster) {
+    Catalog catalog = cluster.catalog;
+    Upload upload =
+        catalog.beginUpload(
+            "ada", DOCUMENT, "", OptionalLong.empty(), ByteString.EMPTY, Duration.ofHours(1));
+    Dealer dealer = new Dealer(upload.getId(), catalog.members());
+    Placement.Builder placement = Placement.newBuilder();
+    for (int chunk = 0; chunk < files.size() - 1; chunk++) {
+      placement.addChunkGroups(chunk % GROUPS);
+    }
+    for (int group = 0; group < GROUPS; group++) {
+      int index = group;
+      List<FileName> names =
+          files.keySet().stream().filter(file -> file.number() % GROUPS == index).toList();
+      for (Member holder : dealer.group(group)) {
+        var worker =
+            cluster.workers.stream()
+                .filter(w -> w.id.equals(holder.getId()))
+                .findAny()
+                .orElseThrow();
+        var target = Holdings.target(holder.getDiskId(), Holdings.of(upload.getId(), group, 0));
+        names.forEach(name -> worker.store().write(target, name, out -> out.write(bytes(name))));
+      }
+      placement.addGroups(Groups.of(dealer.group(group), names, 0));
+    }
+    FileName manifest = files.keySet().iterator().next();
+    VersionInfo info = VersionInfo.of(manifest, Manifest.fromBytes(bytes(manifest)));
+    return catalog.commit(upload.getId(), upload.getAttempt(), placement.build(), info.toBytes());
+  }
+
+  private byte[] bytes(FileName name) {
+    return files.getOrDefault(name, new byte[0]);
+  }
+}
