@@ -39,6 +39,9 @@ public final class Heap {
   /** The most that both generations may hold, garbage included, beside a large array. */
   private static final long COLLECT_ALL_AT = Runtime.getRuntime().maxMemory() / 100 * 83;
 
+  /** Whether each generation has a fixed part of the heap. If not, large arrays are born old. */
+  private static final boolean IS_SPLIT = CAPACITY < Runtime.getRuntime().maxMemory();
+
   private static final long LARGE_BYTES = Math.max(BYTES_PER_LOOK, CAPACITY / 256);
 
   private static final Promises PROMISES = new Promises();
@@ -154,8 +157,9 @@ public final class Heap {
       return false;
     }
     long needed = bytes + PROMISES.toOtherThreads();
+    long allLimit = bytes > CAPACITY / 4 ? COLLECT_AT : COLLECT_ALL_AT;
     if (OLD.getUsage().getUsed() + needed > COLLECT_AT
-        || used() + needed > (bytes > CAPACITY / 4 ? COLLECT_AT : COLLECT_ALL_AT)) {
+        || (IS_SPLIT && used() + needed > allLimit)) {
       System.gc();
       if (used() + bytes + PROMISES.toOtherThreads() > LIMIT) {
         return false;
