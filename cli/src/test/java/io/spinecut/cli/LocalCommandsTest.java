@@ -109,10 +109,12 @@ class LocalCommandsTest {
   }
 
   @Test
-  void saysWhenANodesTextIsCut() {
-    Shell shell = shell().withInput("<r><a>short</a><b>" + "x".repeat(300) + "</b></r>");
-    assertThat(shell.run("eval", "-", "//*", "-o", "csv").err()).containsOnlyOnce("/string()");
-    assertThat(shell.run("eval", "-", "//a", "-o", "csv").err()).isEmpty();
+  void marksACutTextAndGivesALeafsWhole() {
+    String leaf = "x".repeat(300);
+    Shell shell = shell().withInput("<r><a>short</a><b>" + leaf + "</b></r>");
+    assertThat(shell.run("eval", "-", "//*", "-o", "csv").out())
+        .containsOnlyOnce("…")
+        .contains("b,," + leaf);
   }
 
   @Test

@@ -111,6 +111,13 @@ public final class SpinecutClient {
         transport.call(new Request("GET", "documents", document).parameter("version", version)));
   }
 
+  /** The plan that a query has on a document's latest version, in words. */
+  public String explain(String document, String query) {
+    return transport
+        .call(new Request("POST", "explain").json(Map.of("document", document, "query", query)))
+        .text("plan");
+  }
+
   /** The text of a version, or of the latest. Reading fails if it is cut short. */
   public InputStream export(String document, @Nullable Long version) {
     return download(

@@ -6,6 +6,7 @@ import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
@@ -15,8 +16,8 @@ import java.util.List;
 
 /** An accepted query, which can run on any document. It is immutable. */
 public final class Query {
-  /** An answer, the supersteps that it took, and advice for the user. */
-  public record Result(Answer answer, int supersteps, List<String> hints) {}
+  /** An answer, what it took, and advice for the user. */
+  public record Result(Answer answer, int supersteps, Reading reading, List<String> hints) {}
 
   private final String text;
   private final Compiler compiler;
@@ -58,7 +59,7 @@ public final class Query {
       return Heap.within(() -> {
         Driver driver = new Driver(recipe.plan(), layout);
         Answer answer = driver.run(recipe.bytes(), executor);
-        return new Result(answer, driver.supersteps(), recipe.plan().hints());
+        return new Result(answer, driver.supersteps(), driver.reading(), recipe.plan().hints());
       });
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;

@@ -1,46 +1,72 @@
 package io.spinecut.query;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a worker has made of the messages that it used last. Caffeine's own bound goes by frequency:
- * it would keep finished queries, each used once a task, and drop the one that has just begun.
+ * What has been made of the messages that were used last. Caffeine's bound goes by frequency: it
+ * would keep finished queries, each used once a task, and drop the one that has just begun.
  */
 final class RecentlyUsed<V> {
   static final int MAX_ENTRIES = 128;
   static final int MAX_KEY_BYTES = 4 << 20;
-  private static final Duration LIFETIME = Duration.ofSeconds(30);
+  private static final long LIFETIME_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private final Cache<ByteBuffer, V> cache =
-      Caffeine.newBuilder().expireAfterAccess(LIFETIME).executor(Runnable::run).build();
+  private final SequencedMap<ByteBuffer, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private long weight;
+
+  /** Its value is made once, by the first thread to ask, while others wait. */
+  private final class Entry {
+    final byte[] message;
+    long usedAt;
+    private @Nullable V value;
+
+    Entry(byte[] message) {
+      this.message = message;
+    }
+
+    int weight() {
+      return Math.clamp(message.length, MAX_KEY_BYTES / MAX_ENTRIES, MAX_KEY_BYTES / 2);
+    }
+
+    synchronized V value(Supplier<V> make) {
+      if (value == null) {
+        value = make.get();
+      }
+      return value;
+    }
+  }
 
   /** The caller must not change the message afterwards. */
   V get(byte[] message, Supplier<V> make) {
-    ByteBuffer key = ByteBuffer.wrap(message);
-    V value = cache.getIfPresent(key);
-    if (value == null) {
-      value = cache.get(key, _ -> make.get());
-      dropOldest();
-    }
-    return value;
+    return entry(message).value(make);
   }
 
-  private void dropOldest() {
-    long bytes = 0;
-    var byAge = cache.policy().expireAfterAccess().orElseThrow();
-    for (ByteBuffer key : byAge.youngest(Integer.MAX_VALUE).keySet()) {
-      bytes += Math.clamp(key.capacity(), MAX_KEY_BYTES / MAX_ENTRIES, MAX_KEY_BYTES / 2);
-      if (bytes > MAX_KEY_BYTES) {
-        cache.invalidate(key);
-      }
+  private synchronized Entry entry(byte[] message) {
+    // The tasks of one call share an array, which may be too long to hash for each of them.
+    Entry entry = entries.isEmpty() ? null : entries.lastEntry().getValue();
+    if (entry == null || entry.message != message) {
+      entry = entries.get(ByteBuffer.wrap(message));
     }
+    if (entry == null) {
+      entry = new Entry(message);
+      entries.put(ByteBuffer.wrap(message), entry);
+      weight += entry.weight();
+    }
+    entry.usedAt = System.nanoTime();
+    while (weight > MAX_KEY_BYTES
+        || entry.usedAt - entries.firstEntry().getValue().usedAt > LIFETIME_NANOS) {
+      weight -= entries.pollFirstEntry().getValue().weight();
+    }
+    return entry;
   }
 
-  void clear() {
-    cache.invalidateAll();
+  synchronized void clear() {
+    entries.clear();
+    weight = 0;
   }
 }

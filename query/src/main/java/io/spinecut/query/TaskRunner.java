@@ -51,9 +51,10 @@ public final class TaskRunner {
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   /**
-   * Runs one task of a {@link Superstep}. The result depends on nothing but the bytes and the
-   * chunk's content. Passing the same {@code Chunk} object in later supersteps saves work. A task
-   * that finds the heap full runs once more, alone, before it is refused.
+   * Runs one task of a {@link Superstep}. Bar its count of what was read, the result depends on
+   * nothing but the bytes and the chunk's content. Passing the same {@code Chunk} object in later
+   * supersteps saves work. A task that finds the heap full runs once more, alone, before it is
+   * refused.
    *
    * @param cancelled polled between tiles; if it says so, this throws
    */

@@ -41,6 +41,9 @@ final class EvalCommand extends BaseCommand {
       description = "Where the file is cut, which never changes an answer. Default: 8MiB.")
   long chunkBytes = IngestOptions.DEFAULT_CHUNK_BYTES;
 
+  @Option(names = "--explain", description = "Show the plan for this file instead of the answer.")
+  boolean explain;
+
   @Mixin RowOptions rows;
 
   EvalCommand(Terminal terminal) {
@@ -66,6 +69,10 @@ final class EvalCommand extends BaseCommand {
     try (InputStream source = SourceOptions.open(file, terminal).open(0);
         LocalDocument document =
             LocalIngest.onDisk(source, options, TemporaryCluster.defaultParent())) {
+      if (explain) {
+        terminal.println(query.explain(document.manifest()).stripTrailing());
+        return;
+      }
       var executor = new LocalExecutor(document.chunks());
       Query.Result first =
           query.run(document.manifest(), new Page(rows.offset, pageRows, whole), executor);

@@ -8,16 +8,17 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Show a query's passes and supersteps, or why it is refused. Needs no cluster.",
+    description = "Show what a query reads and its supersteps, or why it is refused.",
     customSynopsis = "spinecut explain [NAME] QUERY",
     footer = "  spinecut explain 'count(//a[.//c[@w > 990]])'")
-final class ExplainCommand extends BaseCommand {
+final class ExplainCommand extends ClientCommand {
   @Parameters(
       arity = "1..2",
       paramLabel = "QUERY",
       description = {
         QueryText.HELP,
-        "A document's name may come first, as for 'query'; the plan shown holds for any."
+        "With a document's name first, the plan is for its latest version.",
+        "Without one it needs no cluster, and shows the most that any document can take."
       })
   List<String> arguments;
 
@@ -27,7 +28,11 @@ final class ExplainCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException {
-    Query query = Query.parse(QueryText.resolve(arguments.getLast(), terminal));
-    terminal.println(query.explain().stripTrailing());
+    String text = QueryText.resolve(arguments.getLast(), terminal);
+    String plan =
+        arguments.size() == 1
+            ? Query.parse(text).explain()
+            : client().explain(arguments.getFirst(), text);
+    terminal.println(plan.stripTrailing());
   }
 }

@@ -25,12 +25,12 @@ final class Atoms {
   static Textual valueOf(Context context, Nodes self) {
     Profile profile = context.compilation().profile();
     Text text =
-        self.attribute() != null
+        self.attribute() != null && !self.isOwnText()
             ? new Text.Attribute(
                 self.attribute(), profile.mayBeNonNumeric(context.labelsOf(self).toTest()))
             : new Text.StringValue(context.wanted(), profile);
     JsonTypes types =
-        self.attribute() != null
+        text instanceof Text.Attribute
             ? JsonTypes.NONE
             : JsonTypes.ofRows(context.wanted().labels(), profile);
     return new Textual(context.wanted().isNone() ? Text.of("") : text, Mask.ALL, true, types);

@@ -8,9 +8,12 @@ import io.spinecut.query.syntax.Parser;
 import io.spinecut.query.syntax.Program;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -18,28 +21,39 @@ import java.util.stream.Stream;
  * accepted, and whether its answer is a scalar or a table, never depends on the document.
  */
 public final class Compiler {
-  private static final Profile ANY_DOCUMENT =
-      new Profile() {
-        @Override
-        public boolean mayOccur(LabelTest test) {
-          return true;
-        }
+  private static final Profile ANY_DOCUMENT = new AnyDocument(EnumSet.allOf(JsonType.class));
 
-        @Override
-        public boolean mayHaveChildRows(LabelTest test) {
-          return true;
-        }
+  /** Any document whose elements have only these types. */
+  private record AnyDocument(Set<JsonType> types) implements Profile {
+    /** XML stays apart from JSON, since its values compare in other ways. */
+    static AnyDocument ofSameFormat(Profile profile) {
+      EnumSet<JsonType> xml = EnumSet.of(JsonType.NONE);
+      return new AnyDocument(
+          profile.mayHaveType(LabelTest.of(NodeKind.ELEMENT), JsonType.NONE)
+              ? xml
+              : EnumSet.complementOf(xml));
+    }
 
-        @Override
-        public boolean mayBeNonNumeric(LabelTest test) {
-          return true;
-        }
+    @Override
+    public boolean mayOccur(LabelTest test) {
+      return true;
+    }
 
-        @Override
-        public boolean mayHaveType(LabelTest test, JsonType type) {
-          return true;
-        }
-      };
+    @Override
+    public boolean mayHaveChildRows(LabelTest test) {
+      return true;
+    }
+
+    @Override
+    public boolean mayBeNonNumeric(LabelTest test) {
+      return true;
+    }
+
+    @Override
+    public boolean mayHaveType(LabelTest test, JsonType type) {
+      return types.contains(type);
+    }
+  }
 
   private final Program program;
   private final Output general;
@@ -117,7 +131,7 @@ public final class Compiler {
       return translate(program, profile, form);
     } catch (SpinecutException _) {
       // A simplification can hide from a later rule the form that it accepts.
-      return translate(program, ANY_DOCUMENT, form);
+      return translate(program, AnyDocument.ofSameFormat(profile), form);
     }
   }
 

@@ -199,6 +199,9 @@ record Context(
 
   /** The labels that the nodes of a route from the rows in hand may have. */
   Labels labelsOf(Nodes nodes) {
+    if (nodes.isOwnText()) {
+      return Labels.of(NodeKind.TEXT);
+    }
     return nodes.attribute() != null
         ? Labels.named(NodeKind.ATTRIBUTE, nodes.attribute())
         : nodes.route().labelsFrom(wanted.labels());

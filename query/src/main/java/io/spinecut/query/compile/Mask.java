@@ -77,6 +77,10 @@ final class Mask {
     return of(Nodes.hasAttribute(name), Labels.ELEMENTS);
   }
 
+  static Mask hasOwnValue(Labels labels) {
+    return of(labels).and(of(Nodes.present(Nodes.ownValue(labels.toTest()))));
+  }
+
   /** No row of the mask has any other label. */
   Labels labels() {
     return labels;

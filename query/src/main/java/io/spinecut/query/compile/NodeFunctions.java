@@ -49,7 +49,7 @@ final class NodeFunctions {
   private static Text name(Nodes self, boolean local) {
     return self.attribute() == null
         ? new Text.Name(local)
-        : Text.of(Text.Name.of(local, self.attribute()));
+        : Text.of(self.isOwnText() ? "" : Text.Name.of(local, self.attribute()));
   }
 
   private static Text jsonType(Nodes self) {

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Turns an axis and a node test into a route. In the stored view attributes and some text nodes
  * have no rows, so a step that could reach those asks for the expanded view, unless it names an
- * attribute.
+ * attribute or asks for the text of leaves.
  */
 final class Steps {
   private static final Labels TEXTS = Labels.of(NodeKind.TEXT);
@@ -32,6 +32,9 @@ final class Steps {
     boolean climbs = axis == Axis.PARENT || axis == Axis.ANCESTOR || axis == Axis.ANCESTOR_OR_SELF;
     Labels others =
         test.and(climbs ? Labels.CONTAINERS : Labels.CHILDREN).retainNamed(compilation::mayOccur);
+    if (axis == Axis.CHILD && others.equals(TEXTS) && areLeaves(compilation, from)) {
+      return new Nodes(Route.SELF.keep(Mask.hasOwnValue(from)), Nodes.OWN_TEXT);
+    }
     if (others.meets(TEXTS)) {
       compilation.requireExpandedView();
     }
@@ -55,6 +58,15 @@ final class Steps {
           default -> toward(Reach.valueOf(axis.name()), others);
         };
     return new Nodes(route, null);
+  }
+
+  /**
+   * Whether these are elements whose only child, if they have one, is stored as their own value.
+   */
+  private static boolean areLeaves(Compilation compilation, Labels labels) {
+    return !labels.isEmpty()
+        && Labels.ELEMENTS.includes(labels)
+        && !compilation.profile().mayHaveChildRows(labels.toTest());
   }
 
   /** The rows that pass, among those known to have certain labels. */

@@ -43,6 +43,13 @@ sealed interface Value
    * no rows unless the query needs the expanded view.
    */
   record Nodes(Route route, @Nullable String attribute) implements Value {
+    /** In place of an attribute's name: the text node of a leaf, which has no row either. */
+    static final String OWN_TEXT = "text()";
+
+    boolean isOwnText() {
+      return OWN_TEXT.equals(attribute);
+    }
+
     Nodes along(Route other) {
       return new Nodes(other, attribute);
     }

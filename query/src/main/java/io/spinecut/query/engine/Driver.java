@@ -3,6 +3,7 @@ package io.spinecut.query.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
@@ -37,6 +38,7 @@ public final class Driver {
   private final @Nullable Object[] results;
   private final DriverFrame constants;
   private int supersteps;
+  private Reading reading = Reading.NONE;
 
   public Driver(Plan plan, Layout layout) {
     this.plan = plan;
@@ -79,6 +81,11 @@ public final class Driver {
   /** How many supersteps have run. */
   public int supersteps() {
     return supersteps;
+  }
+
+  /** What their tasks read. */
+  public Reading reading() {
+    return reading;
   }
 
   /** A pass that only summarizes goes to the pieces whose summaries some node may see. */
@@ -176,6 +183,7 @@ public final class Driver {
       for (int id : pass.collected()) {
         results[id] = graph.sink(id).absorb(requireNonNull(results[id]), in);
       }
+      reading = reading.plus(Messages.readReading(in));
     }
 
     void finish() {

@@ -1,5 +1,7 @@
 package io.spinecut.query.engine;
 
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -23,12 +25,18 @@ public final class Explanation {
     text.append(passes).append(passes == 1 ? " pass, " : " passes, ");
     text.append(plan.supersteps()).append(" supersteps");
     text.append(plan.isExpanded() ? ", with a row for every attribute and text node\n" : "\n");
+    writeReads(plan.graph());
     int superstep = 1;
     for (Pass pass : plan.passes()) {
       int[] guessed =
           IntStream.range(0, plan.graph().size()).filter(pass.guesses()::covers).toArray();
       text.append("superstep ").append(superstep++).append(", workers:\n");
-      line("apply the boundaries of", pass.known());
+      Shortcuts shortcuts = plan.shortcuts();
+      line("apply the boundaries of", those(pass.known(), id -> !shortcuts.covers(id)));
+      line(
+          "settle from the names of each piece's ancestors",
+          those(pass.known(), shortcuts.crowned()::get));
+      line("settle within each piece", those(pass.known(), shortcuts.confined()::get));
       line("summarize each piece for", pass.summarized());
       line("reduce each piece for", pass.collected());
       line("for every possible boundary, summarize and reduce", guessed);
@@ -43,6 +51,25 @@ public final class Explanation {
           .definitions()
           .forEach(definition -> text.append("  ").append(definition).append('\n'));
     }
+  }
+
+  /** The values that it reads, by name. It reads no others, and none of a tile that it skips. */
+  private void writeReads(Graph graph) {
+    List<String> columns =
+        IntStream.range(0, graph.size())
+            .mapToObj(graph::operator)
+            .flatMap(operator -> Wording.column(operator).stream())
+            .distinct()
+            .toList();
+    text.append(
+            columns.isEmpty()
+                ? "reads no values"
+                : "reads the values of " + String.join(", ", columns))
+        .append('\n');
+  }
+
+  private static int[] those(int[] ids, IntPredicate test) {
+    return IntStream.of(ids).filter(test).toArray();
   }
 
   private void line(String verb, int[] ids) {

@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.Extent;
@@ -48,6 +49,13 @@ final class FieldFrame extends MemoFrame {
   @Override
   long classes() {
     return classes;
+  }
+
+  /** Of folded text only the parents are known, so only what lies above it can rule it out. */
+  @Override
+  boolean rulesItselfOut(Operator<?> operator) {
+    return (classes != Relevance.FOLDED_TEXT || operator.sight() == Operator.Sight.ROWS_ABOVE)
+        && super.rulesItselfOut(operator);
   }
 
   @Override

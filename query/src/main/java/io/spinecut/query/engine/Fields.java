@@ -7,6 +7,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Fields {
 
   private final List<FieldFrame> frames = new ArrayList<>();
   private @Nullable FieldFrame[] byField = {};
+  private @Nullable FieldFrame text;
   private int opened;
   private int count;
   private @Nullable Tile tile;
@@ -42,6 +44,7 @@ final class Fields {
     tile = next;
     count = next.fields();
     opened = 0;
+    text = null;
     if (byField.length < count) {
       byField = new FieldFrame[2 * count];
     }
@@ -80,7 +83,7 @@ final class Fields {
         addUnlessRuledOut(frame, id, having);
       }
     }
-    return having;
+    return Collections.unmodifiableList(having);
   }
 
   private static void addUnlessRuledOut(FieldFrame frame, int id, List<Frame> having) {
@@ -100,16 +103,32 @@ final class Fields {
     return fieldOfName[name];
   }
 
+  boolean mayBeOnFoldedText(int id) {
+    if ((relevance.present(id) & Relevance.FOLDED_TEXT) == 0
+        || !requireNonNull(tile).hasFoldedText()) {
+      return false;
+    }
+    if (text == null) {
+      text = nextFrame(requireNonNull(tile), Relevance.FOLDED_TEXT);
+    }
+    return !text.isRuledOut(id);
+  }
+
   private FieldFrame frame(int field, long classes) {
     FieldFrame frame = byField[field];
     if (frame == null) {
-      if (opened == frames.size()) {
-        frames.add(new FieldFrame(owner, guesses));
-      }
-      frame = frames.get(opened++);
-      frame.open(requireNonNull(tile).field(field), classes);
+      frame = nextFrame(requireNonNull(tile).field(field), classes);
       byField[field] = frame;
     }
+    return frame;
+  }
+
+  private FieldFrame nextFrame(Tile lane, long classes) {
+    if (opened == frames.size()) {
+      frames.add(new FieldFrame(owner, guesses));
+    }
+    FieldFrame frame = frames.get(opened++);
+    frame.open(lane, classes);
     return frame;
   }
 }

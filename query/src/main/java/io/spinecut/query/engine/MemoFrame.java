@@ -111,10 +111,14 @@ abstract class MemoFrame implements Frame {
     int slot = slot(id);
     if (ruledOut[slot] == UNKNOWN) {
       boolean empty =
-          isNever(id) || followsFromInputs(id, isRuledOut) || graph.operator(id).isRuledOut(this);
+          isNever(id) || followsFromInputs(id, isRuledOut) || rulesItselfOut(graph.operator(id));
       ruledOut[slot] = empty ? EMPTY : POSSIBLE;
     }
     return ruledOut[slot] == EMPTY;
+  }
+
+  boolean rulesItselfOut(Operator<?> operator) {
+    return operator.isRuledOut(this);
   }
 
   @Override

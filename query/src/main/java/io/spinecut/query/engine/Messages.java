@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.model.Reading;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
@@ -20,7 +21,8 @@ import java.io.UncheckedIOException;
  *   <li>Shared by a superstep: the recipe of the plan, the pass, and the results that it needs.
  *   <li>A task's input: the number of pieces, then each one's slot, lineage, origin and known
  *       boundaries.
- *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results.
+ *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results, and how
+ *       much was read.
  * </ul>
  */
 public final class Messages {
@@ -83,6 +85,16 @@ public final class Messages {
       pos += length;
       return length == 0 && wanted > 0 ? -1 : length;
     }
+  }
+
+  static void writeReading(Reading reading, DataOutput out) throws IOException {
+    Wire.writeLong(out, reading.tiles());
+    Wire.writeLong(out, reading.skippedTiles());
+    Wire.writeLong(out, reading.bytes());
+  }
+
+  static Reading readReading(DataInput in) throws IOException {
+    return new Reading(Wire.readLong(in), Wire.readLong(in), Wire.readLong(in));
   }
 
   static void writeOrigin(Origin origin, DataOutput out) throws IOException {

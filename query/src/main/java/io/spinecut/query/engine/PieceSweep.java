@@ -1,6 +1,7 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Lazy;
+import io.spinecut.query.model.Reading;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
@@ -35,6 +36,7 @@ final class PieceSweep {
   private final TileFrame frame;
   private final Map<Integer, Object[]> kept;
   private final BooleanSupplier cancelled;
+  private Reading reading = Reading.NONE;
 
   /** The scans that the next visit of the tiles settles. They all go the same way. */
   private final List<Relay> relays = new ArrayList<>();
@@ -148,9 +150,8 @@ final class PieceSweep {
       boolean isTile = part != skeleton.hole();
       boolean works = isTile && wanted.test(part);
       boolean passesOn = isTile && !relays.isEmpty() && relays.getFirst().needsSummary(part);
-      if (works || passesOn) {
-        open(part, !passesOn ? targets : works ? both : relayed);
-      }
+      Tile tile =
+          works || passesOn ? open(part, !passesOn ? targets : works ? both : relayed) : null;
       if (works) {
         work.accept(part);
       }
@@ -158,12 +159,13 @@ final class PieceSweep {
         Homomorphism<Object, ?> scan = graph.scan(relay.id());
         relay.add(part, passesOn ? scan.summarize(frame) : Solver.blank(skeleton, scan, part));
       }
+      reading = tile == null ? reading : reading.plus(Reading.ofTile(tile.bytesRead()));
     }
     relays.forEach(relay -> kept.put(relay.id(), relay.summaries()));
     relays.clear();
   }
 
-  private void open(int part, int[] targets) {
+  private Tile open(int part, int[] targets) {
     if (cancelled.getAsBoolean()) {
       throw new SpinecutException(
           SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");
@@ -172,5 +174,10 @@ final class PieceSweep {
     frame.open(
         part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));
     frame.unfoldFor(targets);
+    return tile;
+  }
+
+  Reading reading() {
+    return reading;
   }
 }

@@ -1,6 +1,7 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.model.Reading;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Chunk;
 import java.io.DataInput;
@@ -58,6 +59,7 @@ public final class Sweep {
       DataOutput out)
       throws IOException {
     Object[] partials = startPartials();
+    Reading reading = Reading.NONE;
     TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch);
     for (int left = Wire.readInt(in); left > 0; left--) {
       int slot = Wire.readInt(in);
@@ -79,8 +81,9 @@ public final class Sweep {
                 : Messages.readBoundary(graph.scan(id), in));
       }
       sweep.run(partials, out);
+      reading = reading.plus(sweep.reading());
     }
-    write(partials, out);
+    write(partials, reading, out);
   }
 
   /**
@@ -88,13 +91,15 @@ public final class Sweep {
    */
   public void merge(List<byte[]> outputs, DataOutput out) throws IOException {
     Object[] partials = startPartials();
+    Reading reading = Reading.NONE;
     for (byte[] output : outputs) {
       DataInput in = Messages.reader(output);
       for (int at = 0; at < partials.length; at++) {
         partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
       }
+      reading = reading.plus(Messages.readReading(in));
     }
-    write(partials, out);
+    write(partials, reading, out);
   }
 
   private Object[] startPartials() {
@@ -105,9 +110,10 @@ public final class Sweep {
     return partials;
   }
 
-  private void write(Object[] partials, DataOutput out) throws IOException {
+  private void write(Object[] partials, Reading reading, DataOutput out) throws IOException {
     for (int at = 0; at < partials.length; at++) {
       graph.sink(pass.collected()[at]).write(partials[at], out);
     }
+    Messages.writeReading(reading, out);
   }
 }

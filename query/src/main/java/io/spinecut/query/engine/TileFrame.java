@@ -85,7 +85,7 @@ final class TileFrame extends MemoFrame {
     if (isSink ? isAbsent(target) : graph.scan(target).isBlank(this)) {
       return true;
     }
-    if (isSink ? mayBeOnFoldedText(target) : !graph.scan(target).summarizesFolded(this)) {
+    if (isSink ? fields.mayBeOnFoldedText(target) : !graph.scan(target).summarizesFolded(this)) {
       return false;
     }
     for (int id : graph.farSightedBelow(target)) {
@@ -132,13 +132,7 @@ final class TileFrame extends MemoFrame {
 
   @Override
   public boolean mayBeOnFoldedText(Operator<?> operator) {
-    return mayBeOnFoldedText(graph.id(operator));
-  }
-
-  private boolean mayBeOnFoldedText(int id) {
-    return (relevance.present(id) & Relevance.FOLDED_TEXT) != 0
-        && tile().hasFoldedText()
-        && !isNever(graph.operator(id));
+    return fields.mayBeOnFoldedText(graph.id(operator));
   }
 
   @Override
@@ -147,7 +141,7 @@ final class TileFrame extends MemoFrame {
   }
 
   boolean isAbsent(int id) {
-    return isRuledOut(id) && !mayBeOnFoldedText(id) && fields.having(id).isEmpty();
+    return isRuledOut(id) && !fields.mayBeOnFoldedText(id) && fields.having(id).isEmpty();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -119,6 +120,23 @@ final class Wording {
       case "value" -> "value(" + parameter(first) + ")";
       case "string" -> "'" + first.toString().replaceAll("\\p{Cc}", " ") + "'";
       default -> call(name, first, inputs);
+    };
+  }
+
+  /** The name of the stored column that an operator reads, if it reads one. */
+  static Optional<String> column(Operator<?> operator) {
+    if (!operator.inputs().isEmpty() || operator.parameters().isEmpty()) {
+      return Optional.empty();
+    }
+    Object first = operator.parameters().getFirst();
+    return switch (operator.name()) {
+      case "attribute" -> Optional.of("@" + first);
+      case "value" ->
+          Optional.of(
+              first instanceof LabelTest test && test.name() != null
+                  ? test.name()
+                  : "any " + parameter(first));
+      default -> Optional.empty();
     };
   }
 

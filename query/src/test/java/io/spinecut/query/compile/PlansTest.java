@@ -77,6 +77,18 @@ class PlansTest {
   }
 
   @Test
+  void readsTheTextOfLeavesWithoutARowForIt() {
+    LocalDocument leaves =
+        LocalIngest.inMemory("<r><t>x</t><t/><t>y</t></r>", IngestOptions.of(Format.XML));
+    String query = "count(//t[text() != 'x'])";
+    assertThat(Query.parse(query).explain(leaves.manifest()))
+        .contains("reads the values of t\n")
+        .doesNotContain("a row for every");
+    assertThat(Answers.run(query, leaves).answer())
+        .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "1")));
+  }
+
+  @Test
   void explainsAWalkByItsPath() {
     assertThat(Query.parse("count(//a[preceding::a[2]/@w > 3])").explain())
         .contains("over a walk along preceding::a[2] of ");

@@ -97,7 +97,7 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
     @Override
     public boolean isRuledOut(Frame frame) {
       Boundary<Summary<Boolean>> boundary = frame.boundary(this);
-      return frame.owner() != null && axis != Axis.ANCESTOR
+      return frame.owner() != null && axis.isVertical() && axis != Axis.ANCESTOR
           || !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
     }
 

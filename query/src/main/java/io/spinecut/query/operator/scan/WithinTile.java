@@ -83,7 +83,8 @@ class WithinTile extends Filter {
   @Override
   public boolean isRuledOut(Frame frame) {
     if (frame.owner() instanceof Frame owner) {
-      return axis.looksInside() || owner.isRuledOut(marks);
+      return !axis.looksOutside()
+          || (axis.looksInside() ? owner.isAbsent(marks) : owner.isRuledOut(marks));
     }
     return axis.looksInside() ? frame.isAbsent(marks) : frame.isRuledOut(marks);
   }

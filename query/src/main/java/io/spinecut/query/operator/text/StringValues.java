@@ -141,12 +141,13 @@ public final class StringValues {
 
     private TextScan.Source source(LabelTest holders, Operator<long[]> wanted) {
       Operator<Texts> stored = Nodes.ownValue(holders);
+      Operator<long[]> covered = Scans.any(Axis.ANCESTOR, wanted);
       Operator<long[]> valued = Logic.and(Nodes.labelled(holders), Nodes.present(stored));
       return new TextScan.Source(
-          Logic.and(worthReading.apply(wanted, valued), valued),
+          Logic.and(worthReading.apply(wanted, Logic.and(covered, valued)), valued),
           change.apply(stored),
           wanted,
-          Scans.any(Axis.ANCESTOR, wanted));
+          covered);
     }
   }
 
