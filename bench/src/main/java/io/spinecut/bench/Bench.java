@@ -2,6 +2,7 @@ package io.spinecut.bench;
 
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
+import io.spinecut.bench.engine.HuntCommand;
 import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
@@ -35,6 +36,7 @@ public final class Bench {
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("forms", new FormsCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
+            .addSubcommand("hunt", new HuntCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
             .addSubcommand("healer", new HealerCommand(terminal))
             .addSubcommand("calls", new CallsCommand(terminal))

@@ -3,10 +3,12 @@ package io.spinecut.bench.engine;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.reference.workload.CheckedQuery;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Runs queries on one document on this thread, and checks their answers. */
 final class OneCore {
@@ -23,13 +25,16 @@ final class OneCore {
   }
 
   Run run(CheckedQuery query) {
+    return run(query.text(), answer -> Answers.check(query, answer));
+  }
+
+  Run run(String query, Consumer<Answer> check) {
     taskMillis = 0;
     double start = Cpu.millis();
     Query.Result result =
-        Query.parse(query.text())
-            .run(document.manifest(), new Page(0, CheckedQuery.ROWS), this::runTasks);
+        Query.parse(query).run(document.manifest(), new Page(0, CheckedQuery.ROWS), this::runTasks);
     double millis = Cpu.millis() - start;
-    Answers.check(query, result.answer());
+    check.accept(result.answer());
     return new Run(millis, taskMillis, result.supersteps());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.reference.differential.Cases.Palette;
 import io.spinecut.reference.differential.Trial.Verdict;
+import io.spinecut.reference.grammar.Derivation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

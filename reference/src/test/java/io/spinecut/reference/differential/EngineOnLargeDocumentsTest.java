@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.reference.grammar.Derivation;
+import io.spinecut.reference.grammar.Grammar;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;

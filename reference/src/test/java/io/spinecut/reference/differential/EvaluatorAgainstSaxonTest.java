@@ -9,6 +9,7 @@ import io.spinecut.reference.evaluator.Evaluator;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.reference.grammar.Derivation;
 import io.spinecut.synthetic.Notation;
 import java.util.List;
 import java.util.Optional;

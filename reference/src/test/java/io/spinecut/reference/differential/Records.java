@@ -8,6 +8,7 @@ import io.spinecut.reference.evaluator.Evaluator;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.reference.grammar.Grammar;
 import io.spinecut.synthetic.Notation;
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -1,4 +1,4 @@
-package io.spinecut.reference.differential;
+package io.spinecut.reference.grammar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
  * <p>A sort's name starts a line, and each indented line below it is a weight and a template, in
  * which {@code %name%} stands for a sort. {@code %space%} and {@code %newline%} are built in.
  */
-final class Grammar {
+public final class Grammar {
   /** With more budget than this, a derivation has to grow. */
   private static final int SPARE_BUDGET = 3;
 
@@ -39,12 +39,12 @@ final class Grammar {
   record Rule(int weight, List<String> texts, List<String> sorts) {}
 
   /** A sort whose texts are drawn by code. */
-  interface Token {
+  public interface Token {
     String draw(RandomGenerator random);
   }
 
   /** Each binding makes one sort stand for another. */
-  Grammar(List<String> resources, Map<String, String> bindings, Map<String, Token> tokens) {
+  public Grammar(List<String> resources, Map<String, String> bindings, Map<String, Token> tokens) {
     this.bindings = bindings;
     this.tokens = tokens;
     List<Rule> current = new ArrayList<>();
@@ -70,7 +70,7 @@ final class Grammar {
   }
 
   /** A derivation that expands about {@code budget} recursive rules. */
-  Derivation derive(String name, int budget, RandomGenerator random) {
+  public Derivation derive(String name, int budget, RandomGenerator random) {
     String sort = bindings.getOrDefault(name, name);
     Token token = tokens.get(sort);
     if (token != null) {

@@ -1,4 +1,4 @@
-package io.spinecut.reference.differential;
+package io.spinecut.reference.grammar;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 /**
  * A text as the tree of rules that made it, so that it can be made smaller and stay well formed.
  */
-record Derivation(String sort, List<String> texts, List<Derivation> parts) {
+public record Derivation(String sort, List<String> texts, List<Derivation> parts) {
   /** The shortest text, reached greedily, that still fails. */
-  Derivation shrink(Grammar grammar, Predicate<String> fails) {
+  public Derivation shrink(Grammar grammar, Predicate<String> fails) {
     Set<String> tried = new HashSet<>();
     Derivation best = this;
     while (true) {

@@ -1,0 +1,2 @@
+/** Random texts from weighted grammars, and the grammar of queries. */
+package io.spinecut.reference.grammar;
