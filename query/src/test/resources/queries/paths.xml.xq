@@ -62,7 +62,7 @@ min(//b/count(a//(b[1] | c//.//a))) (: => 0 :)
 //*/sum(string-length((. | preceding-sibling::* | *[1])[last()]/@w)) (: => 1; 1; 1; 1; 1; 1; 1; 1; 1; 2; 2; 2; 2; 2 :)
 //c/position() (: => 1; 2 :)
 //b/preceding::*[2] (: => b#13; c#15; b#17 :)
-//b/ancestor::*[17] (: => error NOT_LINEAR :)
+//b/ancestor::*[10001] (: => error NOT_LINEAR :)
 
 (: Comparing paths :)
 //*[@w + 1 = */@w]/string(@w) (: => 1; 2; 3; 5; 6; 10; 12 :)

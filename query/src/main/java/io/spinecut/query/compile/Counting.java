@@ -16,6 +16,7 @@ import io.spinecut.query.compile.Link.Fork;
 import io.spinecut.query.compile.Link.Keep;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
+import io.spinecut.query.operator.order.Window;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,8 @@ final class Counting {
     return switch (spread) {
       case ONE ->
           link.is(ANCESTOR, ANCESTOR_OR_SELF)
+                  || (link instanceof Link.Span span
+                      && span.window().line() == Window.Line.ANCESTORS)
               ? Spread.CHAIN
               : isSideways(link) ? Spread.APART : Spread.ANY;
       case APART ->
@@ -104,6 +107,9 @@ final class Counting {
 
   /** Whether the link leads only to the row's other siblings, on one side of it. */
   private static boolean isSideways(Link link) {
+    if (link instanceof Link.Span span) {
+      return span.window().line().isSideways();
+    }
     return link instanceof Pick pick
         ? pick.among().moves().size() == 1 && isSideways(pick.among().moves().getFirst())
         : link.is(PRECEDING_SIBLING, FOLLOWING_SIBLING);

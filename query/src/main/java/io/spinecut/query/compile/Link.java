@@ -6,6 +6,8 @@ import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.Claims;
 import io.spinecut.query.operator.order.Ranks;
+import io.spinecut.query.operator.order.Window;
+import io.spinecut.query.operator.order.WindowScan;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.plan.Field;
@@ -87,6 +89,20 @@ sealed interface Link {
     /** Only nodes have a rank: a fragment has the position of another row. */
     private Mask candidates() {
       return Mask.of(among.labelsFrom(Labels.ROWS).and(Labels.NODES));
+    }
+  }
+
+  /** To the rows of a mask at some positions on one axis. */
+  record Span(Window window, Mask counted, boolean backward) implements Link, Carrier {
+    @Override
+    public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
+      // A fragment of text has a row, but no position.
+      Mask nodes = Mask.of(Labels.NODES).and(counted);
+      return new WindowScan<>(window, backward, nodes.operator(), combiner, values);
+    }
+
+    Span reversed() {
+      return new Span(window, counted, !backward);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.operator.order.Window;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -39,10 +40,21 @@ final class PathText {
       case Link.Jump jump -> "root()//" + test(jump.rows());
       case Link.Pick pick -> "(" + of(pick.among()) + (pick.last() ? ")[last()]" : ")[1]");
       case Link.Walk walk -> of(walk.course());
+      case Link.Span span -> of(Windows.reach(span.window()), span);
       case Link.Fork fork ->
           fork.branches().stream().map(PathText::of).collect(Collectors.joining(" | ", "(", ")"));
       default -> throw new IllegalStateException("a walk can't follow " + link);
     };
+  }
+
+  private static String of(Reach reach, Link.Span span) {
+    Window window = span.window();
+    return word(reach)
+        + "::"
+        + test(span.counted())
+        + positions(
+            new PositionRange(false, window.low(), window.high()),
+            window.line() != Window.Line.LAST_DESCENDANTS);
   }
 
   private static String test(Mask rows) {

@@ -12,15 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Positions among a route's targets. Among children, and in a document-wide set, a row's position
- * is a column. On other axes it depends on the start too, so only constant positions can be had, by
- * hopping from one target to the next.
+ * is a column. On other axes it depends on the start too, so only constant positions can be had, as
+ * {@link Windows}.
  */
 final class Positions {
-  /** The most hops, each of which is a scan that waits for the one before. */
+  /** The farthest position that a walk or a list of first few nodes can have. */
   static final int MAX_HOPS = 16;
-
-  /** The most positions among descendants that each get a branch with all of its hops. */
-  private static final int MAX_BRANCHES = 8;
 
   private Positions() {}
 
@@ -96,6 +93,15 @@ final class Positions {
     if (position != null) {
       Mask passed = others(open, fromLast, Gathers.ANY, mask -> mask);
       return start.then(narrow(open, range, position, Objects.requireNonNull(passed)));
+    }
+    // Some longer paths reach just what one step does, as .//b/.. and descendant-or-self::*[b].
+    Route simpler = open.moves().size() > 1 && !open.hasPicks() ? Counting.once(open) : null;
+    if (simpler != null
+        && simpler.from(simpler.functionalPrefix()).moves() instanceof List<Link> moves
+        && moves.size() == 1
+        && moves.getFirst() instanceof Move
+        && select(simpler, range, fromLast) instanceof Route selected) {
+      return start.then(selected);
     }
     Route selected =
         open.moves().size() == 1 && open.links().getFirst() instanceof Move move
@@ -178,45 +184,22 @@ final class Positions {
       Amounts position = onward.gather(Gathers.SUM, kept.indicator()).orZero().plus(Amounts.ONE);
       return narrow(all, range, position, onward.gather(Gathers.ANY, kept));
     }
-    Route first = Route.SELF.then(new Pick(all, fromLast));
     if (range.high() == 1) {
-      return first;
-    }
-    boolean unbounded = !range.isBounded();
-    if (range.depth() > MAX_HOPS) {
-      return null;
+      return Route.SELF.then(new Pick(all, fromLast));
     }
     if (reach == Reach.PRECEDING) {
-      return onPreceding(kept, range, fromLast);
+      return range.depth() > MAX_HOPS ? null : onPreceding(kept, range, fromLast);
     }
-    Route rest =
-        Route.move(onward != null ? onward : fromLast ? Reach.BEFORE : Reach.AFTER).keep(kept);
-    Link hop = new Pick(rest, fromLast);
-    List<Route> hops = new ArrayList<>(List.of(first));
-    while (hops.size() < range.depth()) {
-      hops.add(hops.getLast().then(hop));
+    if (range.isBounded()) {
+      return Windows.of(reach, kept, range, fromLast);
     }
-    if (unbounded) {
-      Route beyond = hops.getLast().then(rest);
-      return onward == null ? Walks.combine(SetOperator.INTERSECT, all, beyond) : beyond;
-    }
-    if (onward != null) {
-      // Each hop either ends the route or leads to the next, which keeps the route short.
-      Route more = Route.SELF;
-      for (int at = range.low(); at < range.high(); at++) {
-        more = SetOperations.fork(List.of(Route.SELF, Route.SELF.then(hop).then(more)), true);
-      }
-      return hops.get(range.low() - 1).then(more);
-    }
-    if (range.high() - range.low() >= MAX_BRANCHES) {
+    int skipped = range.low() - 1;
+    Route last = onAxis(reach, kept, new PositionRange(false, skipped, skipped), fromLast);
+    if (last == null) {
       return null;
     }
-    // Hops among descendants would run out of the subtree if it had too few.
-    Amounts size = all.backward(Gathers.SUM, Amounts.ONE);
-    List<Route> branches = new ArrayList<>();
-    for (int at = range.low(); at <= range.high(); at++) {
-      branches.add(Route.SELF.keep(atLeast(size, at)).then(hops.get(at - 1)));
-    }
-    return SetOperations.fork(branches, true);
+    Reach rest = onward != null ? onward : fromLast ? Reach.BEFORE : Reach.AFTER;
+    Route beyond = last.then(Route.move(rest)).keep(kept);
+    return onward == null ? Walks.combine(SetOperator.INTERSECT, all, beyond) : beyond;
   }
 }

@@ -1,5 +1,7 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.operator.order.Window;
+
 /**
  * Why a query isn't accepted, thrown by code that doesn't know where in the text it is. The
  * translator adds the position of the innermost expression.
@@ -34,9 +36,12 @@ final class Refusal extends RuntimeException {
     return join(
         "a position here depends on where the path starts, so it can't be had for all nodes at"
             + " once. Child steps and paths from the root, as in (//a)[position() mod 2 = 0], take"
-            + " any position. Other paths take constants up to "
+            + " any position. Other paths take constants, as in ancestor::a[2] or [position() < 4]:"
+            + " up to "
+            + Window.MAX_POSITION
+            + " on one step other than preceding, and otherwise up to "
             + Positions.MAX_HOPS
-            + " from either end, as in ancestor::a[2] or [position() < 4], unless they go on from"
+            + " from either end, unless they go on from"
             + " another position, 'intersect' or 'except'");
   }
 

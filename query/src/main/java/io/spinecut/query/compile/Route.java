@@ -137,6 +137,7 @@ record Route(List<Link> links) {
     return switch (link) {
       case Keep _, Pick _, Link.Owner _ -> true;
       case Link.Ranked ranked -> ranked.range().isSingle();
+      case Link.Span span -> span.window().width() == 1;
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
       case Link.Walk walk -> walk.single();
@@ -158,7 +159,8 @@ record Route(List<Link> links) {
   }
 
   private static boolean isFew(Link link) {
-    return (link instanceof Link.Ranked ranked && ranked.range().isBounded())
+    return link instanceof Link.Span
+        || (link instanceof Link.Ranked ranked && ranked.range().isBounded())
         || (link instanceof Link.Walk walk && walk.course() instanceof Course.Preceding);
   }
 
@@ -175,6 +177,7 @@ record Route(List<Link> links) {
     return link instanceof Pick pick
         ? pick.among().staysInside()
         : (link instanceof Link.Ranked ranked && ranked.among().staysInside())
+            || (link instanceof Link.Span span && span.window().line().isInside())
             || link instanceof Keep
             || link instanceof Descend
             || link.is(Reach.CHILD, Reach.DESCENDANT, Reach.DESCENDANT_OR_SELF);
@@ -203,7 +206,8 @@ record Route(List<Link> links) {
                 fork.branches().stream()
                     .map(branch -> branch.labelsFrom(before))
                     .reduce(Labels.NONE, Labels::or);
-            case Move _, Descend _, Link.Walk _, Link.Ranked _, Link.Owner _ -> Labels.ROWS;
+            case Move _, Descend _, Link.Span _, Link.Walk _, Link.Ranked _, Link.Owner _ ->
+                Labels.ROWS;
           };
     }
     return labels;
@@ -262,6 +266,7 @@ record Route(List<Link> links) {
               .reduce(gather::join)
               .orElseThrow();
       case Link.Walk walk -> gather.carried(walk.reversed(), values);
+      case Link.Span span -> gather.carried(span.reversed(), values);
       case Link.Owner owner -> gather.carried(owner.rows(), values);
       case Pick _, Link.Ranked _, Descend _ ->
           throw new IllegalStateException("can't spread over " + link);
@@ -287,6 +292,7 @@ record Route(List<Link> links) {
       case Jump jump -> gather.whole(gather.keep(jump.rows(), values));
       case Pick pick -> gather.picked(pick, values);
       case Link.Walk walk -> gather.carried(walk, values);
+      case Link.Span span -> gather.carried(span, values);
       case Link.Ranked ranked -> gather.carried(ranked, values);
       case Link.Owner owner -> gather.carried(owner, values);
       case Descend(Mask barriers, boolean orSelf) ->

@@ -12,11 +12,13 @@ import io.spinecut.query.compile.Link.Keep;
 import io.spinecut.query.compile.Link.Move;
 import io.spinecut.query.compile.Link.Pick;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.operator.order.Window;
 import io.spinecut.query.syntax.Expr.SetOperator;
 import io.spinecut.query.walk.Walker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,7 @@ final class WalkerBuilder {
     return switch (link) {
       case Keep _, Move _, Jump _ -> true;
       case Descend _, Link.Ranked _, Link.Owner _ -> false;
+      case Link.Span span -> span.window().high() <= Positions.MAX_HOPS;
       case Link.Walk walk -> !(walk.course() instanceof Course.Combined);
       case Fork fork ->
           fork.branches().stream()
@@ -115,6 +118,7 @@ final class WalkerBuilder {
       case Fork fork -> either(fork.branches().stream().map(this::leg).toArray(Leg[]::new));
       case Link.Walk walk -> leg(walk.course());
       case Pick pick -> pick(pick);
+      case Link.Span span -> hops(span.window(), span.counted());
       case Descend _, Link.Ranked _, Link.Owner _ ->
           throw new IllegalStateException("can't follow " + link);
     };
@@ -171,6 +175,34 @@ final class WalkerBuilder {
     return first == null
         ? onwardToKept
         : inTurn(first, either(stay(kept), inTurn(stay(kept.not()), onwardToKept)));
+  }
+
+  /** Goes from one counted row to the next, and may stop at each that is in the window. */
+  private Leg hops(Window window, Mask counted) {
+    Reach reach = Windows.reach(window);
+    boolean last = reach.isReverse() || window.line() == Window.Line.LAST_DESCENDANTS;
+    Route all = Route.move(reach).keep(counted);
+    Leg first = pick(new Pick(all, last));
+    Leg next = pick(new Pick(Route.move(Windows.onward(window)).keep(counted), last));
+    if (!window.line().isInside()) {
+      return hops(first, next, window.low(), window.high());
+    }
+    // Hops among descendants would run out of the subtree if it had too few.
+    Amounts size = all.backward(Gathers.SUM, Amounts.ONE);
+    return either(
+        IntStream.rangeClosed(window.low(), window.high())
+            .mapToObj(at -> inTurn(stay(size.atLeast(at)), hops(first, next, at, at)))
+            .toArray(Leg[]::new));
+  }
+
+  private Leg hops(Leg first, Leg next, int low, int high) {
+    return (from, to) -> {
+      int before = newStates(high);
+      for (int at = 1; at <= high; at++) {
+        (at == 1 ? first : next).add(at == 1 ? from : before + at - 1, before + at);
+        stay(Mask.of(at >= low)).add(before + at, to);
+      }
+    };
   }
 
   private Leg pastSubtree() {

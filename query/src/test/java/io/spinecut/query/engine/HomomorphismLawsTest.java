@@ -39,6 +39,8 @@ class HomomorphismLawsTest {
           "sum((//a)[3]/@w)",
           "sum((//a)[last() - 2]/@w)",
           "max(//*/count(.//a//b))",
+          "sum(//*/max(following::a[3]/@w)) + count(//b/following::a[position() < 4])",
+          "sum(//*/sum(descendant::a[last() - 2]/@w)) + count(//b/descendant::a[last() - 2])",
           "count(//*[preceding::a[@w > 8]][following::a[@w > 8]])",
           "count(//*[ancestor::a[1]/@w > 0])",
           "max(//*/sum(following::a/preceding-sibling::b/@w))",
@@ -71,6 +73,8 @@ class HomomorphismLawsTest {
                         "sum(//*/sum(%s::*/@w))",
                         "sum(//*/max(%s::*/@w))",
                         "sum(//*/min(%s::*/@w))",
+                        "sum(//*/sum(%s::a[position() = 2 to 4]/@w))",
+                        "count(//b/%s::a[position() = 2 to 4])",
                         "count(//*[@w = %s::*[1]/@w])",
                         "count(//*[@w = %s::*[last()]/@w])")
                     .map(query -> query.formatted(axis))));

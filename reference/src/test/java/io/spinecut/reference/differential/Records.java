@@ -3,12 +3,12 @@ package io.spinecut.reference.differential;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.spinecut.reference.differential.Grammar.Token;
 import io.spinecut.reference.evaluator.Evaluator;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.reference.grammar.Grammar;
+import io.spinecut.reference.grammar.Grammar.Token;
 import io.spinecut.synthetic.Notation;
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -1,10 +1,13 @@
 package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Lazy;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for a {@link Combiner}'s values with longs while one tile is in hand, so that they can
@@ -22,6 +25,14 @@ public sealed interface Ledger<V> {
 
   /** The value of a row that has one. */
   long ofRow(int row);
+
+  /** Writes the entries of the valid rows, and nothing for the others. */
+  default void ofRows(long[] valid, int rows, long[] into) {
+    long nothing = nothing();
+    for (int row = 0; row < rows; row++) {
+      into[row] = Bits.get(valid, row) ? ofRow(row) : nothing;
+    }
+  }
 
   /** One of the values from beyond the tile that the ledger was made for. */
   long enter(V value);
@@ -96,6 +107,67 @@ public sealed interface Ledger<V> {
     }
   }
 
+  /** Serves any combiner, and works out a value only when it is asked for. */
+  final class Deferred<V> implements Ledger<V> {
+    private final Combiner<V> combiner;
+    private final Cells<V> rows;
+    private final List<Supplier<V>> values = new ArrayList<>();
+
+    /** Asking recurses as deep as totals were made of totals. */
+    public Deferred(Combiner<V> combiner, Cells<V> rows) {
+      this.combiner = combiner;
+      this.rows = rows;
+    }
+
+    @Override
+    public long nothing() {
+      return Listed.NOTHING;
+    }
+
+    @Override
+    public boolean isValue(long entry) {
+      return entry != Listed.NOTHING;
+    }
+
+    @Override
+    public boolean isUniform() {
+      return false;
+    }
+
+    @Override
+    public long ofRow(int row) {
+      return defer(() -> rows.values().apply(row));
+    }
+
+    @Override
+    public long enter(V value) {
+      return defer(() -> value);
+    }
+
+    private long defer(Supplier<V> value) {
+      Heap.expect(Datum.OVERHEAD_BYTES);
+      values.add(new Lazy<>(value));
+      return values.size() - 1L;
+    }
+
+    @Override
+    public long combine(long left, long right) {
+      return isValue(left) && isValue(right)
+          ? defer(() -> combiner.combine(value(left), value(right)))
+          : Math.max(left, right);
+    }
+
+    @Override
+    public V value(long entry) {
+      return values.get((int) entry).get();
+    }
+
+    @Override
+    public Cells<V> cells(long[] valid, long[] entries) {
+      return new Cells<>(valid, row -> value(entries[row]));
+    }
+  }
+
   /** How values that are in effect integers are turned into them, and back. */
   interface Coding<V> {
     long encode(V value);
@@ -110,15 +182,21 @@ public sealed interface Ledger<V> {
    *
    * @param sign 0 for sums, 1 for maxima and -1 for minima
    */
-  record Integers<V>(int sign, boolean isUniform, IntToLongFunction rows, Coding<V> coding)
+  @SuppressWarnings("ArrayRecordComponent")
+  record Integers<V>(int sign, long only, long @Nullable [] rows, Coding<V> coding)
       implements Ledger<V> {
     public static <V> Ledger<V> of(int sign, long[] rows, Coding<V> coding) {
-      return new Integers<>(sign, false, row -> rows[row], coding);
+      return new Integers<>(sign, 0, rows, coding);
     }
 
     /** The maximum or minimum of numbers that are all the same. */
     static <V> Ledger<V> uniform(long only, Coding<V> coding) {
-      return new Integers<>(1, true, _ -> only, coding);
+      return new Integers<>(1, only, null, coding);
+    }
+
+    @Override
+    public boolean isUniform() {
+      return rows == null;
     }
 
     @Override
@@ -133,7 +211,15 @@ public sealed interface Ledger<V> {
 
     @Override
     public long ofRow(int row) {
-      return rows.applyAsLong(row);
+      return rows == null ? only : rows[row];
+    }
+
+    @Override
+    public void ofRows(long[] valid, int count, long[] into) {
+      long nothing = nothing();
+      for (int row = 0; row < count; row++) {
+        into[row] = nothing ^ ((nothing ^ ofRow(row)) & -(valid[row >>> 6] >>> row & 1));
+      }
     }
 
     @Override
