@@ -3,7 +3,7 @@ package io.spinecut.tree;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +18,14 @@ public final class Numeral {
   public static final int MAX_EXPONENT = 1000;
 
   /** The largest scale of a narrow number, and the most digits it may have. */
-  static final int MAX_DIGITS = 18;
+  public static final int MAX_DIGITS = 18;
 
   /** The longest text that {@link #format} writes: a sign, "0." and the digits. */
   public static final int MAX_PLAIN_BYTES = MAX_DIGITS + 3;
 
   private static final long[] POWERS_OF_TEN = new long[MAX_DIGITS + 1];
+
+  private static final long[] NO_PIECES = {};
 
   static {
     POWERS_OF_TEN[0] = 1;
@@ -39,13 +41,21 @@ public final class Numeral {
     NOT_A_NUMBER,
     /** A number that {@link #unscaled} and {@link #scale} hold. */
     NARROW,
-    /** A number that needs {@link #parse}. */
+    /** Any other number, which comes in {@link #pieces}. */
     WIDE
   }
 
   private long unscaled;
   private int scale;
-  private boolean plain;
+  private int spelling;
+
+  /** For each piece but the last, its digits and then its scale. */
+  private long[] earlier = NO_PIECES;
+
+  private int pieces;
+
+  /** How many digits have been read, zeros in front too. */
+  private int digits;
 
   /** The number that the text spells, or null. */
   public static @Nullable BigDecimal parse(String text) {
@@ -57,20 +67,16 @@ public final class Numeral {
     Numeral numeral = new Numeral();
     return switch (numeral.scan(text.bytes(), text.start(), text.end())) {
       case BLANK, NOT_A_NUMBER -> null;
-      case NARROW -> BigDecimal.valueOf(numeral.unscaled, numeral.scale);
-      case WIDE ->
-          new BigDecimal(
-              new String(text.bytes(), text.start(), text.length(), StandardCharsets.US_ASCII)
-                  .trim());
+      case NARROW, WIDE -> numeral.value();
     };
   }
 
-  /** Reads a string. A narrow number stays in this object until the next call. */
+  /** Reads a string. A number stays in this object until the next call. */
   public Form scan(byte[] bytes, int start, int end) {
     if (start < end && (bytes[start] & 0xFF) > '9') {
       return Form.NOT_A_NUMBER;
     }
-    return scanShortInteger(bytes, start, end) ? Form.NARROW : scanDecimal(bytes, start, end);
+    return scanShortInteger(bytes, start, end) ? Form.NARROW : scanAnyForm(bytes, start, end);
   }
 
   /** Reads a plain integer of up to eight bytes as one word, with no branch on sign or length. */
@@ -90,7 +96,8 @@ public final class Numeral {
     }
     unscaled = (eightDigits(digits) ^ -sign) + sign;
     scale = 0;
-    plain = true;
+    pieces = 1;
+    spelling = Spellings.INTEGER;
     return true;
   }
 
@@ -100,37 +107,6 @@ public final class Numeral {
     long pairs = (digits * (10 * 256 + 1)) >>> 8 & 0x00FF00FF00FF00FFL;
     long fours = (pairs * (100 * 65536 + 1)) >>> 16 & 0x0000FFFF0000FFFFL;
     return (fours * (10_000 * (1L << 32) + 1)) >>> 32;
-  }
-
-  private Form scanDecimal(byte[] bytes, int start, int end) {
-    int length = end - start;
-    if (length == 0 || length > MAX_DIGITS) {
-      return scanAnyForm(bytes, start, end);
-    }
-    int sign = bytes[start] == '-' ? 1 : 0;
-    int first = start + sign;
-    int point = end;
-    long digits = 0;
-    for (int at = first; at < end; ) {
-      long values = Bytes.word(bytes, at) ^ 0x3030303030303030L;
-      long others = ((values + 0x7676767676767676L) | values) & 0x8080808080808080L;
-      int run = Math.min(Long.numberOfTrailingZeros(others) >>> 3, end - at);
-      if (run == 0) {
-        return scanAnyForm(bytes, start, end);
-      }
-      digits = digits * POWERS_OF_TEN[run] + eightDigits(values << (-8 * run));
-      at += run;
-      if (at < end && point == end && bytes[at] == '.') {
-        point = at++;
-      }
-    }
-    if (point == first || point == end - 1) {
-      return scanAnyForm(bytes, start, end);
-    }
-    unscaled = (digits ^ -sign) + sign;
-    scale = Math.max(0, end - point - 1);
-    plain = (bytes[first] != '0' || point == first + 1) && (digits != 0 || sign == 0);
-    return Form.NARROW;
   }
 
   /** The last narrow number is {@code unscaled() / 10^scale()}, with a magnitude below 10^18. */
@@ -143,22 +119,51 @@ public final class Numeral {
     return scale;
   }
 
-  /** Whether {@link #format} gives back the very bytes of the last narrow number. */
-  public boolean isPlain() {
-    return plain;
+  /** The last number is the sum of so many pieces, which share no decimal place. */
+  public int pieces() {
+    return pieces;
+  }
+
+  /** A piece is {@code unscaled(piece) / 10^scale(piece)}. The first is the largest. */
+  public long unscaled(int piece) {
+    return piece == pieces - 1 ? unscaled : earlier[2 * piece];
+  }
+
+  /** It may be negative. */
+  public int scale(int piece) {
+    return piece == pieces - 1 ? scale : (int) earlier[2 * piece + 1];
+  }
+
+  /** The last number. */
+  public BigDecimal value() {
+    BigDecimal value = BigDecimal.valueOf(unscaled, scale);
+    for (int piece = pieces - 2; piece >= 0; piece--) {
+      value = value.add(BigDecimal.valueOf(unscaled(piece), scale(piece)));
+    }
+    return value;
+  }
+
+  /** The one of the {@link Spellings} that gives back the very bytes of the last number. */
+  public int spelling() {
+    return spelling;
   }
 
   public static long powerOfTen(int exponent) {
     return POWERS_OF_TEN[exponent];
   }
 
-  /** How many bytes {@link #format} writes. */
-  public static int formattedLength(long unscaled, int scale) {
-    long magnitude = Math.abs(unscaled);
+  /** How many digits a magnitude has. Zero has none. */
+  public static int digits(long magnitude) {
     // 1233 / 4096 is just under the logarithm of 2.
     int digits = Planes.bitsFor(magnitude) * 1233 >>> 12;
-    digits += (int) (POWERS_OF_TEN[digits] - 1 - magnitude >>> 63);
-    return Math.max(digits, scale + 1) + Integer.signum(scale) + (int) (unscaled >>> 63);
+    return digits + (int) (POWERS_OF_TEN[digits] - 1 - magnitude >>> 63);
+  }
+
+  /** How many bytes {@link #format} writes. */
+  public static int formattedLength(long unscaled, int scale) {
+    return Math.max(digits(Math.abs(unscaled)), scale + 1)
+        + Integer.signum(scale)
+        + (int) (unscaled >>> 63);
   }
 
   /** Writes a narrow number so that it ends at {@code end}, and returns where it starts. */
@@ -194,40 +199,74 @@ public final class Numeral {
       stop--;
     }
     boolean negative = bytes[at] == '-';
-    if (negative || bytes[at] == '+') {
-      at++;
-    }
-    long value = 0;
-    int digits = 0;
-    int decimals = -1;
-    boolean wide = false;
-    for (; at < stop; at++) {
-      if (bytes[at] == '.' && decimals < 0) {
-        decimals = 0;
-      } else if (isDigit(bytes[at])) {
-        wide |= value >= POWERS_OF_TEN[MAX_DIGITS - 1];
-        value = value * 10 + (bytes[at] - '0');
-        digits++;
-        decimals += decimals < 0 ? 0 : 1;
-      } else {
-        break;
-      }
-    }
-    int exponent = digits == 0 || at == stop ? 0 : exponent(bytes, at, stop);
+    boolean isRegular = at == start && stop == end && bytes[at] != '+';
+    int first = negative || bytes[at] == '+' ? at + 1 : at;
+    unscaled = 0;
+    pieces = 1;
+    digits = 0;
+    int point = readDigits(bytes, first, stop);
+    int last = point < stop && bytes[point] == '.' ? readDigits(bytes, point + 1, stop) : point;
+    int exponent = digits == 0 || last == stop ? 0 : exponent(bytes, last, stop);
     if (digits == 0 || Math.abs(exponent) > MAX_EXPONENT) {
       return Form.NOT_A_NUMBER;
     }
-    return wide ? Form.WIDE : narrow(negative ? -value : value, Math.max(decimals, 0) - exponent);
+    boolean isZero = unscaled == 0 && pieces == 1;
+    spelling =
+        isRegular && !(negative && isZero)
+            ? Spellings.of(bytes, first, point, last, stop, exponent, isZero)
+            : Spellings.NONE;
+    scale = Math.max(last - point - 1, 0) - exponent;
+    unscaled = negative ? -unscaled : unscaled;
+    for (int piece = 0; piece < pieces - 1; piece++) {
+      earlier[2 * piece] *= negative ? -1 : 1;
+      earlier[2 * piece + 1] += scale - digits;
+    }
+    return pieces == 1 ? narrow() : Form.WIDE;
   }
 
-  private Form narrow(long value, int decimals) {
-    if (Math.abs(decimals) > MAX_DIGITS
-        || (decimals < 0 && Math.abs(value) >= POWERS_OF_TEN[MAX_DIGITS + decimals])) {
+  /** Takes in a run of digits, eight at a time, and returns where it ends. */
+  private int readDigits(byte[] bytes, int start, int end) {
+    int at = start;
+    while (at < end) {
+      long values = Bytes.word(bytes, at) ^ 0x3030303030303030L;
+      long others = ((values + 0x7676767676767676L) | values) & 0x8080808080808080L;
+      int run = Math.min(Long.numberOfTrailingZeros(others) >>> 3, end - at);
+      if (run == 0) {
+        break;
+      }
+      if (unscaled >= POWERS_OF_TEN[MAX_DIGITS - run]) {
+        endPiece();
+      }
+      unscaled = unscaled * POWERS_OF_TEN[run] + eightDigits(values << (-8 * run));
+      digits += run;
+      at += run;
+      if (run < 8) {
+        break;
+      }
+    }
+    return at;
+  }
+
+  /** Until the number ends, the count of digits so far stands in for the piece's scale. */
+  private void endPiece() {
+    if (earlier.length < 2 * pieces) {
+      earlier = Arrays.copyOf(earlier, 4 * pieces);
+    }
+    earlier[2 * pieces - 2] = unscaled;
+    earlier[2 * pieces - 1] = digits;
+    pieces++;
+    unscaled = 0;
+  }
+
+  private Form narrow() {
+    if (Math.abs(scale) > MAX_DIGITS
+        || (scale < 0 && Math.abs(unscaled) >= POWERS_OF_TEN[MAX_DIGITS + scale])) {
       return Form.WIDE;
     }
-    unscaled = decimals < 0 ? value * POWERS_OF_TEN[-decimals] : value;
-    scale = Math.max(decimals, 0);
-    plain = false;
+    if (scale < 0) {
+      unscaled *= POWERS_OF_TEN[-scale];
+      scale = 0;
+    }
     return Form.NARROW;
   }
 

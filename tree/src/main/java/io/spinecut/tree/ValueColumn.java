@@ -1,6 +1,9 @@
 package io.spinecut.tree;
 
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values on some rows of a {@link Tile}, whose conventions for masks and arrays hold here too.
@@ -14,47 +17,32 @@ public interface ValueColumn {
   /** Writes the mask of the rows whose value is a number. */
   void numeric(long[] into);
 
-  /**
-   * Whether every number is {@code unscaled / 10^scale()} with an unscaled magnitude below 2^62. If
-   * not, numbers have to be parsed from {@link #read}, and the methods on unscaled numbers may not
-   * be called.
-   */
-  boolean isNarrow();
+  /** False if no value is a number. It reads no section, and neither do the next four. */
+  boolean mayHaveNumbers();
 
-  /** Zero or more. */
-  int scale();
+  /** False if no value is empty or all whitespace. */
+  boolean mayHaveBlanks();
 
-  /** No unscaled number is smaller. */
-  long minimum();
+  /** False if every value is a number or blank. */
+  boolean mayHaveOtherText();
 
-  /** No unscaled number is larger. */
-  long maximum();
+  /** No number is smaller. */
+  BigDecimal minimum();
 
-  /** Writes the mask of the rows whose unscaled number lies in the closed range. */
-  void between(long low, long high, long[] into);
+  /** No number is larger. */
+  BigDecimal maximum();
 
-  /** Writes each row's unscaled number, and 0 for a row without one. */
-  void unscaled(long[] into);
+  /** False only if no value is this number. It reads a block of a filter at most. */
+  boolean mayHaveNumber(BigDecimal number);
 
   /**
-   * Like {@link #unscaled}, but if it is cheaper it leaves out the rows that have no value, writes
-   * the mask of the others, and returns true.
+   * Columns whose sum is each row's number. If there are none, the numbers are too unlike each
+   * other to be held so, and have to be parsed from {@link #read}.
    */
-  default boolean unscaledPacked(long[] into, long[] present) {
-    unscaled(into);
-    return false;
-  }
+  List<? extends Limb> limbs();
 
-  /**
-   * The same for a column whose range fits in ints, and the mask may be of every row. If that is no
-   * cheaper than longs, it writes nothing and returns false.
-   */
-  default boolean unscaledPacked(int[] into, long[] present) {
-    return false;
-  }
-
-  /** The sum of the unscaled numbers on the given rows. The caller knows that it fits. */
-  long sum(long[] rows);
+  /** The values as numbers, if they are stored so. It reads no section. */
+  @Nullable Timestamps timestamps();
 
   /** Points the slice at a present row's value. The bytes stay valid while the tile is in use. */
   void read(int row, Slice into);

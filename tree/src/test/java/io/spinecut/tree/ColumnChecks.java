@@ -69,8 +69,9 @@ public final class ColumnChecks {
     long[] mask = dirtyMask(rows);
     column.numeric(mask);
     assertMask(mask, rows, row -> numbers[row] != null);
-    if (column.isNarrow()) {
-      checkNumbers(column, numbers, random);
+    checkSynopsis(column, values, numbers);
+    if (!column.limbs().isEmpty()) {
+      checkLimbs(column, numbers, random);
     }
     for (int oneIn : new int[] {1, 20}) {
       long[] chosen = mask(rows, _ -> random.nextInt(oneIn) == 0);
@@ -98,36 +99,64 @@ public final class ColumnChecks {
     return values;
   }
 
-  private static void checkNumbers(
+  private static void checkSynopsis(
+      ValueColumn column, @Nullable String[] values, @Nullable BigDecimal[] numbers) {
+    for (int row = 0; row < values.length; row++) {
+      if (numbers[row] instanceof BigDecimal number) {
+        assertThat(column.mayHaveNumber(number)).as(values[row]).isTrue();
+        assertThat(number).isBetween(column.minimum(), column.maximum());
+      } else if (values[row] instanceof String value) {
+        assertThat(value.matches("[ \t\r\n]*") ? column.mayHaveBlanks() : column.mayHaveOtherText())
+            .isTrue();
+      }
+    }
+  }
+
+  private static void checkLimbs(
       ValueColumn column, @Nullable BigDecimal[] numbers, Random random) {
     int rows = numbers.length;
-    long[] expected = new long[rows];
+    BigDecimal[] sums = new BigDecimal[rows];
+    Arrays.fill(sums, BigDecimal.ZERO);
+    for (Limb limb : column.limbs()) {
+      long[] unscaled = checkLimb(limb, rows, random);
+      Arrays.setAll(sums, row -> sums[row].add(BigDecimal.valueOf(unscaled[row], limb.scale())));
+    }
+    for (int row = 0; row < rows; row++) {
+      assertThat(sums[row])
+          .isEqualByComparingTo(Objects.requireNonNullElse(numbers[row], BigDecimal.ZERO));
+    }
+  }
+
+  /** Returns the unscaled numbers. */
+  private static long[] checkLimb(Limb limb, int rows, Random random) {
+    long[] holders = dirtyMask(rows);
+    limb.holders(holders);
+    long[] unscaled = new long[rows + 128];
+    Arrays.fill(unscaled, 77);
+    limb.unscaled(unscaled);
     long[] chosen = mask(rows, _ -> random.nextBoolean());
     long sum = 0;
     for (int row = 0; row < rows; row++) {
-      BigDecimal number = numbers[row];
-      if (number != null) {
-        expected[row] = number.movePointRight(column.scale()).longValueExact();
-        assertThat(expected[row])
-            .isBetween(column.minimum(), column.maximum())
-            .isStrictlyBetween(-(1L << 62), 1L << 62);
-        sum += Bits.get(chosen, row) ? expected[row] : 0;
-      }
+      boolean holds = Bits.get(holders, row);
+      assertThat(unscaled[row])
+          .isBetween(holds ? limb.minimum() : 0, holds ? limb.maximum() : 0)
+          .isStrictlyBetween(-Limb.LIMIT, Limb.LIMIT);
+      sum += Bits.get(chosen, row) ? unscaled[row] : 0;
     }
-    long[] unscaled = new long[rows + 128];
-    Arrays.fill(unscaled, 77);
-    column.unscaled(unscaled);
-    assertThat(Arrays.copyOf(unscaled, rows)).isEqualTo(expected);
-    assertThat(column.sum(chosen)).isEqualTo(sum);
+    assertThat(limb.sum(chosen)).isEqualTo(sum);
     for (int round = 0; round < 4; round++) {
-      long low =
-          round == 0 ? Long.MIN_VALUE : expected[random.nextInt(rows)] + random.nextInt(3) - 1;
+      int some = random.nextInt(rows);
+      assertThat(limb.get(some)).isEqualTo(unscaled[some]);
+      long low = round == 0 ? Long.MIN_VALUE : unscaled[some] + random.nextInt(3) - 1;
       long high =
-          round == 1 ? Long.MAX_VALUE : expected[random.nextInt(rows)] + random.nextInt(3) - 1;
+          round == 1 ? Long.MAX_VALUE : unscaled[random.nextInt(rows)] + random.nextInt(3) - 1;
       long[] mask = dirtyMask(rows);
-      column.between(low, high, mask);
+      limb.between(low, high, mask);
       assertMask(
-          mask, rows, row -> numbers[row] != null && expected[row] >= low && expected[row] <= high);
+          mask,
+          rows,
+          row -> Bits.get(holders, row) && unscaled[row] >= low && unscaled[row] <= high);
     }
+    return unscaled;
   }
 }

@@ -69,7 +69,9 @@ class NumeralTest {
         assertThat(parsed).as(text).isNull();
       }
       Numeral numeral = new Numeral();
-      if (numeral.scan(bytes, 0, length) == Numeral.Form.NARROW && numeral.isPlain()) {
+      if (numeral.scan(bytes, 0, length) == Numeral.Form.NARROW
+          && numeral.spelling() != Spellings.NONE
+          && !Spellings.isScientific(numeral.spelling())) {
         byte[] spelled = new byte[Numeral.MAX_PLAIN_BYTES];
         int start = Numeral.format(numeral.unscaled(), numeral.scale(), spelled, spelled.length);
         assertThat(Arrays.copyOfRange(spelled, start, spelled.length))

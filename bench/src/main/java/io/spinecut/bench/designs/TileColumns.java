@@ -3,6 +3,7 @@ package io.spinecut.bench.designs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Limb;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
@@ -14,14 +15,15 @@ final class TileColumns {
   private final Tile tile;
   private final Scratch scratch;
   private final Shape shape;
-  private final @Nullable ValueColumn weights;
+  private final @Nullable Limb weights;
 
   TileColumns(Tile tile, Scratch scratch) {
     scratch.reset(tile.rows());
     this.tile = tile;
     this.scratch = scratch;
     this.shape = new Shape(tile, scratch);
-    this.weights = tile.attribute("w");
+    ValueColumn column = tile.attribute("w");
+    this.weights = column == null ? null : column.limbs().getFirst();
   }
 
   Shape shape() {

@@ -98,7 +98,7 @@ public final class ChunksCommand extends BaseCommand {
     for (ToLongFunction<ValueColumn> read : columnReads()) {
       reads.add(tile -> {
         ValueColumn column = inAttribute ? tile.attribute(field) : tile.value(valued);
-        return column == null ? 0 : read.applyAsLong(column);
+        return column == null || column.limbs().isEmpty() ? 0 : read.applyAsLong(column);
       });
     }
     try (LocalDocument document = LocalIngest.onDisk(new ByteArrayInputStream(source), options)) {
@@ -132,15 +132,15 @@ public final class ChunksCommand extends BaseCommand {
   private List<ToLongFunction<ValueColumn>> columnReads() {
     return List.of(
         column -> {
-          column.between(501, Long.MAX_VALUE, mask);
+          column.limbs().getFirst().between(501, Long.MAX_VALUE, mask);
           return mask[0];
         },
         column -> {
           column.present(mask);
-          return column.sum(mask);
+          return column.limbs().getFirst().sum(mask);
         },
         column -> {
-          column.unscaled(numbers);
+          column.limbs().getFirst().unscaled(numbers);
           return numbers[0];
         });
   }

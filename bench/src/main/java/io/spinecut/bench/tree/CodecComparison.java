@@ -95,7 +95,7 @@ final class CodecComparison {
                 chunks,
                 tile -> {
                   ValueColumn column = Objects.requireNonNull(tile.attribute("w"));
-                  column.between(THRESHOLD + 1, Long.MAX_VALUE, mask);
+                  column.limbs().getFirst().between(THRESHOLD + 1, Long.MAX_VALUE, mask);
                   return Bits.count(mask, tile.rows());
                 }));
   }

@@ -1,55 +1,251 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Limb;
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** A column as digits in base 2^LIMB_BITS, the most significant first, with 0 on other rows. */
-record Limbs(List<long[]> limbs, int scale) {
-  /** A limb leaves room to add up 2^26 rows. */
-  private static final int LIMB_BITS = 36;
+/**
+ * Numbers too wide for a long, as sums of narrow <i>terms</i> at different scales, which may be
+ * negative. No carry is ever passed on. So whatever is linear runs term by term on the kernels for
+ * longs, and a {@link Sieve} settles comparisons, mostly without computing any term but the first.
+ */
+public final class Limbs extends Numbers {
+  /** With more terms than this, objects are cheaper. */
+  static final int MAX_TERMS = Limb.MAX_LIMBS + 8;
 
-  private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
+  /** Sums and products of terms are kept below this. */
+  static final long TERM_LIMIT = 1L << 60;
 
-  static Limbs of(Numbers numbers) {
-    Scratch scratch = numbers.scratch;
-    int rows = scratch.rows();
-    if (numbers instanceof Narrow narrow) {
-      long[] values = narrow.filled(scratch.everyRow(), 0, scratch.all()).longs();
-      long[] high = scratch.longs();
-      long[] low = scratch.longs();
-      for (int row = 0; row < rows; row++) {
-        high[row] = values[row] >> LIMB_BITS;
-        low[row] = values[row] & LIMB_MASK;
-      }
-      return new Limbs(new ArrayList<>(List.of(high, low)), narrow.scale());
-    }
-    int[] valid = numbers.validRows().toArray();
-    List<BigDecimal> values = IntStream.of(valid).mapToObj(numbers::get).toList();
-    int scale = values.stream().mapToInt(BigDecimal::scale).max().orElse(0);
-    List<long[]> limbs = new ArrayList<>();
-    for (int at = 0; at < valid.length; at++) {
-      BigInteger unscaled = values.get(at).setScale(scale).unscaledValue();
-      BigInteger rest = unscaled.abs();
-      for (int limb = 0; rest.signum() != 0; limb++, rest = rest.shiftRight(LIMB_BITS)) {
-        if (limb == limbs.size()) {
-          limbs.add(new long[rows + 128]);
-        }
-        limbs.get(limb)[valid[at]] = unscaled.signum() * (rest.longValue() & LIMB_MASK);
-      }
-    }
-    return new Limbs(new ArrayList<>(limbs.reversed()), scale);
+  private static final int DIGITS = 9;
+  private static final BigInteger BASE = BigInteger.TEN.pow(DIGITS);
+  private static final Comparator<Narrow> BY_SCALE = Comparator.comparingInt(Narrow::scale);
+
+  /** By ascending scale. Each is valid on at least the rows that the sum is. */
+  private final List<Narrow> terms;
+
+  private Limbs(
+      Scratch scratch, long[] valid, List<Narrow> terms, @Nullable Supplier<Estimates> estimates) {
+    super(scratch, valid, estimates);
+    this.terms = terms;
   }
 
-  BigDecimal join(ToLongFunction<long[]> digit) {
-    BigInteger unscaled = BigInteger.ZERO;
-    for (long[] limb : limbs) {
-      unscaled = unscaled.shiftLeft(LIMB_BITS).add(BigInteger.valueOf(digit.applyAsLong(limb)));
+  /** The sum of some terms as they are. */
+  static Limbs of(Scratch scratch, long[] valid, List<Narrow> terms) {
+    List<Narrow> sorted = new ArrayList<>(terms);
+    sorted.removeIf(term -> term.bound() == 0);
+    sorted.sort(BY_SCALE);
+    return new Limbs(scratch, valid, sorted, null);
+  }
+
+  /** The same with those of one scale added up, and as a narrow column if one is left. */
+  static Numbers sum(Scratch scratch, long[] valid, List<Narrow> terms) {
+    List<Narrow> merged = new ArrayList<>();
+    for (Narrow term : of(scratch, valid, terms).terms()) {
+      Narrow last = merged.isEmpty() ? null : merged.getLast();
+      if (last != null
+          && last.scale() == term.scale()
+          && last.isConstant() == term.isConstant()
+          && last.bound() + term.bound() < TERM_LIMIT) {
+        merged.set(
+            merged.size() - 1,
+            term.isConstant()
+                ? last.affine(1, term.constantValue(), term.scale())
+                : last.plus(1, term));
+      } else {
+        merged.add(term);
+      }
     }
-    return new BigDecimal(unscaled, scale);
+    Limbs sum = of(scratch, valid, merged);
+    return merged.size() < 2 && sum.narrow() instanceof Narrow narrow ? narrow : sum;
+  }
+
+  /** The numbers of a stored column, given the mask of their rows. */
+  static Numbers stored(Scratch scratch, long[] numeric, List<? extends Limb> limbs) {
+    if (limbs.size() == 1) {
+      Narrow only = Narrow.stored(scratch, numeric, limbs.getFirst(), () -> numeric);
+      return only.scale() >= 0 && only.scale() <= Narrow.MAX_SCALE
+          ? only
+          : sum(scratch, numeric, List.of(only));
+    }
+    List<Narrow> terms = new ArrayList<>();
+    for (Limb limb : limbs) {
+      terms.add(
+          Narrow.stored(
+              scratch,
+              numeric,
+              limb,
+              () -> {
+                long[] holders = scratch.mask();
+                limb.holders(holders);
+                return holders;
+              }));
+    }
+    return of(scratch, numeric, terms);
+  }
+
+  /** Any column as limbs, or null if that takes an object a row. */
+  static @Nullable Limbs ifCheap(Numbers numbers) {
+    return numbers instanceof Wide && !numbers.isConstant() ? null : of(numbers);
+  }
+
+  /** Any column as limbs. */
+  public static Limbs of(Numbers numbers) {
+    return switch (numbers) {
+      case Limbs limbs -> limbs;
+      case Narrow narrow -> of(narrow.scratch, narrow.valid, List.of(narrow));
+      case Wide wide -> wide.isConstant() ? ofConstant(wide) : ofEach(wide);
+    };
+  }
+
+  private static Limbs ofConstant(Wide wide) {
+    List<Narrow> terms = new ArrayList<>();
+    forEachLimb(
+        wide.get(0),
+        (scale, digits) -> terms.add(Narrow.constant(wide.scratch, wide.valid, digits, scale)));
+    return of(wide.scratch, wide.valid, terms);
+  }
+
+  private static Limbs ofEach(Wide wide) {
+    Scratch scratch = wide.scratch;
+    Map<Integer, long[]> byScale = new TreeMap<>();
+    wide.validRows()
+        .forEach(row ->
+            forEachLimb(
+                wide.get(row),
+                (scale, digits) ->
+                    byScale.computeIfAbsent(scale, _ -> zeros(scratch))[row] = digits));
+    List<Narrow> terms = new ArrayList<>();
+    byScale.forEach((scale, digits) ->
+        terms.add(Narrow.of(scratch, wide.valid, digits, scale, BASE.longValue())));
+    return of(scratch, wide.valid, terms);
+  }
+
+  private static long[] zeros(Scratch scratch) {
+    long[] zeros = scratch.longs();
+    Arrays.fill(zeros, 0, scratch.rows(), 0);
+    return zeros;
+  }
+
+  private interface LimbVisitor {
+    void visit(int scale, long digits);
+  }
+
+  /** Visits the groups of nine digits other than zeros, counted from the point. */
+  private static void forEachLimb(BigDecimal number, LimbVisitor visitor) {
+    int scale = DIGITS * Math.ceilDiv(number.scale(), DIGITS);
+    for (BigInteger rest = number.setScale(scale).unscaledValue();
+        rest.signum() != 0;
+        scale -= DIGITS) {
+      BigInteger[] parts = rest.divideAndRemainder(BASE);
+      if (parts[1].signum() != 0) {
+        visitor.visit(scale, parts[1].longValue());
+      }
+      rest = parts[0];
+    }
+  }
+
+  /** The terms by ascending scale, valid on the same rows as their sum. */
+  public List<Narrow> terms() {
+    List<Narrow> restricted = new ArrayList<>(terms.size());
+    for (Narrow term : terms) {
+      restricted.add(term.validOn(valid));
+    }
+    return restricted;
+  }
+
+  int size() {
+    return terms.size();
+  }
+
+  /** No term has a greater bound. */
+  long bound() {
+    return terms.stream().mapToLong(Narrow::bound).max().orElse(0);
+  }
+
+  List<Narrow> map(UnaryOperator<Narrow> change) {
+    List<Narrow> changed = terms();
+    changed.replaceAll(change);
+    return changed;
+  }
+
+  /** The same numbers in terms whose magnitudes are at most so large, which is 2^16 or more. */
+  public Limbs within(long most) {
+    if (bound() <= most) {
+      return this;
+    }
+    List<Narrow> small = new ArrayList<>();
+    terms().forEach(term -> term.split(most, small));
+    return of(scratch, valid, small);
+  }
+
+  Limbs estimatedBy(Supplier<Estimates> given) {
+    return new Limbs(scratch, valid, terms, given);
+  }
+
+  @Override
+  public @Nullable Narrow narrow() {
+    int scale = terms.isEmpty() ? 0 : Math.max(0, terms.getLast().scale());
+    long bound = 0;
+    for (Narrow term : terms) {
+      int gap = scale - term.scale();
+      bound +=
+          gap > Numeral.MAX_DIGITS
+              ? Narrow.LIMIT
+              : Narrow.times(term.bound(), Numeral.powerOfTen(gap));
+      if (bound >= Narrow.LIMIT || scale > Narrow.MAX_SCALE) {
+        return null;
+      }
+    }
+    Narrow sum = null;
+    for (Narrow term : terms()) {
+      sum = sum == null ? term : sum.shiftedPlus(0, sum.bound(), term);
+    }
+    return sum == null ? Narrow.constant(scratch, valid, 0, 0) : sum.atScale(scale);
+  }
+
+  @Override
+  public boolean isConstant() {
+    return terms.stream().allMatch(Narrow::isConstant);
+  }
+
+  @Override
+  public BigDecimal get(int row) {
+    BigDecimal sum = BigDecimal.ZERO;
+    for (Narrow term : terms) {
+      sum = plus(sum, term.unscaled(row), term.scale());
+    }
+    Heap.expect(NumberMath.footprint(sum));
+    return sum;
+  }
+
+  @Override
+  public BigDecimal getOne(int row) {
+    BigDecimal sum = BigDecimal.ZERO;
+    for (Narrow term : terms) {
+      sum = plus(sum, term.alone(row), term.scale());
+    }
+    return sum;
+  }
+
+  /** A term that is 0 adds no places. */
+  private static BigDecimal plus(BigDecimal sum, long unscaled, int scale) {
+    return unscaled == 0 ? sum : sum.add(BigDecimal.valueOf(unscaled, scale));
+  }
+
+  @Override
+  public Limbs where(long[] rows) {
+    return new Limbs(scratch, scratch.and(valid, rows), terms, estimates);
   }
 }

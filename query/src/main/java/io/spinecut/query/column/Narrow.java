@@ -1,13 +1,19 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Integers;
+import io.spinecut.query.kernel.LimbLanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
-import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.Limb;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Narrow extends Numbers {
   /** Magnitudes stay below this, so that two of them always add up safely. */
-  public static final long LIMIT = 1L << 62;
+  public static final long LIMIT = Limb.LIMIT;
+
+  /** Computed numbers with more places are {@link Limbs}. */
+  static final int MAX_SCALE = 36;
 
   /** What {@link #unscale} gives for a number that is out of range. */
   public static final long TOO_LARGE = Long.MIN_VALUE;
@@ -28,7 +37,7 @@ public final class Narrow extends Numbers {
   private @Nullable Integers byRow;
 
   Narrow(Scratch scratch, long[] valid, int scale, long bound, Store store) {
-    super(scratch, valid);
+    super(scratch, valid, null);
     this.scale = scale;
     this.bound = bound;
     this.store = store;
@@ -50,9 +59,11 @@ public final class Narrow extends Numbers {
       long bound,
       Narrow left,
       Narrow right,
-      Function<Selection, Integers> source) {
+      Function<Selection, Integers> source,
+      IntToLongFunction single) {
     Scratch scratch = left.scratch;
     Store store = Store.deferred(scratch, () -> scratch.or(left.needed(), right.needed()), source);
+    store.single = single;
     return new Narrow(scratch, valid, scale, bound, store);
   }
 
@@ -61,8 +72,20 @@ public final class Narrow extends Numbers {
     Store padded = Store.deferred(scratch, this::needed, rows -> filled(rows, 0, scratch.all()));
     padded.zeroOutside(this::nonZero);
     padded.mass = store.mass;
+    padded.single = row -> Bits.get(valid, row) ? alone(row) : 0;
     padded.summer = rows -> where(rows).sum();
     return new Narrow(scratch, scratch.all(), scale, bound, padded);
+  }
+
+  /** The same, for some rows that include the valid ones. */
+  Narrow orZeroOn(long[] rows) {
+    return scratch.isWithin(rows, valid) || (isStored() && isZeroWhereInvalid())
+        ? validOn(rows)
+        : orZero().validOn(rows);
+  }
+
+  boolean isStored() {
+    return store.column != null;
   }
 
   boolean isZeroWhereInvalid() {
@@ -70,9 +93,9 @@ public final class Narrow extends Numbers {
     return nonZero != null && scratch.isWithin(nonZero, valid);
   }
 
-  /** The same store on more rows, whose numbers the caller knows. */
+  /** The same store on other rows, whose numbers the caller knows. */
   Narrow validOn(long[] rows) {
-    return new Narrow(scratch, rows, scale, bound, store);
+    return rows == valid ? this : new Narrow(scratch, rows, scale, bound, store);
   }
 
   /** The valid rows, less some whose number is known to be 0. */
@@ -88,17 +111,155 @@ public final class Narrow extends Numbers {
   Narrow plus(int sign, Narrow other) {
     long most = bound + other.bound;
     return derived(
-        valid, scale, most, this, other, rows -> values(rows).plus(sign, other.values(rows), most));
+        valid,
+        scale,
+        most,
+        this,
+        other,
+        rows -> values(rows).plus(sign, other.values(rows), most),
+        row -> alone(row) + sign * other.alone(row));
+  }
+
+  /** {@code this * other}, valid where this is. The caller knows that it fits. */
+  Narrow times(Narrow other) {
+    int joint = scale + other.scale;
+    if (other.isConstant()) {
+      return affine(other.constantValue(), 0, joint);
+    }
+    if (isConstant()) {
+      return other.where(valid).affine(constantValue(), 0, joint);
+    }
+    return derived(
+        valid,
+        joint,
+        bound * other.bound,
+        this,
+        other,
+        rows -> values(rows).times(other.values(rows)),
+        row -> alone(row) * other.alone(row));
+  }
+
+  /**
+   * These numbers less an unscaled middle, from which they lie at most so far, plus others of no
+   * smaller scale. The caller knows that it fits.
+   */
+  Narrow shiftedPlus(long middle, long spread, Narrow other) {
+    long factor = Numeral.powerOfTen(other.scale - scale);
+    long most = spread * factor + other.bound;
+    if (other.isConstant()) {
+      return affine(factor, other.constantValue() - middle * factor, other.scale, most);
+    }
+    return combined(other.scale, most, factor, other, -middle * factor);
+  }
+
+  /** Each unscaled number times a factor, plus the other's and an offset, modulo 2^64. */
+  private Narrow combined(int newScale, long most, long factor, Narrow other, long offset) {
+    return derived(
+        valid,
+        newScale,
+        most,
+        this,
+        other,
+        rows -> {
+          long[] sums =
+              LimbLanes.multiplyAdd(
+                  values(rows).longs(),
+                  factor,
+                  other.values(rows).longs(),
+                  offset,
+                  scratch.longs(),
+                  rows.count());
+          return Integers.of(scratch, sums, rows.count());
+        },
+        row -> alone(row) * factor + other.alone(row) + offset);
+  }
+
+  /** Adds to a list terms that add up to these numbers, with magnitudes of at most so much. */
+  void split(long most, List<Narrow> into) {
+    if (bound <= most) {
+      into.add(this);
+      return;
+    }
+    int digits = Math.min(Numeral.digits(most - most / 4), Numeral.digits(bound)) - 1;
+    long unit = Numeral.powerOfTen(digits);
+    if (isConstant()) {
+      constant(scratch, valid, constantValue() / unit, scale - digits).split(most, into);
+      into.add(constant(scratch, valid, constantValue() % unit, scale));
+      return;
+    }
+    long known = bound;
+    long rest = LimbLanes.roughRemainder(known, unit);
+    Narrow upper =
+        derived(
+            valid,
+            scale - digits,
+            (known + rest) / unit,
+            this,
+            this,
+            rows -> {
+              long[] quotients =
+                  LimbLanes.roughQuotients(
+                      values(rows).longs(), known, unit, scratch.longs(), rows.count());
+              return Integers.of(scratch, quotients, rows.count());
+            },
+            row ->
+                LimbLanes.roughQuotients(new long[] {alone(row)}, known, unit, new long[1], 1)[0]);
+    upper.split(most, into);
+    upper.combined(scale, rest, -unit, this, 0).split(most, into);
+  }
+
+  /** The numbers rounded down to a scale that is no larger. */
+  Narrow floor(int wanted) {
+    int dropped = scale - wanted;
+    if (dropped == 0) {
+      return this;
+    }
+    if (isConstant()) {
+      return constant(scratch, valid, LimbLanes.floorQuotient(constantValue(), dropped), wanted);
+    }
+    return derived(
+        valid,
+        wanted,
+        LimbLanes.floorQuotient(bound, dropped) + 1,
+        this,
+        this,
+        rows -> {
+          long[] floors =
+              LimbLanes.floorQuotients(
+                  values(rows).longs(), dropped, scratch.longs(), rows.count());
+          return Integers.of(scratch, floors, rows.count());
+        },
+        row -> LimbLanes.floorQuotient(alone(row), dropped));
+  }
+
+  /**
+   * Gives each of some rows the number of its source. Any other's may be the row after the last.
+   */
+  Narrow gather(long[] rows, Supplier<int[]> sources) {
+    if (isConstant()) {
+      return validOn(rows);
+    }
+    Store gathered =
+        Store.deferred(
+            scratch,
+            scratch::all,
+            _ -> {
+              long[] moved =
+                  LimbLanes.gather(values(), sources.get(), scratch.longs(), scratch.rows());
+              return Integers.of(scratch, moved, scratch.rows());
+            });
+    gathered.single = row -> alone(sources.get()[row]);
+    return new Narrow(scratch, rows, scale, bound, gathered);
   }
 
   static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
     return new Narrow(scratch, valid, scale, Math.abs(unscaled), Store.constant(scratch, unscaled));
   }
 
-  static Narrow stored(Scratch scratch, long[] numeric, ValueColumn column) {
+  static Narrow stored(Scratch scratch, long[] numeric, Limb column, Supplier<long[]> holders) {
     long bound = Math.max(Math.abs(column.minimum()), Math.abs(column.maximum()));
     return new Narrow(
-        scratch, numeric, column.scale(), bound, Store.stored(scratch, column, numeric, bound));
+        scratch, numeric, column.scale(), bound, Store.stored(scratch, column, holders, bound));
   }
 
   /** The value times 10^scale, or {@link #TOO_LARGE}. The scale is at least the value's. */
@@ -108,6 +269,15 @@ public final class Narrow extends Numbers {
     }
     BigInteger unscaled = value.setScale(scale).unscaledValue();
     return unscaled.bitLength() < 62 ? unscaled.longValue() : TOO_LARGE;
+  }
+
+  /** A number rounded to a whole one, or the nearer limit. */
+  static long clamp(BigDecimal value, RoundingMode mode) {
+    return value
+        .min(BigDecimal.valueOf(LIMIT))
+        .max(BigDecimal.valueOf(-LIMIT))
+        .setScale(0, mode)
+        .longValue();
   }
 
   /** The product of two bounds, or {@link #LIMIT} if it is no less. */
@@ -149,6 +319,16 @@ public final class Narrow extends Numbers {
   public BigDecimal getOne(int row) {
     Selection rows = store.selectionFor(scratch.only(row));
     return BigDecimal.valueOf(values(rows).get(rows.rank(row)), scale);
+  }
+
+  /** One valid row's unscaled number, for a caller that wants few others. */
+  long alone(int row) {
+    return store.isConstant ? store.constant : store.alone(row);
+  }
+
+  @Override
+  public Narrow narrow() {
+    return this;
   }
 
   long unscaled(int row) {
@@ -226,15 +406,24 @@ public final class Narrow extends Numbers {
    * Each unscaled number times {@code factor} plus {@code offset}. The caller knows that it fits.
    */
   Narrow affine(long factor, long offset, int newScale) {
+    return affine(factor, offset, newScale, bound * Math.abs(factor) + Math.abs(offset));
+  }
+
+  private Narrow affine(long factor, long offset, int newScale, long most) {
     if (store.isConstant) {
       return constant(scratch, valid, store.constant * factor + offset, newScale);
     }
     if (factor == 1 && offset == 0) {
       return new Narrow(scratch, valid, newScale, bound, store);
     }
-    long most = bound * Math.abs(factor) + Math.abs(offset);
     return derived(
-        valid, newScale, most, this, this, rows -> values(rows).affine(factor, offset, most));
+        valid,
+        newScale,
+        most,
+        this,
+        this,
+        rows -> values(rows).affine(factor, offset, most),
+        row -> alone(row) * factor + offset);
   }
 
   /** The valid rows whose unscaled number lies in the closed range. */
@@ -269,7 +458,19 @@ public final class Narrow extends Numbers {
     return rows.unpack(values(rows).less(other.values(rows)));
   }
 
-  /** The sum of the valid unscaled numbers. The caller knows that it fits. */
+  /** The sum of the valid numbers. */
+  BigDecimal total() {
+    long wrapped = sum();
+    if (mass() < LIMIT) {
+      return BigDecimal.valueOf(wrapped, scale);
+    }
+    Selection rows = selection();
+    long upper = LimbLanes.sumOfUpperHalves(values(rows).longs(), rows.pack(valid), rows.count());
+    BigInteger lower = BigInteger.valueOf(wrapped - (upper << Integer.SIZE));
+    return new BigDecimal(BigInteger.valueOf(upper).shiftLeft(Integer.SIZE).add(lower), scale);
+  }
+
+  /** The sum of the valid unscaled numbers, modulo 2^64. */
   long sum() {
     if (store.isConstant) {
       return store.constant * scratch.count(valid);

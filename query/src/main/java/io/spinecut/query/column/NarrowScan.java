@@ -66,11 +66,20 @@ final class NarrowScan {
       store.zeroOutside(() ->
           scratch.or(shape.seeing(axis, given()), shape.seeingBeyond(axis, false, inside != 0)));
     }
+    if (axis == Axis.ANCESTOR || axis == Axis.DESCENDANT) {
+      store.single = this::sumSeenBy;
+    }
     if (axis == Axis.CHILD) {
       store.summer = this::sumOfChildren;
       store.mass = bound;
     }
     return new Narrow(scratch, scratch.all(), numbers.scale(), bound, store);
+  }
+
+  /** A mask and a sum cost a fraction of a scan. */
+  private long sumSeenBy(int row) {
+    long within = numbers.where(shape.seeing(axis.inverse(), scratch.only(row))).sum();
+    return within + (axis == Axis.ANCESTOR ? outside : Bits.get(shape.spine(), row) ? inside : 0);
   }
 
   private long sumOfChildren(long[] parents) {

@@ -8,11 +8,13 @@ import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Exact row-by-row arithmetic. A result is valid where all of its operands are. */
@@ -20,10 +22,11 @@ public final class NumberMath {
   /** The most digits that a product may have. */
   public static final int MAX_DIGITS = 10_000;
 
-  /** A quotient has this many places, or more if it would have too few significant digits. */
-  private static final int PLACES = 18;
+  /** Limbs with more places either way aren't multiplied, since the product may be too long. */
+  private static final int MAX_FACTOR_SCALE = 1_000;
 
-  private static final MathContext SIGNIFICANT = new MathContext(15, RoundingMode.HALF_EVEN);
+  /** Factors are split evenly unless one is below this, which leaves the other 16 bits. */
+  private static final long SMALL_FACTOR = Limbs.TERM_LIMIT >> 20;
 
   private NumberMath() {}
 
@@ -45,7 +48,17 @@ public final class NumberMath {
       }
       return a.where(valid).plus(sign, b);
     }
+    if (both(left, right, valid) instanceof Pair(Limbs a, Limbs b)
+        && a.size() + b.size() <= 2 * Limbs.MAX_TERMS) {
+      List<Narrow> terms = a.terms();
+      terms.addAll(b.map(term -> term.affine(sign, 0, term.scale())));
+      return Limbs.sum(scratch, valid, terms);
+    }
     return Wide.of(left, right, valid, sign > 0 ? BigDecimal::add : BigDecimal::subtract);
+  }
+
+  static Numbers negate(Numbers numbers) {
+    return add(Numbers.constant(numbers.scratch, BigDecimal.ZERO), -1, numbers);
   }
 
   public static Numbers multiply(Numbers left, Numbers right) {
@@ -56,26 +69,42 @@ public final class NumberMath {
     }
     if (left instanceof Narrow a
         && right instanceof Narrow b
-        && a.scale() + b.scale() <= 36
+        && a.scale() + b.scale() <= Narrow.MAX_SCALE
         && (a.hasRoomFor(b.bound()) || b.hasRoomFor(a.bound()))) {
-      int scale = a.scale() + b.scale();
-      if (b.isConstant()) {
-        return a.where(valid).affine(b.constantValue(), 0, scale);
-      }
-      if (a.isConstant()) {
-        return b.where(valid).affine(a.constantValue(), 0, scale);
-      }
-      return Narrow.derived(
-          valid, scale, a.bound() * b.bound(), a, b, rows -> a.values(rows).times(b.values(rows)));
+      return a.where(valid).times(b);
+    }
+    if (both(left, right, valid) instanceof Pair(Limbs a, Limbs b)
+        && multiplyTerms(a, b) instanceof List<Narrow> products) {
+      return Limbs.sum(scratch, valid, products);
     }
     return Wide.of(left, right, valid, (a, b) -> limited(a.multiply(b)));
+  }
+
+  /** The product of each two terms, split as far as they must be. Null if they are too many. */
+  private static @Nullable List<Narrow> multiplyTerms(Limbs left, Limbs right) {
+    if (left.bound() > right.bound()) {
+      return multiplyTerms(right, left);
+    }
+    Limbs small = left.bound() < SMALL_FACTOR ? left : left.within(1L << 30);
+    List<Narrow> large = right.within(Limbs.TERM_LIMIT / Math.max(1, small.bound())).terms();
+    List<Narrow> products = new ArrayList<>();
+    for (Narrow first : small.terms()) {
+      for (Narrow second : large) {
+        if (products.size() == Limbs.MAX_TERMS
+            || Math.max(Math.abs(first.scale()), Math.abs(second.scale())) > MAX_FACTOR_SCALE) {
+          return null;
+        }
+        products.add(first.times(second));
+      }
+    }
+    return products;
   }
 
   /** The remainder with the dividend's sign, or with {@code quotient} the truncated quotient. */
   public static Numbers divideWhole(Numbers left, Numbers right, boolean quotient) {
     Scratch scratch = left.scratch;
     long[] valid = scratch.and(left.valid, nonZero(right));
-    if (align(left, right) instanceof Aligned(Narrow a, Narrow b)) {
+    if (align(left.narrow(), right.narrow()) instanceof Aligned(Narrow a, Narrow b)) {
       long[] values = scratch.longs();
       for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
         long dividend = a.unscaled(row);
@@ -94,21 +123,13 @@ public final class NumberMath {
 
   /** The rounded quotient. It isn't valid where the divisor is 0. */
   public static Numbers divide(Numbers left, Numbers right) {
-    return Wide.of(
-        left, right, left.scratch.and(left.valid, nonZero(right)), (a, b) -> limited(divide(a, b)));
-  }
-
-  private static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
-    BigDecimal quotient = dividend.divide(divisor, PLACES, RoundingMode.HALF_EVEN);
-    return quotient.precision() > SIGNIFICANT.getPrecision()
-        ? quotient
-        : dividend.divide(divisor, SIGNIFICANT);
+    return Quotients.of(left, right, left.scratch.and(left.valid, nonZero(right)));
   }
 
   /** The square root of a number that isn't negative, cut off where a quotient is rounded. */
   public static BigDecimal root(BigDecimal number) {
     int wholeDigits = Math.ceilDiv(number.precision() - number.scale(), 2);
-    int places = Math.max(PLACES, SIGNIFICANT.getPrecision() - wholeDigits);
+    int places = Math.max(Quotients.PLACES, Quotients.SIGNIFICANT.getPrecision() - wholeDigits);
     return new BigDecimal(number.movePointRight(2 * places).toBigInteger().sqrt(), places);
   }
 
@@ -118,7 +139,7 @@ public final class NumberMath {
     return rows;
   }
 
-  private static BigDecimal limited(BigDecimal value) {
+  static BigDecimal limited(BigDecimal value) {
     if (value.precision() <= MAX_DIGITS && Math.abs(value.scale()) <= MAX_DIGITS) {
       return value;
     }
@@ -152,7 +173,15 @@ public final class NumberMath {
           Math.max(a.bound(), b.bound()),
           a,
           b,
-          rows -> choose(rows.pack(first.valid), a, b, rows));
+          rows -> choose(rows.pack(first.valid), a, b, rows),
+          row -> (Bits.get(first.valid, row) ? a : b).alone(row));
+    }
+    if (Limbs.ifCheap(first) instanceof Limbs a
+        && Limbs.ifCheap(second) instanceof Limbs b
+        && a.size() + b.size() <= 2 * Limbs.MAX_TERMS) {
+      List<Narrow> terms = a.map(term -> term.orZeroOn(valid));
+      terms.addAll(b.map(term -> term.orZeroOn(valid)));
+      return Limbs.sum(scratch, valid, terms);
     }
     return new Wide(scratch, valid, row -> (Bits.get(mask, row) ? chosen : others).get(row));
   }
@@ -163,6 +192,13 @@ public final class NumberMath {
         : chosen.values(rows).where(places, others.values(rows));
   }
 
+  /** The larger of two columns, or the one that is valid. */
+  public static Numbers larger(Numbers left, Numbers right) {
+    long[] beaten = left.scratch.copy(left.valid);
+    retain(left, Relation.LESS, right, beaten);
+    return choose(left.scratch.andNot(left.valid, beaten), left, right);
+  }
+
   /** Clears from the mask each row where an operand isn't valid or the relation doesn't hold. */
   public static void retain(Numbers left, Relation relation, Numbers right, long[] rows) {
     Scratch scratch = left.scratch;
@@ -171,10 +207,10 @@ public final class NumberMath {
     if (scratch.isEmpty(rows)) {
       return;
     }
-    if (left instanceof Narrow a && right.isConstant()) {
-      retainAgainstConstant(a.where(rows), relation, right.get(0), rows);
-    } else if (right instanceof Narrow b && left.isConstant()) {
-      retainAgainstConstant(b.where(rows), relation.swapped(), left.get(0), rows);
+    if (right.isConstant()) {
+      retainAgainstConstant(left.where(rows), relation, right, rows);
+    } else if (left.isConstant()) {
+      retainAgainstConstant(right.where(rows), relation.swapped(), left, rows);
     } else if (align(left.where(rows), right.where(rows)) instanceof Aligned(Narrow a, Narrow b)) {
       boolean ifEqual = relation.holds(0);
       long[] differing = scratch.none();
@@ -185,16 +221,62 @@ public final class NumberMath {
         differing = scratch.or(differing, b.less(a));
       }
       keep(scratch, rows, differing, !ifEqual);
+    } else if (both(left, right, rows) instanceof Pair(Limbs a, Limbs b)) {
+      retainAgainstConstant(
+          add(a, -1, b), relation, Numbers.constant(scratch, BigDecimal.ZERO), rows);
     } else {
       scratch.retain(rows, row -> relation.holds(left.get(row).compareTo(right.get(row))));
     }
   }
 
   private static void retainAgainstConstant(
-      Narrow numbers, Relation relation, BigDecimal constant, long[] rows) {
-    BigDecimal scaled = constant.scaleByPowerOfTen(numbers.scale());
-    long floor = clamp(scaled.setScale(0, RoundingMode.FLOOR));
-    long ceiling = clamp(scaled.setScale(0, RoundingMode.CEILING));
+      Numbers numbers, Relation relation, Numbers constant, long[] rows) {
+    Scratch scratch = numbers.scratch;
+    if (numbers instanceof Narrow narrow) {
+      retainAgainstConstant(narrow, relation, constant, rows);
+      return;
+    }
+    BigDecimal mark = constant.get(0);
+    long[] above = scratch.none();
+    long[] doubtful = scratch.copy(rows);
+    if (numbers.estimates != null) {
+      above = numbers.estimates.get().beyond(mark, 1);
+      doubtful = scratch.andNot(rows, scratch.or(above, numbers.estimates.get().beyond(mark, -1)));
+    }
+    Sieve.Sides sides =
+        numbers instanceof Limbs limbs
+            ? Sieve.compare(limbs.where(doubtful), mark)
+            : compareEach(numbers.where(doubtful), mark);
+    boolean ifBelow = relation.holds(-1);
+    keep(
+        scratch,
+        rows,
+        scratch.or(
+            relation.holds(1) == ifBelow ? scratch.none() : scratch.or(above, sides.above()),
+            relation.holds(0) == ifBelow ? scratch.none() : sides.equal()),
+        !ifBelow);
+  }
+
+  private static Sieve.Sides compareEach(Numbers numbers, BigDecimal mark) {
+    Sieve.Sides sides = new Sieve.Sides(numbers.scratch.emptyMask(), numbers.scratch.emptyMask());
+    numbers.validRows().forEach(row -> sides.note(row, numbers.get(row).compareTo(mark)));
+    return sides;
+  }
+
+  private static void retainAgainstConstant(
+      Narrow numbers, Relation relation, Numbers constant, long[] rows) {
+    long floor;
+    long ceiling;
+    if (constant instanceof Narrow own
+        && own.scale() <= numbers.scale()
+        && own.atScale(numbers.scale()) instanceof Narrow aligned) {
+      floor = aligned.constantValue();
+      ceiling = floor;
+    } else {
+      BigDecimal scaled = constant.get(0).scaleByPowerOfTen(numbers.scale());
+      floor = Narrow.clamp(scaled, RoundingMode.FLOOR);
+      ceiling = Narrow.clamp(scaled, RoundingMode.CEILING);
+    }
     long[] inRange =
         switch (relation) {
           case EQUAL, NOT_EQUAL -> numbers.between(ceiling, floor);
@@ -206,19 +288,20 @@ public final class NumberMath {
     keep(numbers.scratch, rows, inRange, relation != Relation.NOT_EQUAL);
   }
 
-  private static long clamp(BigDecimal whole) {
-    return whole
-        .min(BigDecimal.valueOf(Narrow.LIMIT))
-        .max(BigDecimal.valueOf(-Narrow.LIMIT))
-        .longValue();
-  }
-
   private static void keep(Scratch scratch, long[] rows, long[] mask, boolean inMask) {
     if (inMask) {
       Bits.and(rows, mask, rows, scratch.rows());
     } else {
       Bits.andNot(rows, mask, rows, scratch.rows());
     }
+  }
+
+  /** A pure function of each number, which is computed once if they are the same. */
+  public static Numbers map(Numbers numbers, UnaryOperator<BigDecimal> body) {
+    int first = numbers.scratch.next(numbers.valid, 0);
+    return first >= 0 && numbers.isConstant()
+        ? Numbers.constant(numbers.scratch, body.apply(numbers.get(first))).where(numbers.valid)
+        : compute(numbers.scratch, numbers.valid, row -> body.apply(numbers.get(row)));
   }
 
   /** Computes a number, or null for none, on each row of the mask, and narrows them if they fit. */
@@ -254,13 +337,44 @@ public final class NumberMath {
 
   /**
    * Gives each of the rows the number of its source, which is a row of the column or the complement
-   * of an index among the others. Null if they don't fit in longs of one scale.
+   * of an index among the others. Null if that takes an object a row.
    */
   public static @Nullable Numbers gather(
       Numbers column, List<@Nullable BigDecimal> others, long[] rows, IntUnaryOperator sources) {
-    if (!(column instanceof Narrow narrow)) {
-      return null;
+    if (column instanceof Narrow narrow
+        && gatherNarrow(narrow, others, rows, sources) instanceof Narrow gathered) {
+      return gathered;
     }
+    return column instanceof Wide ? null : gatherLimbs(Limbs.of(column), others, rows, sources);
+  }
+
+  private static Numbers gatherLimbs(
+      Limbs column, List<@Nullable BigDecimal> others, long[] rows, IntUnaryOperator sources) {
+    Scratch scratch = column.scratch;
+    long[] own = scratch.emptyMask();
+    List<long[]> visited = others.stream().map(_ -> scratch.emptyMask()).toList();
+    int[] listed = scratch.ints();
+    Arrays.fill(listed, 0, scratch.rows(), 0);
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      int source = sources.applyAsInt(row);
+      if (source < 0) {
+        Bits.set(visited.get(~source), row);
+      } else if (Bits.get(column.valid, source)) {
+        listed[row] = source;
+        Bits.set(own, row);
+      }
+    }
+    Numbers gathered = Limbs.of(scratch, own, column.map(term -> term.gather(own, () -> listed)));
+    for (int at = 0; at < others.size(); at++) {
+      if (others.get(at) instanceof BigDecimal other) {
+        gathered = choose(visited.get(at), Numbers.constant(scratch, other), gathered);
+      }
+    }
+    return gathered;
+  }
+
+  private static @Nullable Narrow gatherNarrow(
+      Narrow narrow, List<@Nullable BigDecimal> others, long[] rows, IntUnaryOperator sources) {
     int scale = narrow.scale();
     for (BigDecimal other : others) {
       scale = other == null ? scale : Math.max(scale, other.scale());
@@ -278,7 +392,7 @@ public final class NumberMath {
       }
       bound = Math.max(bound, Math.abs(unscaled[at]));
     }
-    Scratch scratch = column.scratch;
+    Scratch scratch = narrow.scratch;
     long[] valid = scratch.emptyMask();
     long[] values = scratch.longs();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
@@ -307,10 +421,21 @@ public final class NumberMath {
     return 64L + number.precision() / 2;
   }
 
+  private record Pair(Limbs left, Limbs right) {}
+
+  /** Two columns on some rows as limbs, unless both are constant or one has an object a row. */
+  private static @Nullable Pair both(Numbers left, Numbers right, long[] rows) {
+    return !(left.isConstant() && right.isConstant())
+            && Limbs.ifCheap(left.where(rows)) instanceof Limbs a
+            && Limbs.ifCheap(right.where(rows)) instanceof Limbs b
+        ? new Pair(a, b)
+        : null;
+  }
+
   /** Two narrow columns at one scale. */
   private record Aligned(Narrow left, Narrow right) {}
 
-  private static @Nullable Aligned align(Numbers left, Numbers right) {
+  private static @Nullable Aligned align(@Nullable Numbers left, @Nullable Numbers right) {
     if (left instanceof Narrow a && right instanceof Narrow b) {
       int scale = Math.max(a.scale(), b.scale());
       Narrow scaledLeft = a.atScale(scale);

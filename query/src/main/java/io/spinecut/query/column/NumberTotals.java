@@ -1,7 +1,6 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import java.math.BigDecimal;
@@ -16,12 +15,14 @@ public final class NumberTotals {
   private NumberTotals() {}
 
   public static BigDecimal sum(Numbers numbers) {
-    Scratch scratch = numbers.scratch;
-    if (numbers instanceof Narrow narrow && narrow.hasRoomFor(scratch.rows())) {
-      return BigDecimal.valueOf(narrow.sum(), narrow.scale());
+    if (numbers instanceof Narrow narrow) {
+      return narrow.total();
     }
-    if (numbers instanceof Narrow) {
-      return Limbs.of(numbers).join(limb -> Lanes.sum(limb, numbers.valid, scratch.rows()));
+    if (Limbs.ifCheap(numbers) instanceof Limbs limbs) {
+      return limbs.terms().stream()
+          .map(Narrow::total)
+          .filter(total -> total.signum() != 0)
+          .reduce(BigDecimal.ZERO, BigDecimal::add);
     }
     // Adding numbers of different scales takes a multiplication.
     Map<Integer, BigDecimal> byScale = new HashMap<>();
@@ -41,9 +42,16 @@ public final class NumberTotals {
       long unscaled = sign > 0 ? narrow.maximum() : narrow.minimum();
       return Optional.of(BigDecimal.valueOf(unscaled, narrow.scale()));
     }
-    return numbers
+    Numbers contenders =
+        numbers.estimates == null
+            ? numbers
+            : numbers.where(numbers.estimates.get().contenders(numbers.valid, sign));
+    if (contenders instanceof Limbs limbs) {
+      return Optional.of(Sieve.extreme(limbs, sign));
+    }
+    return contenders
         .validRows()
-        .mapToObj(numbers::get)
+        .mapToObj(contenders::get)
         .reduce(sign > 0 ? BigDecimal::max : BigDecimal::min);
   }
 
@@ -74,7 +82,7 @@ public final class NumberTotals {
             .sums();
       }
     }
-    return WideScans.sums(shape, axis, numbers, outside, inside);
+    return LimbScans.sums(shape, axis, numbers, outside, inside);
   }
 
   /** Each row's maximum (sign 1) or minimum (-1) over an axis, valid where it sees a number. */
@@ -89,17 +97,13 @@ public final class NumberTotals {
     if (sign > 0) {
       return maxima(shape, axis, real, outside, inside);
     }
-    return negate(
+    return NumberMath.negate(
         maxima(
             shape,
             axis,
-            negate(real),
+            NumberMath.negate(real),
             outside.map(BigDecimal::negate),
             inside.map(BigDecimal::negate)));
-  }
-
-  private static Numbers negate(Numbers numbers) {
-    return NumberMath.add(Numbers.constant(numbers.scratch, BigDecimal.ZERO), -1, numbers);
   }
 
   private static Numbers maxima(
@@ -112,17 +116,17 @@ public final class NumberTotals {
     if (scratch.isEmpty(numbers.valid) && outside.isEmpty() && inside.isEmpty()) {
       return Numbers.none(scratch);
     }
-    long[] valid =
-        scratch.or(
-            shape.seeing(axis, numbers.valid),
-            shape.seeingBeyond(axis, outside.isPresent(), inside.isPresent()));
-    if (numbers instanceof Narrow narrow) {
+    if (numbers.narrow() instanceof Narrow narrow) {
       BigDecimal widest =
           outside.orElse(BigDecimal.ZERO).abs().add(inside.orElse(BigDecimal.ZERO).abs());
       int scale = Math.max(narrow.scale(), widest.scale());
       long around = Narrow.unscale(widest, scale);
       Narrow scaled = narrow.atScale(scale);
       if (scaled != null && around != Narrow.TOO_LARGE) {
+        long[] valid =
+            scratch.or(
+                shape.seeing(axis, numbers.valid),
+                shape.seeingBeyond(axis, outside.isPresent(), inside.isPresent()));
         return new NarrowScan(
                 shape,
                 axis,
@@ -134,7 +138,7 @@ public final class NumberTotals {
             .maxima(valid);
       }
     }
-    return WideScans.maxima(shape, axis, numbers, valid, outside, inside);
+    return LimbScans.maxima(shape, axis, numbers, outside, inside);
   }
 
   /**
@@ -162,11 +166,27 @@ public final class NumberTotals {
           totals[group] = BigDecimal.valueOf(unscaled[group] * (sign | 1), narrow.scale());
         }
       }
-    } else {
+    } else if (numbers instanceof Wide) {
       numbers
           .validRows()
           .forEach(
               row -> totals[groupOf[row]] = combine(sign, totals[groupOf[row]], numbers.get(row)));
+    } else if (sign == 0) {
+      numbers.validRows().forEach(row -> totals[groupOf[row]] = BigDecimal.ZERO);
+      for (Narrow term : Limbs.of(numbers).within(Limbs.TERM_LIMIT / scratch.rows()).terms()) {
+        @Nullable BigDecimal[] own = byGroup(term, 0, groupOf, groups);
+        Arrays.setAll(totals, group -> combine(0, totals[group], own[group]));
+      }
+    } else {
+      int[] best = new int[groups];
+      Arrays.fill(best, -1);
+      RowOrder order = new RowOrder(numbers);
+      for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
+        if (best[groupOf[row]] < 0 || sign * order.applyAsInt(row, best[groupOf[row]]) > 0) {
+          best[groupOf[row]] = row;
+        }
+      }
+      Arrays.setAll(totals, group -> best[group] < 0 ? null : numbers.get(best[group]));
     }
     return totals;
   }

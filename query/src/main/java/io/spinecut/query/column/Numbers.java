@@ -3,17 +3,24 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exact number on each valid row. {@link Narrow} columns are scaled longs whose range proves
- * that an operation can't overflow; an operation that can't prove it gives a {@link Wide} one.
+ * that an operation can't overflow; an operation that can't prove it gives {@link Limbs}, which are
+ * sums of those. {@link Wide} ones have an object a row, and are left for what limbs can't do.
  */
-public abstract sealed class Numbers permits Narrow, Wide {
+public abstract sealed class Numbers permits Narrow, Limbs, Wide {
   final Scratch scratch;
   final long[] valid;
 
-  Numbers(Scratch scratch, long[] valid) {
+  /** Only for numbers that cost much more than these. */
+  final @Nullable Supplier<Estimates> estimates;
+
+  Numbers(Scratch scratch, long[] valid, @Nullable Supplier<Estimates> estimates) {
+    this.estimates = estimates;
     this.scratch = scratch;
     this.valid = valid;
   }
@@ -40,6 +47,9 @@ public abstract sealed class Numbers permits Narrow, Wide {
     return IntStream.iterate(
         scratch.next(valid, 0), row -> row >= 0, row -> scratch.next(valid, row + 1));
   }
+
+  /** The same numbers as longs of one scale, or null unless they are known to fit. */
+  public abstract @Nullable Narrow narrow();
 
   /** Whether every valid row is known to have the same number. */
   public abstract boolean isConstant();

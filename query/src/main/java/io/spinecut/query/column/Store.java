@@ -4,10 +4,12 @@ import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
-import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.Limb;
+import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,15 @@ final class Store {
   /** Past this many selections, every row is computed once and for all. */
   private static final int MAX_SELECTIONS = 3;
 
-  final @Nullable ValueColumn column;
+  final @Nullable Limb column;
   final boolean isConstant;
   final long constant;
 
   /** If not null, sums the numbers on some rows without computing each. */
   @Nullable ToLongFunction<long[]> summer;
+
+  /** If not null, gives one row's number without computing the others. */
+  @Nullable IntToLongFunction single;
 
   /** The magnitudes of the valid numbers add up to no more than this. */
   long mass = Narrow.LIMIT;
@@ -38,10 +43,12 @@ final class Store {
   private final Lazy<long[]> needed;
   private @Nullable Lazy<long[]> nonZero;
   private @Nullable Packed spread;
+  private int lastRow = -1;
+  private long last;
 
   private Store(
       Scratch scratch,
-      @Nullable ValueColumn column,
+      @Nullable Limb column,
       @Nullable Long constant,
       Supplier<long[]> needed,
       Function<Selection, Integers> source) {
@@ -74,16 +81,17 @@ final class Store {
         rows -> Integers.constant(scratch, constant, rows.count()));
   }
 
-  static Store stored(Scratch scratch, ValueColumn column, long[] numeric, long bound) {
+  static Store stored(Scratch scratch, Limb column, Supplier<long[]> holders, long bound) {
     Store store =
         new Store(
             scratch, column, null, scratch::none, rows -> unpack(scratch, column, bound, rows));
     store.summer = column::sum;
-    store.zeroOutside(() -> numeric);
+    store.single = column::get;
+    store.zeroOutside(holders);
     return store;
   }
 
-  private static Integers unpack(Scratch scratch, ValueColumn column, long bound, Selection rows) {
+  private static Integers unpack(Scratch scratch, Limb column, long bound, Selection rows) {
     long[] written = scratch.mask();
     if (Integers.isSmall(bound)) {
       int[] values = scratch.ints();
@@ -115,6 +123,25 @@ final class Store {
 
   boolean isComputed() {
     return !computed.isEmpty();
+  }
+
+  /** One row's number, at the least cost. */
+  long alone(int row) {
+    for (Packed packed : computed) {
+      if (Bits.get(packed.rows.mask(), row)) {
+        return packed.values.get(packed.rows.rank(row));
+      }
+    }
+    if (single != null) {
+      // An operand that is used twice at each of many levels must be asked only once.
+      if (row != lastRow) {
+        last = single.applyAsLong(row);
+        lastRow = row;
+      }
+      return last;
+    }
+    Selection rows = selectionFor(scratch.only(row));
+    return values(rows).get(rows.rank(row));
   }
 
   /** The cheapest selection from which to get the numbers of some rows. */

@@ -95,10 +95,10 @@ public final class StoredTexts extends Texts {
     if (numbers == null) {
       long[] numeric = scratch.mask();
       column.numeric(numeric);
-      if (scratch.isEmpty(numeric) || !column.isNarrow()) {
+      if (scratch.isEmpty(numeric) || column.limbs().isEmpty()) {
         return super.numbers(scratch.and(numeric, rows));
       }
-      numbers = Narrow.stored(scratch, numeric, column);
+      numbers = Limbs.stored(scratch, numeric, column.limbs());
     }
     return numbers.where(rows);
   }

@@ -5,6 +5,7 @@ import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers of any size, each computed when it is first asked for. */
@@ -15,14 +16,22 @@ public final class Wide extends Numbers {
   private @Nullable BigDecimal last;
 
   public Wide(Scratch scratch, long[] valid, IntFunction<BigDecimal> compute) {
-    super(scratch, valid);
+    this(scratch, valid, compute, null);
+  }
+
+  private Wide(
+      Scratch scratch,
+      long[] valid,
+      IntFunction<BigDecimal> compute,
+      @Nullable Supplier<Estimates> estimates) {
+    super(scratch, valid, estimates);
     this.compute = compute;
     this.constant = null;
   }
 
   /** One number on every valid row. */
   Wide(Scratch scratch, long[] valid, BigDecimal constant) {
-    super(scratch, valid);
+    super(scratch, valid, null);
     this.compute = _ -> constant;
     this.constant = constant;
   }
@@ -33,6 +42,15 @@ public final class Wide extends Numbers {
     return left.isConstant() && right.isConstant() && first >= 0
         ? Numbers.constant(left.scratch, body.apply(left.get(first), right.get(first))).where(valid)
         : new Wide(left.scratch, valid, row -> body.apply(left.get(row), right.get(row)));
+  }
+
+  Wide estimatedBy(Supplier<Estimates> given) {
+    return new Wide(scratch, valid, compute, given);
+  }
+
+  @Override
+  public @Nullable Narrow narrow() {
+    return null;
   }
 
   @Override
@@ -56,6 +74,6 @@ public final class Wide extends Numbers {
     long[] kept = scratch.and(valid, rows);
     return constant != null
         ? new Wide(scratch, kept, constant)
-        : new Wide(scratch, kept, this::get);
+        : new Wide(scratch, kept, this::get, estimates);
   }
 }

@@ -172,16 +172,11 @@ final class NumberFunctions {
       throw new Refusal(
           "TOO_MANY_DIGITS", "rounding takes at most " + Parser.MAX_DIGITS + " places");
     }
-    Amounts rounded =
-        number
-            .amounts()
-            .map(context, "round " + mode + " " + places, it -> round(it, places, mode));
-    return new Numeric(rounded, number.nan(), Unit.NUMBER);
-  }
-
-  private static BigDecimal round(BigDecimal value, int places, RoundingMode mode) {
-    return value.setScale(
-        places, mode == RoundingMode.HALF_UP && value.signum() < 0 ? RoundingMode.HALF_DOWN : mode);
+    Amounts amounts = number.amounts();
+    Mask rows = context.candidates(amounts.isConstant());
+    var rounded =
+        Arithmetic.round(Arithmetic.where(rows.operator(), amounts.operator()), places, mode);
+    return new Numeric(new Amounts(rounded, amounts.valid(), null), number.nan(), Unit.NUMBER);
   }
 
   /** To the places of a quotient, rounded down. A negative number's root is NaN. */

@@ -55,7 +55,7 @@ public final class GroupTotals {
   public void add(Numbers numbers, int[] rows, int[] groups, int count) {
     long[] valid = numbers.valid();
     Narrow narrow = null;
-    if (numbers instanceof Narrow own && own.scale() <= MAX_SCALE) {
+    if (numbers.narrow() instanceof Narrow own && own.scale() <= MAX_SCALE) {
       raiseScale(own.scale());
       narrow = own.atScale(scale);
     }

@@ -19,11 +19,13 @@ public final class Scratch {
 
   private final Shelf<long[]> masks = new Shelf<>(capacity -> new long[capacity / 64 + 2]);
   private final Shelf<long[]> longs = new Shelf<>(long[]::new);
+  private final Shelf<double[]> doubles = new Shelf<>(double[]::new);
   private final Shelf<int[]> ints = new Shelf<>(int[]::new);
   private final Shelf<char[]> chars = new Shelf<>(char[]::new);
   private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
   private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 32]);
-  private final List<Shelf<?>> shelves = List.of(masks, longs, ints, chars, bytes, parentheses);
+  private final List<Shelf<?>> shelves =
+      List.of(masks, longs, doubles, ints, chars, bytes, parentheses);
   private final List<Selection> selections = new ArrayList<>();
   private long[] stack = {};
   private int[] intStack = {};
@@ -60,7 +62,9 @@ public final class Scratch {
 
   /** About how much memory the arrays take. */
   public long footprint() {
-    return (long) capacity * (8 * longs.arrays.size() + 4 * ints.arrays.size()) + 8L * stack.length;
+    return (long) capacity
+            * (8 * (longs.arrays.size() + doubles.arrays.size()) + 4 * ints.arrays.size())
+        + 8L * stack.length;
   }
 
   /** A mask with arbitrary content. */
@@ -76,6 +80,10 @@ public final class Scratch {
 
   public long[] longs() {
     return longs.lend();
+  }
+
+  public double[] doubles() {
+    return doubles.lend();
   }
 
   public int[] ints() {

@@ -7,6 +7,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
@@ -69,7 +70,10 @@ class NumbersTest {
           a,
           b,
           true,
-          (x, y) -> x.divide(y, 18, RoundingMode.HALF_EVEN));
+          (x, y) ->
+              x.divide(y, 18, RoundingMode.HALF_EVEN).precision() > 15
+                  ? x.divide(y, 18, RoundingMode.HALF_EVEN)
+                  : x.divide(y, new MathContext(15, RoundingMode.HALF_EVEN)));
       assertThat(NumberTotals.sum(product.column))
           .isEqualByComparingTo(
               Arrays.stream(product.values)

@@ -39,6 +39,15 @@ public record Planes(byte[] bytes, int offset, int count, int bits) {
     return Bytes.getLong(bytes, offset + 8 * (bit * words() + word));
   }
 
+  /** One value, for a reader that wants too few to unpack them all. */
+  public long get(int index) {
+    long value = 0;
+    for (int bit = 0; bit < bits; bit++) {
+      value |= (word(bit, index >>> 6) >>> index & 1) << bit;
+    }
+    return value;
+  }
+
   /** Writes the mask of the values in a closed range, whose ends must fit the planes. */
   public void between(long low, long high, long[] into) {
     PlaneKernels.BEST.between(this, low, high, into);

@@ -1,43 +1,36 @@
 package io.spinecut.tree.write;
 
 import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Spellings;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteTable;
-import io.spinecut.tree.bits.ByteWriter;
-import io.spinecut.tree.bits.PlaneWriter;
-import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.census.Tally;
+import io.spinecut.tree.format.v3.ClockForm;
 import io.spinecut.tree.format.v3.ColumnHeader;
+import io.spinecut.tree.format.v3.LimbHeader;
 import io.spinecut.tree.format.v3.RowSets;
+import java.math.BigDecimal;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the values of one column of a tile. {@link ColumnHeader} gives the layout. */
 final class ColumnEncoder {
-
   private final Numeral numeral = new Numeral();
+  private final Pieces pieces = new Pieces();
+  private final NumberEncoder limbs = new NumberEncoder();
+  private final SpellingEncoder spellings = new SpellingEncoder();
   private final TextEncoder text;
-  private final PlaneWriter planes = new PlaneWriter();
   private final SortedCells cells;
   private int first;
   private int count;
-
-  // By slot.
-  private long[] unscaled = {};
-  private int[] spellings = {};
-  private byte[] scales = {};
-  private long[] numeric = {};
-
+  private long[] numericSlots = {};
+  private long[] numericRows = {};
   private int numbers;
-  private int scale;
-  private long minimum;
-  private long maximum;
-
-  /** If the two are equal, {@link #spellings} isn't filled in. */
-  private int lowestSpelling;
-
-  private int highestSpelling;
-  private boolean narrow;
+  private BigDecimal minimum = BigDecimal.ZERO;
+  private BigDecimal maximum = BigDecimal.ZERO;
+  private @Nullable ClockForm clock;
   private boolean hasOtherText;
+  private boolean hasBlanks;
   private boolean hasText;
   private boolean hasDictionary;
 
@@ -50,81 +43,79 @@ final class ColumnEncoder {
   void load(int firstCell, int cellCount) {
     first = firstCell;
     count = cellCount;
-    // A padded column has up to a third more slots than values.
-    if (unscaled.length < count + count / 3 + 2 * PlaneWriter.SPARE) {
-      int capacity = count + count / 2 + 2 * PlaneWriter.SPARE;
-      unscaled = new long[capacity];
-      spellings = new int[capacity];
-      scales = new byte[capacity];
-      numeric = new long[Bits.words(capacity)];
+    if (numericSlots.length < Bits.words(count) + 2) {
+      numericSlots = new long[2 * Bits.words(count) + 2];
     }
     text.load(first, count);
-    narrow = true;
+    numbers = 0;
     hasOtherText = false;
+    hasBlanks = false;
+    hasText = false;
     hasDictionary = false;
-    scale = 0;
+    clock = null;
     if (areIntegers()) {
       loadIntegers();
-    } else {
+    } else if (!loadTimestamps()) {
       loadAny();
     }
     findRange();
   }
 
-  /** Writes the column, given the mask of its values' rows. Then there is nothing to tally. */
+  /** Writes the column, given the mask of its values' rows. */
   void write(long[] present, int rowCount, boolean alphabets, ColumnOutput out) {
-    writeNumbers(present, rowCount, out.header(), out.body());
-    out.endSection();
-    writeText(alphabets, out.body());
-    out.endSection();
-  }
-
-  private void writeNumbers(long[] present, int rowCount, ByteWriter headerOut, ByteWriter out) {
-    boolean padded = !hasText && count < rowCount && 4L * count >= 3L * rowCount;
-    int texts = hasText ? text.strings() : 0;
-    ColumnHeader header =
-        new ColumnHeader(
+    LimbHeader range = limbs.summarize(minimum, maximum);
+    new ColumnHeader(
             count,
             numbers,
-            minimum,
-            maximum,
-            texts,
-            scale,
-            lowestSpelling,
-            Planes.bitsFor((long) highestSpelling - lowestSpelling),
-            narrow,
+            range.minimum(),
+            range.maximum(),
+            range.scale(),
+            hasText ? text.strings() : 0,
+            limbs.limbs(),
+            spellings.distinct(),
+            clock == null ? spellings.first() : clock.code(),
             hasDictionary,
-            padded);
-    header.write(headerOut);
-    if (padded) {
-      pad(present, rowCount);
-    } else {
-      RowSets.write(numeric, numbers, count, out);
+            hasOtherText,
+            hasBlanks,
+            clock != null,
+            limbs.hasFilter())
+        .write(out.header());
+    writeNumbers(present, rowCount, out);
+    out.endSection();
+    if (hasText) {
+      text.write(spellings::isSpelled, alphabets, out.body());
     }
-    int slots = padded ? rowCount : count;
-    planes.write(unscaled, slots, minimum, header.numberBits(), out);
-    planes.write(spellings, slots, lowestSpelling, PlaneWriter.lowest(header.spellingBits()), out);
+    out.endSection();
   }
 
-  /** Writes the text section, if any value needs it. */
-  private void writeText(boolean alphabets, ByteWriter out) {
-    if (hasText) {
-      text.write(this::isSpelled, alphabets, out);
+  private void writeNumbers(long[] present, int rowCount, ColumnOutput out) {
+    int start = out.body().size();
+    long[] holders = present;
+    if (numbers > 0 && numbers < count) {
+      RowSets.write(numericSlots, numbers, count, out.body());
+      if (numericRows.length < Bits.words(rowCount)) {
+        numericRows = new long[2 * Bits.words(rowCount)];
+      }
+      Bits.deposit(numericSlots, present, rowCount, numericRows);
+      holders = numericRows;
     }
+    limbs.writeHeaders(out.body());
+    if (out.body().size() > start) {
+      out.endPart(start);
+    }
+    limbs.writeLimbs(holders, rowCount, out);
+    spellings.write(out);
+    limbs.writeFilter(out);
   }
 
   /** Adds all of the values to a tally. */
   void addTo(Tally tally) {
-    if (!narrow) {
-      addTo(_ -> tally);
-      return;
-    }
     tally.values += count;
     tally.numbers += numbers;
     tally.hasOtherText |= hasOtherText;
     if (numbers > 0) {
-      tally.include(minimum, scale);
-      tally.include(maximum, scale);
+      tally.include(minimum);
+      tally.include(maximum);
     }
   }
 
@@ -133,20 +124,21 @@ final class ColumnEncoder {
     for (int slot = 0; slot < count; slot++) {
       Tally tally = tallyOfSlot.apply(slot);
       tally.values++;
-      if (!Bits.get(numeric, slot)) {
-        tally.hasOtherText = tally.hasOtherText || scan(slot) != Numeral.Form.BLANK;
-      } else if (narrow) {
+      long value = cells.values[first + slot];
+      if (Cells.isInteger(value)) {
         tally.numbers++;
-        tally.include(unscaled[slot], scale);
+        tally.include(Cells.integer(value), 0);
+      } else if (numbers == 0 || !Bits.get(numericSlots, slot)) {
+        tally.hasOtherText = tally.hasOtherText || scan(slot) != Numeral.Form.BLANK;
       } else {
         tally.numbers++;
-        tally.include(cells.parse(first + slot));
+        if (scan(slot) == Numeral.Form.NARROW) {
+          tally.include(numeral.unscaled(), numeral.scale());
+        } else {
+          tally.include(numeral.value());
+        }
       }
     }
-  }
-
-  private boolean isSpelled(int slot) {
-    return highestSpelling > 0 && spellings[slot] != 0;
   }
 
   private Numeral.Form scan(int slot) {
@@ -166,162 +158,111 @@ final class ColumnEncoder {
   }
 
   private void loadIntegers() {
-    long[] into = unscaled;
+    long[] into = limbs.begin(count);
     System.arraycopy(cells.values, first, into, 0, count);
     for (int slot = 0; slot < count; slot++) {
       into[slot] = Cells.integer(into[slot]);
     }
-    Bits.fill(numeric, count);
+    limbs.loadSingle(0);
+    spellings.setAll(Spellings.INTEGER);
     numbers = count;
-    lowestSpelling = 1;
-    highestSpelling = 1;
-    hasText = false;
+  }
+
+  /** Succeeds if all values are timestamps of one form. */
+  private boolean loadTimestamps() {
+    int length = Cells.textBytes(cells.values[first]);
+    int start = length == 0 ? 0 : cells.textStarts[first];
+    ClockForm form = ClockForm.of(cells.text, start, start + length);
+    if (form == null) {
+      return false;
+    }
+    long[] ticks = limbs.begin(count);
+    for (int slot = 0; slot < count; slot++) {
+      start = cells.textStarts[first + slot];
+      length = Cells.textBytes(cells.values[first + slot]);
+      ticks[slot] = form.parse(cells.text, start, start + length);
+      if (ticks[slot] == ClockForm.NO_TICKS) {
+        return false;
+      }
+    }
+    limbs.loadSingle(form.scale());
+    spellings.setAll(Spellings.NONE);
+    hasOtherText = true;
+    clock = form;
+    return true;
   }
 
   private void loadAny() {
     // A column that starts with text needs text, and its dictionary may spare a look at each slot.
-    boolean startsWithText = scan(0) != Numeral.Form.NARROW;
-    hasText = true;
-    lowestSpelling = 0;
-    highestSpelling = 0;
+    boolean startsWithText = !isNumber(scan(0));
     hasDictionary = startsWithText && text.buildDictionary();
-    if (startsWithText && (hasDictionary ? dictionaryHasNoNumber() : slotsHaveNoNumber())) {
-      Bits.clearAll(numeric, count);
-      numbers = 0;
-      return;
+    pieces.clear();
+    if (!startsWithText || (hasDictionary ? dictionaryHasNumber() : slotsHaveNumber())) {
+      parse();
     }
-    int plainNumbers = parse();
-    hasText = !narrow || plainNumbers < count;
+    limbs.load(pieces);
+    hasText = limbs.limbs() == 0 || !spellings.areAllSpelled();
     hasDictionary |= hasText && !startsWithText && text.buildDictionary();
-    if (narrow && !hasDictionary) {
-      findSpellings();
+    if (limbs.limbs() == 0 || hasDictionary) {
+      spellings.setAll(Spellings.NONE);
     }
   }
 
-  private boolean dictionaryHasNoNumber() {
+  private boolean dictionaryHasNumber() {
     ByteTable dictionary = text.dictionary();
     for (int code = 0; code < dictionary.size(); code++) {
       if (isNumber(
           numeral.scan(dictionary.bytes(), dictionary.start(code), dictionary.end(code)))) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  private boolean slotsHaveNoNumber() {
+  private boolean slotsHaveNumber() {
     for (int slot = 0; slot < count; slot++) {
       if (isNumber(scan(slot))) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  /** It also notes any text that isn't blank. */
+  /** It also notes what else there is. */
   private boolean isNumber(Numeral.Form form) {
     hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
+    hasBlanks |= form == Numeral.Form.BLANK;
     return form == Numeral.Form.NARROW || form == Numeral.Form.WIDE;
   }
 
-  /** Parses every value, and returns how many are plain numbers. */
-  private int parse() {
-    Bits.fill(numeric, count);
-    int scalesSeen = 0;
-    int plain = 0;
+  private void parse() {
+    Bits.fill(numericSlots, count);
+    int[] spelled = spellings.begin(count);
     for (int slot = 0; slot < count; slot++) {
       long value = cells.values[first + slot];
-      long number = 0;
-      int decimals = 0;
-      int isPlain = 0;
-      Numeral.Form form = Cells.isInteger(value) ? Numeral.Form.NARROW : scan(slot);
-      if (form == Numeral.Form.NARROW) {
-        boolean integer = Cells.isInteger(value);
-        number = integer ? Cells.integer(value) : numeral.unscaled();
-        decimals = integer ? 0 : numeral.scale();
-        isPlain = integer || numeral.isPlain() ? 1 : 0;
-        scalesSeen |= 1 << decimals;
-      } else if (form == Numeral.Form.WIDE) {
-        narrow = false;
+      if (Cells.isInteger(value)) {
+        pieces.add(Cells.integer(value));
+        spelled[slot] = Spellings.INTEGER;
+      } else if (isNumber(scan(slot))) {
+        pieces.add(numeral);
+        spelled[slot] = numeral.spelling();
       } else {
-        Bits.clear(numeric, slot);
-        hasOtherText |= form == Numeral.Form.NOT_A_NUMBER;
+        Bits.clear(numericSlots, slot);
+        spelled[slot] = Spellings.NONE;
       }
-      unscaled[slot] = number;
-      scales[slot] = (byte) decimals;
-      spellings[slot] = -isPlain & (decimals + 1);
-      plain += isPlain;
     }
-    numbers = Bits.count(numeric, count);
-    scale = Math.max(0, Planes.bitsFor(scalesSeen) - 1);
-    if (Integer.bitCount(scalesSeen) > 1) {
-      rescale();
-    }
-    return plain;
+    numbers = pieces.numbers;
+    spellings.settle();
   }
 
-  private void findSpellings() {
-    int lowest = Integer.MAX_VALUE;
-    int highest = 0;
-    for (int slot = 0; slot < count; slot++) {
-      lowest = Math.min(lowest, spellings[slot]);
-      highest = Math.max(highest, spellings[slot]);
-    }
-    lowestSpelling = lowest;
-    highestSpelling = highest;
-  }
-
-  private void rescale() {
-    for (int slot = 0; slot < count && narrow; slot++) {
-      long factor = Numeral.powerOfTen(scale - scales[slot]);
-      narrow = ColumnHeader.staysNarrow(unscaled[slot], factor);
-      unscaled[slot] *= factor;
-    }
-  }
-
-  /** Finds the range of the numbers. Slots without one take a value from it, to cost no bits. */
   private void findRange() {
-    minimum = 0;
-    maximum = 0;
-    if (!narrow || numbers == 0) {
-      return;
-    }
-    if (numbers < count) {
-      int filler = 0;
-      while (!Bits.get(numeric, filler)) {
-        filler++;
-      }
-      for (int slot = 0; slot < count; slot++) {
-        unscaled[slot] = unscaled[Bits.get(numeric, slot) ? slot : filler];
-      }
-    }
-    long low = Long.MAX_VALUE;
-    long high = Long.MIN_VALUE;
-    for (int slot = 0; slot < count; slot++) {
-      low = Math.min(low, unscaled[slot]);
-      high = Math.max(high, unscaled[slot]);
-    }
-    minimum = low;
-    maximum = high;
-  }
-
-  /**
-   * Moves each slot's number and spelling to its row, one stretch between absent rows at a time.
-   */
-  private void pad(long[] present, int rowCount) {
-    int end = rowCount;
-    int absent = rowCount - count;
-    for (int word = Bits.words(rowCount) - 1; absent > 0; word--) {
-      long rows = ~present[word] & (end >>> 6 == word ? (1L << end) - 1 : -1L);
-      for (; rows != 0; rows ^= Long.highestOneBit(rows), absent--) {
-        int row = word << 6 | (63 - Long.numberOfLeadingZeros(rows));
-        System.arraycopy(unscaled, row + 1 - absent, unscaled, row + 1, end - row - 1);
-        unscaled[row] = minimum;
-        if (highestSpelling > lowestSpelling) {
-          System.arraycopy(spellings, row + 1 - absent, spellings, row + 1, end - row - 1);
-          spellings[row] = lowestSpelling;
-        }
-        end = row;
+    minimum = limbs.minimum();
+    maximum = limbs.maximum();
+    for (int slot = 0, seen = 0; limbs.limbs() == 0 && seen < numbers; slot++) {
+      if (Bits.get(numericSlots, slot) && isNumber(scan(slot))) {
+        BigDecimal number = numeral.value();
+        minimum = seen == 0 ? number : minimum.min(number);
+        maximum = seen++ == 0 ? number : maximum.max(number);
       }
     }
   }

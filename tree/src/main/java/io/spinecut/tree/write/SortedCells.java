@@ -1,12 +1,9 @@
 package io.spinecut.tree.write;
 
 import io.spinecut.tree.Numeral;
-import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
-import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 
 /** The cells of one tile, grouped by column and in row order within each. */
 final class SortedCells {
@@ -91,13 +88,6 @@ final class SortedCells {
     int start = length > 0 ? textStarts[cell] : 0;
     return numeral.scan(
         length > 0 ? text : inline, start, start + (length > 0 ? length : spellInline(cell)));
-  }
-
-  /** The number that a value spells, or null. */
-  @Nullable BigDecimal parse(int cell) {
-    ByteWriter spelled = new ByteWriter();
-    write(cell, spelled);
-    return Numeral.parse(new Slice().set(spelled.array(), 0, spelled.size()));
   }
 
   /** Returns the length. */

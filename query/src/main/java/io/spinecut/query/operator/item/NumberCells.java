@@ -24,7 +24,7 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
   /** Null unless every total of the valid rows and the visitors fits a long at one scale. */
   @Nullable Ledger<BigDecimal> ledger(
       Scratch scratch, int sign, long[] valid, List<BigDecimal> visitors) {
-    if (!(numbers.where(valid) instanceof Narrow unaligned)) {
+    if (!(numbers.where(valid).narrow() instanceof Narrow unaligned)) {
       return null;
     }
     int scale = visitors.stream().mapToInt(BigDecimal::scale).reduce(unaligned.scale(), Math::max);

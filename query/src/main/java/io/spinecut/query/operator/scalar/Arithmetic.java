@@ -2,12 +2,14 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Rounding;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Support;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
 
@@ -171,6 +173,16 @@ public final class Arithmetic {
 
   public static Operator<Numbers> remainder(Operator<Numbers> left, Operator<Numbers> right) {
     return binary("mod", left, right, (a, b) -> NumberMath.divideWhole(a, b, false));
+  }
+
+  /** With HALF_UP a half goes toward positive infinity, as in XPath. */
+  public static Operator<Numbers> round(Operator<Numbers> numbers, int places, RoundingMode mode) {
+    return Operator.local(
+        "round",
+        List.of(places, mode),
+        List.of(numbers),
+        Support.within(0),
+        frame -> Rounding.round(frame.get(numbers), places, mode));
   }
 
   private static Operator<Numbers> binary(

@@ -1,11 +1,11 @@
 package io.spinecut.query.operator.scalar;
 
-import io.spinecut.query.column.Narrow;
-import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Rounding;
 import io.spinecut.query.kernel.ZonedDate;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import java.math.RoundingMode;
 import java.util.List;
 
 /** The stamps of {@link ZonedDate}s without their zones. */
@@ -27,15 +27,6 @@ public final class Instants extends Operator<Numbers> {
 
   @Override
   public Numbers evaluate(Frame frame) {
-    Numbers numbers = frame.get(stamps);
-    int first = frame.scratch().next(numbers.valid(), 0);
-    if (first < 0 || (numbers instanceof Narrow narrow && narrow.scale() <= places)) {
-      return numbers;
-    }
-    return numbers.isConstant()
-        ? Numbers.constant(frame.scratch(), ZonedDate.instantOf(numbers.get(first), places))
-            .where(numbers.valid())
-        : NumberMath.compute(
-            frame.scratch(), numbers.valid(), row -> ZonedDate.instantOf(numbers.get(row), places));
+    return Rounding.round(frame.get(stamps), places, RoundingMode.FLOOR);
   }
 }

@@ -1,8 +1,10 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.RowOrder;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.kernel.Relation;
@@ -137,6 +139,8 @@ final class Contenders {
             (left, right) -> Long.compare(values[left], values[right]),
             rows);
       }
+      case Field.NumberCase it when frame.get(it.column()).where(keyed) instanceof Limbs numbers ->
+          keepBest(keep, numbers.valid(), new RowOrder(numbers), rows);
       case Field.NumeralCase it -> {
         Texts texts = frame.get(it.column());
         texts.retain(PlainNumerals::isComparable, keyed);

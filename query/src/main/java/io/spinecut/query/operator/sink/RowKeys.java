@@ -101,7 +101,7 @@ final class RowKeys implements GroupTable.KeyReader {
     int[] codes = scratch.ints();
     int bound = numbers.codes(numbers.valid(), codes);
     IntUnaryOperator idOfRow = row -> numbering.ofNumber(numbers.get(row));
-    if (numbers instanceof Narrow narrow) {
+    if (numbers.narrow() instanceof Narrow narrow) {
       long[] values = narrow.values();
       idOfRow = row -> numbering.ofNumber(values[row], narrow.scale());
     }

@@ -2,32 +2,48 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.bits.Planes;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a tile's synopsis says of a column. A column keeps its values in <i>slots</i>: one for each
- * row that has a value or, if it is padded, for every row. The numbers section holds, unless
- * padded, the set of slots that hold a number; the numbers less the minimum, as planes; and each
- * slot's spelling less the lowest, as planes. A <i>spelling</i> is 0 for a value that is in the
- * text section, and otherwise one more than the decimals it was written with.
+ * What a tile's synopsis says of a column. Its values are kept in <i>slots</i>, in the order of
+ * their rows. The numbers section is a series of parts, each with its own checksum and left out if
+ * it is empty:
  *
+ * <ol>
+ *   <li>the set of slots that hold a number, and with several limbs a {@link LimbHeader} for each;
+ *   <li>each limb, the most significant first;
+ *   <li>unless all slots have one spelling, a list of spellings and each slot's as planes;
+ *   <li>each block of the filter.
+ * </ol>
+ *
+ * @param minimum unscaled. With a single limb, this and the next two are that limb's. Otherwise
+ *     they are rounded outward
  * @param texts how many strings the text section holds
- * @param dictionary whether that section starts with each slot's code; if not, string n is slot n's
- * @param padded only a column of nothing but numbers that need no text is
+ * @param limbs none if there are no numbers, or they are kept only as text
+ * @param spellings how many different ones the slots have
+ * @param spelling the one that all slots have, or their {@link ClockForm}
+ * @param dictionary whether the text section starts with each slot's code; if not, string n is slot
+ *     n's
+ * @param otherText whether some value is neither a number nor blank
+ * @param clock whether the values are timestamps, which the one limb holds
+ * @param filter whether there is a Bloom filter of the numbers, which are integers, modulo 2^64
  */
 public record ColumnHeader(
     int values,
     int numbers,
     long minimum,
     long maximum,
-    int texts,
     int scale,
-    int lowestSpelling,
-    int spellingBits,
-    boolean narrow,
+    int texts,
+    int limbs,
+    int spellings,
+    long spelling,
     boolean dictionary,
-    boolean padded) {
-  public static final int BYTES = 32;
+    boolean otherText,
+    boolean blanks,
+    boolean clock,
+    boolean filter) {
+  public static final int BYTES = 40;
 
   static final int NUMBERS_SECTION = 0;
   static final int TEXT_SECTION = 1;
@@ -35,44 +51,50 @@ public record ColumnHeader(
 
   public static final int PART_CHECKSUM_BYTES = 4;
 
-  /** No unscaled number of a narrow column has this magnitude. */
-  private static final long NARROW_LIMIT = 1L << 62;
-
-  public int numberBits() {
-    return Planes.bitsFor(maximum - minimum);
-  }
+  public static final int MAX_SPELLINGS = 63;
 
   public void write(ByteWriter out) {
     out.writeInt(values);
     out.writeInt(numbers);
     out.writeLong(minimum);
     out.writeLong(maximum);
+    out.writeLong(spelling);
     out.writeInt(texts);
-    int flags = (narrow ? 1 : 0) | (dictionary ? 2 : 0) | (padded ? 4 : 0);
-    out.writeInt(scale | lowestSpelling << 8 | spellingBits << 16 | flags << 24);
+    int flags =
+        (dictionary ? 1 : 0)
+            | (otherText ? 2 : 0)
+            | (clock ? 4 : 0)
+            | (filter ? 8 : 0)
+            | (blanks ? 16 : 0);
+    out.writeInt(scale << 17 | limbs << 11 | spellings << 5 | flags);
   }
 
   static ColumnHeader read(byte[] bytes) {
-    int flags = bytes[31];
+    int rest = Bytes.getInt(bytes, 36);
     return new ColumnHeader(
         Bytes.getInt(bytes, 0),
         Bytes.getInt(bytes, 4),
         Bytes.getLong(bytes, 8),
         Bytes.getLong(bytes, 16),
-        Bytes.getInt(bytes, 24),
-        bytes[28],
-        bytes[29],
-        bytes[30],
-        (flags & 1) != 0,
-        (flags & 2) != 0,
-        (flags & 4) != 0);
+        rest >> 17,
+        Bytes.getInt(bytes, 32),
+        rest >>> 11 & 63,
+        rest >>> 5 & 63,
+        Bytes.getLong(bytes, 24),
+        (rest & 1) != 0,
+        (rest & 2) != 0,
+        (rest & 16) != 0,
+        (rest & 4) != 0,
+        (rest & 8) != 0);
   }
 
-  /** Whether a number times a factor is still one that a narrow column can hold. */
-  public static boolean staysNarrow(long number, long factor) {
-    long product = Math.abs(number) * factor;
-    return Math.multiplyHigh(Math.abs(number), factor) == 0
-        && product >= 0
-        && product < NARROW_LIMIT;
+  /** The form of the values, if they are timestamps. */
+  @Nullable ClockForm clockForm() {
+    return clock ? new ClockForm(spelling, scale) : null;
+  }
+
+  /** How many bytes a part takes with its checksum. */
+  static int partBytes(int length) {
+    return length == 0 ? 0 : length + PART_CHECKSUM_BYTES;
   }
 }

@@ -2,18 +2,22 @@ package io.spinecut.tree.format.v3;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Limb;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
-import java.util.Arrays;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +29,7 @@ final class GatheredColumn implements ValueColumn {
   private final List<Part> parts;
   private final Scratch.Pool kept;
   private final Scratch.Pool temporary;
-  private boolean narrow = true;
-  private int scale;
-  private long minimum;
-  private long maximum;
+  private @Nullable List<Limb> limbs;
 
   /** For each present row, its part and its row there. */
   private long @Nullable [] origins;
@@ -114,23 +115,6 @@ final class GatheredColumn implements ValueColumn {
     this.parts = parts;
     kept = scratch.kept;
     temporary = scratch.temporary;
-    for (Part part : parts) {
-      narrow &= part.column().isNarrow();
-      scale = Math.max(scale, part.column().scale());
-    }
-    boolean first = true;
-    for (Part part : parts) {
-      StoredColumn column = part.column();
-      if (column.hasNumbers()) {
-        long factor = factor(column);
-        narrow &=
-            ColumnHeader.staysNarrow(column.minimum(), factor)
-                && ColumnHeader.staysNarrow(column.maximum(), factor);
-        minimum = Math.min(first ? Long.MAX_VALUE : minimum, column.minimum() * factor);
-        maximum = Math.max(first ? Long.MIN_VALUE : maximum, column.maximum() * factor);
-        first = false;
-      }
-    }
   }
 
   @Override
@@ -144,60 +128,64 @@ final class GatheredColumn implements ValueColumn {
   }
 
   @Override
-  public boolean isNarrow() {
-    return narrow;
+  public boolean mayHaveNumbers() {
+    return columns().anyMatch(StoredColumn::mayHaveNumbers);
   }
 
   @Override
-  public int scale() {
-    return scale;
+  public boolean mayHaveBlanks() {
+    return columns().anyMatch(StoredColumn::mayHaveBlanks);
   }
 
   @Override
-  public long minimum() {
-    return minimum;
+  public boolean mayHaveOtherText() {
+    return columns().anyMatch(StoredColumn::mayHaveOtherText);
   }
 
   @Override
-  public long maximum() {
-    return maximum;
+  public BigDecimal minimum() {
+    return range(StoredColumn::minimum, BigDecimal::min);
   }
 
   @Override
-  public void between(long low, long high, long[] into) {
-    gather(
-        (column, mask) ->
-            column.between(
-                Math.ceilDiv(low, factor(column)), Math.floorDiv(high, factor(column)), mask),
-        into);
+  public BigDecimal maximum() {
+    return range(StoredColumn::maximum, BigDecimal::max);
+  }
+
+  private BigDecimal range(
+      Function<StoredColumn, BigDecimal> end, BinaryOperator<BigDecimal> pick) {
+    return columns()
+        .filter(StoredColumn::mayHaveNumbers)
+        .map(end)
+        .reduce(pick)
+        .orElse(BigDecimal.ZERO);
   }
 
   @Override
-  public void unscaled(long[] into) {
-    Arrays.fill(into, 0, rows, 0);
-    for (Part part : parts) {
-      if (part.column().hasNumbers()) {
-        int mark = temporary.mark();
-        long[] numbers = temporary.longs(part.column().rows());
-        part.column().unscaled(numbers);
-        long factor = factor(part.column());
-        for (int i = 0; i < part.count(); i++) {
-          into[part.rows()[i]] = numbers[part.sources()[i]] * factor;
-        }
-        temporary.release(mark);
-      }
+  public boolean mayHaveNumber(BigDecimal number) {
+    return columns().anyMatch(column -> column.mayHaveNumber(number));
+  }
+
+  @Override
+  public List<Limb> limbs() {
+    if (limbs == null) {
+      limbs = GatheredLimb.of(rows, parts, temporary);
     }
+    return limbs;
   }
 
   @Override
-  public long sum(long[] chosen) {
-    long sum = 0;
-    for (Part part : parts) {
-      int mark = temporary.mark();
-      sum += part.column().sum(atSource(part, chosen)) * factor(part.column());
-      temporary.release(mark);
-    }
-    return sum;
+  public @Nullable Timestamps timestamps() {
+    return parts.size() == 1 && parts.getFirst().column().timestamps() instanceof Timestamps own
+        ? new Timestamps(
+            new GatheredLimb(rows, parts.getFirst(), own.ticks(), temporary),
+            own.seconds(),
+            own.earliest())
+        : null;
+  }
+
+  private Stream<StoredColumn> columns() {
+    return parts.stream().map(Part::column);
   }
 
   @Override
@@ -273,7 +261,7 @@ final class GatheredColumn implements ValueColumn {
       int partMark = temporary.mark();
       long[] source = atSource(part, chosen);
       part.column().retain(test, source);
-      fromSource(part, source, passing);
+      fromSource(part, source, passing, rows);
       temporary.release(partMark);
     }
     Bits.and(passing, chosen, rows);
@@ -299,17 +287,13 @@ final class GatheredColumn implements ValueColumn {
     return bound;
   }
 
-  private long factor(StoredColumn column) {
-    return Numeral.powerOfTen(scale - column.scale());
-  }
-
   private void gather(BiConsumer<StoredColumn, long[]> operation, long[] into) {
     Bits.clearAll(into, rows);
     for (Part part : parts) {
       int mark = temporary.mark();
       long[] source = temporary.mask(part.column().rows());
       operation.accept(part.column(), source);
-      fromSource(part, source, into);
+      fromSource(part, source, into, rows);
       temporary.release(mark);
     }
   }
@@ -327,7 +311,7 @@ final class GatheredColumn implements ValueColumn {
   }
 
   /** Adds to a mask here the rows of a mask of the part's values. */
-  private void fromSource(Part part, long[] source, long[] into) {
+  static void fromSource(Part part, long[] source, long[] into, int rows) {
     if (part instanceof InPlace) {
       Bits.or(source, into, rows);
     } else {

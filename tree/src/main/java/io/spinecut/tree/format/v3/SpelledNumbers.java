@@ -2,31 +2,47 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Spellings;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The values of a column that have no stored text, because their numbers spell them. By slot. */
 final class SpelledNumbers {
+  /** A page of results reads a few values, which isn't worth unpacking all for. */
+  private static final int MAX_LONE_READS = 16;
+
+  /** Each slot's room in {@link #texts}. Timestamps have their own length. */
+  private static final int ROOM = 26;
+
   private final ColumnHeader header;
+  private final ColumnNumbers numbers;
+  private final Slots slots;
+  private final Scratch scratch;
+  private final @Nullable ClockForm clock;
   private final boolean any;
-  private final long[] unscaled;
-  private final int[] spellings;
+  private @Nullable Planes choices;
+  private int @Nullable [] unpackedChoices;
+  private int loneChoices;
 
-  /** Each slot has its own room here. */
-  private final byte[] digits;
+  /** By limb and row. */
+  private long[] @Nullable [] unpacked;
 
-  SpelledNumbers(ColumnHeader header, Planes numbers, Scratch scratch) {
+  private int loneReads;
+  private byte @Nullable [] texts;
+  private @Nullable LongNumerals numerals;
+
+  SpelledNumbers(ColumnHeader header, ColumnNumbers numbers, Slots slots) {
     this.header = header;
-    any = header.lowestSpelling() > 0 || header.spellingBits() > 0;
-    int spelled = any ? numbers.count() : 0;
-    unscaled = scratch.kept.longs(spelled);
-    spellings = scratch.kept.ints(spelled);
-    digits = scratch.kept.bytes(spelled * Numeral.MAX_PLAIN_BYTES);
-    if (any) {
-      numbers.unpack(header.minimum(), unscaled);
-      new Planes(numbers.bytes(), numbers.end(), spelled, header.spellingBits())
-          .unpack(spellings, scratch.temporary);
-    }
+    this.numbers = numbers;
+    this.slots = slots;
+    scratch = numbers.scratch();
+    clock = header.clockForm();
+    any = header.spellings() > 1 || header.spelling() != Spellings.NONE;
   }
 
   /** Whether any slot is spelled. */
@@ -35,29 +51,132 @@ final class SpelledNumbers {
   }
 
   boolean has(int slot) {
-    return any && decimals(slot) >= 0;
+    return any && (header.spellings() == 1 || spelling(slot) != Spellings.NONE);
   }
 
   void read(int slot, Slice into) {
-    int end = (slot + 1) * Numeral.MAX_PLAIN_BYTES;
-    into.set(digits, Numeral.format(number(slot), decimals(slot), digits, end), end);
+    int room = clock == null ? ROOM : clock.length();
+    if (texts == null) {
+      texts = scratch.kept.bytes(header.values() * room);
+    }
+    int end = (slot + 1) * room;
+    if (clock != null || isShort(slot)) {
+      into.set(texts, format(slot, texts, end), end);
+      return;
+    }
+    Slice text = spellLong(slot);
+    if (text.length() > room) {
+      into.set(Arrays.copyOfRange(text.bytes(), text.start(), text.end() + 16), 0, text.length());
+    } else {
+      System.arraycopy(text.bytes(), text.start(), texts, end - text.length(), text.length());
+      into.set(texts, end - text.length(), end);
+    }
   }
 
   int length(int slot) {
-    return Numeral.formattedLength(number(slot), decimals(slot));
+    if (clock != null) {
+      return clock.length();
+    }
+    if (!isShort(slot)) {
+      return spellLong(slot).length();
+    }
+    long unscaled = unscaled(0, slot);
+    int decimals = decimals(slot, unscaled);
+    return Numeral.formattedLength(rescaled(unscaled, decimals), decimals);
   }
 
   /** Writes a value so that it ends at {@code end}. */
   void copy(int slot, byte[] into, int end) {
-    var _ = Numeral.format(number(slot), decimals(slot), into, end);
+    if (clock != null || isShort(slot)) {
+      var _ = format(slot, into, end);
+    } else {
+      Slice text = spellLong(slot);
+      System.arraycopy(text.bytes(), text.start(), into, end - text.length(), text.length());
+    }
   }
 
-  private int decimals(int slot) {
-    return header.lowestSpelling() + spellings[slot] - 1;
+  /** Whether a number is one limb, and spelled without an exponent or further zeros. */
+  private boolean isShort(int slot) {
+    int spelling = spelling(slot);
+    return header.limbs() == 1
+        && !Spellings.isScientific(spelling)
+        && Spellings.decimals(spelling) <= header.scale()
+        && header.scale() >= 0
+        && header.scale() <= Numeral.MAX_DIGITS;
   }
 
-  private long number(int slot) {
-    int missing = header.scale() - decimals(slot);
-    return missing == 0 ? unscaled[slot] : unscaled[slot] / Numeral.powerOfTen(missing);
+  /** Writes a timestamp or a short number, and returns where it starts. */
+  private int format(int slot, byte[] into, int end) {
+    long unscaled = unscaled(0, slot);
+    if (clock != null) {
+      clock.format(unscaled, into, end);
+      return end - clock.length();
+    }
+    int decimals = decimals(slot, unscaled);
+    return Numeral.format(rescaled(unscaled, decimals), decimals, into, end);
+  }
+
+  private int decimals(int slot, long unscaled) {
+    int decimals = Spellings.decimals(spelling(slot));
+    if (decimals < 0) {
+      decimals = header.scale();
+      for (long rest = unscaled; decimals > 0 && rest % 10 == 0; rest /= 10) {
+        decimals--;
+      }
+    }
+    return decimals;
+  }
+
+  private long rescaled(long unscaled, int decimals) {
+    int spare = header.scale() - decimals;
+    return spare == 0 ? unscaled : unscaled / Numeral.powerOfTen(spare);
+  }
+
+  /** The text lasts until the next call. */
+  private Slice spellLong(int slot) {
+    List<StoredLimb> limbs = numbers.limbs();
+    if (numerals == null) {
+      numerals = new LongNumerals(limbs, scratch.kept);
+    }
+    numerals.clear();
+    for (int limb = 0; limb < limbs.size(); limb++) {
+      numerals.add(unscaled(limb, slot), limbs.get(limb).scale());
+    }
+    return numerals.spell(spelling(slot));
+  }
+
+  private long unscaled(int limb, int slot) {
+    int row = header.values() == numbers.rows() ? slot : slots.valueRows()[slot];
+    if (unpacked == null) {
+      List<StoredLimb> limbs = numbers.limbs();
+      if (++loneReads <= MAX_LONE_READS * limbs.size()) {
+        return limbs.get(limb).get(row);
+      }
+      unpacked = new long[limbs.size()][];
+      for (int each = 0; each < unpacked.length; each++) {
+        unpacked[each] = scratch.kept.longs(numbers.rows());
+        limbs.get(each).unscaled(unpacked[each]);
+      }
+    }
+    return unpacked[limb][row];
+  }
+
+  private int spelling(int slot) {
+    if (header.spellings() == 1) {
+      return (int) header.spelling();
+    }
+    if (choices == null) {
+      int start = Integer.BYTES * header.spellings();
+      int bits = Planes.bitsFor(header.spellings() - 1);
+      int length = start + 8 * Bits.words(header.values()) * bits;
+      byte[] part = numbers.part(numbers.limbs().getLast().end(), length);
+      choices = new Planes(part, start, header.values(), bits);
+    }
+    if (unpackedChoices == null && ++loneChoices > MAX_LONE_READS) {
+      unpackedChoices = scratch.kept.ints(header.values());
+      choices.unpack(unpackedChoices, scratch.temporary);
+    }
+    int choice = unpackedChoices == null ? (int) choices.get(slot) : unpackedChoices[slot];
+    return Bytes.getInt(choices.bytes(), Integer.BYTES * choice);
   }
 }

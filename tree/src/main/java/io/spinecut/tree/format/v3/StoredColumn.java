@@ -1,12 +1,13 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.Limb;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
-import io.spinecut.tree.bits.PlaneKernels;
-import io.spinecut.tree.bits.Planes;
-import io.spinecut.tree.bits.Scratch;
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,39 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class StoredColumn implements ValueColumn {
   private final ColumnSections sections;
   private final int rows;
-  private final Scratch.Pool kept;
-  private final Scratch.Pool temporary;
   private final ColumnHeader header;
-  private final int slots;
-  private final long[] presentRows;
-  private final long[] numericRows;
-  private final Planes numbers;
-  private final Slots places;
+  private final ColumnNumbers numbers;
+  private @Nullable Slots slots;
   private @Nullable ColumnStrings strings;
 
   StoredColumn(ColumnSections sections) {
     this.sections = sections;
     rows = sections.rows();
-    kept = sections.scratch.kept;
-    temporary = sections.scratch.temporary;
-    byte[] bytes = sections.read(ColumnHeader.NUMBERS_SECTION, kept);
     header = ColumnHeader.read(sections.header());
-    slots = header.padded() ? rows : header.values();
-    presentRows = sections.present();
-    int at = 0;
-    if (header.numbers() == header.values()) {
-      numericRows = presentRows;
-    } else {
-      numericRows = kept.mask(rows);
-      int mark = temporary.mark();
-      long[] numericSlots = temporary.mask(slots);
-      RowSets.read(bytes, at, header.numbers(), slots, numericSlots);
-      Bits.deposit(numericSlots, presentRows, rows, numericRows);
-      temporary.release(mark);
-      at += RowSets.bytes(header.numbers(), slots);
-    }
-    numbers = new Planes(bytes, at, slots, header.numberBits());
-    places = new Slots(rows, slots, header.values(), presentRows, sections.scratch);
+    numbers = new ColumnNumbers(sections, header);
   }
 
   int rows() {
@@ -57,14 +35,13 @@ final class StoredColumn implements ValueColumn {
     return header.values();
   }
 
-  boolean hasNumbers() {
-    return header.numbers() > 0;
-  }
-
   /** Numbers in a small range that are all spelled alike are their own codes. */
   boolean hasCodes() {
     return header.dictionary()
-        || (header.texts() == 0 && header.spellingBits() == 0 && maximum() - minimum() < rows);
+        || (header.texts() == 0
+            && header.limbs() == 1
+            && header.spellings() == 1
+            && header.maximum() - header.minimum() < rows);
   }
 
   GatheredColumn.Part asPart() {
@@ -73,114 +50,66 @@ final class StoredColumn implements ValueColumn {
 
   /** The row of each value. */
   int[] valueRows() {
-    return places.valueRows();
+    return slots().valueRows();
   }
 
   @Override
   public void present(long[] into) {
-    Bits.copy(presentRows, into, rows);
+    Bits.copy(sections.present(), into, rows);
   }
 
   @Override
   public void numeric(long[] into) {
-    Bits.copy(numericRows, into, rows);
-  }
-
-  @Override
-  public boolean isNarrow() {
-    return header.narrow();
-  }
-
-  @Override
-  public int scale() {
-    return header.scale();
-  }
-
-  @Override
-  public long minimum() {
-    return header.minimum();
-  }
-
-  @Override
-  public long maximum() {
-    return header.maximum();
-  }
-
-  @Override
-  public void between(long low, long high, long[] into) {
-    long from = Math.max(low, minimum());
-    long to = Math.min(high, maximum());
-    if (from > to) {
+    if (mayHaveNumbers()) {
+      Bits.copy(numbers.holders(), into, rows);
+    } else {
       Bits.clearAll(into, rows);
-    } else if (from == minimum() && to == maximum()) {
-      numeric(into);
-    } else {
-      int mark = temporary.mark();
-      long[] bySlot = slots == rows ? into : temporary.mask(slots);
-      numbers.between(from - minimum(), to - minimum(), bySlot);
-      if (slots < rows) {
-        Bits.deposit(bySlot, presentRows, rows, into);
-      }
-      Bits.and(numericRows, into, rows);
-      temporary.release(mark);
     }
   }
 
   @Override
-  public void unscaled(long[] into) {
-    if (slots == rows) {
-      numbers.unpack(minimum(), into);
-    } else {
-      int mark = temporary.mark();
-      long[] bySlot = temporary.longs(slots);
-      numbers.unpack(minimum(), bySlot);
-      PlaneKernels.BEST.spread(bySlot, presentRows, Bits.words(rows), into);
-      temporary.release(mark);
-    }
-    if (header.numbers() < slots) {
-      PlaneKernels.BEST.keep(numericRows, Bits.words(rows), into);
-    }
+  public boolean mayHaveNumbers() {
+    return header.numbers() > 0;
   }
 
   @Override
-  public boolean unscaledPacked(long[] into, long[] present) {
-    if (slots == rows || header.numbers() < slots) {
-      return ValueColumn.super.unscaledPacked(into, present);
-    }
-    numbers.unpack(minimum(), into);
-    present(present);
-    return true;
+  public boolean mayHaveBlanks() {
+    return header.blanks();
   }
 
   @Override
-  public boolean unscaledPacked(int[] into, long[] present) {
-    if (slots < rows && header.numbers() < slots) {
-      return false;
-    }
-    numbers.unpack((int) minimum(), into, temporary);
-    if (slots < rows) {
-      present(present);
-    } else {
-      Bits.fill(present, rows);
-      PlaneKernels.BEST.keep(numericRows, Bits.words(rows), into);
-    }
-    return true;
+  public boolean mayHaveOtherText() {
+    return header.otherText();
   }
 
   @Override
-  public long sum(long[] chosen) {
-    int mark = temporary.mark();
-    long[] byRow = temporary.mask(rows);
-    numeric(byRow);
-    Bits.and(chosen, byRow, rows);
-    long[] bySlot = byRow;
-    if (slots < rows) {
-      bySlot = temporary.mask(slots);
-      Bits.extract(byRow, presentRows, rows, bySlot);
-    }
-    long sum = PlaneKernels.BEST.sum(numbers, bySlot) + minimum() * Bits.count(bySlot, slots);
-    temporary.release(mark);
-    return sum;
+  public BigDecimal minimum() {
+    return BigDecimal.valueOf(header.minimum(), header.scale());
+  }
+
+  @Override
+  public BigDecimal maximum() {
+    return BigDecimal.valueOf(header.maximum(), header.scale());
+  }
+
+  @Override
+  public boolean mayHaveNumber(BigDecimal number) {
+    return mayHaveNumbers()
+        && minimum().compareTo(number) <= 0
+        && maximum().compareTo(number) >= 0
+        && (!header.filter() || numbers.mayHave(number.longValue()));
+  }
+
+  @Override
+  public List<? extends Limb> limbs() {
+    return header.clock() ? List.of() : numbers.limbs();
+  }
+
+  @Override
+  public @Nullable Timestamps timestamps() {
+    return header.clockForm() instanceof ClockForm form
+        ? new Timestamps(numbers.limbs().getFirst(), form.seconds(), form.spell(header.minimum()))
+        : null;
   }
 
   @Override
@@ -200,7 +129,16 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public boolean mayHave(TextRange range) {
-    return true;
+    return header.texts() > 0 || maySpell(range);
+  }
+
+  /** The same for a column that has no text. */
+  private boolean maySpell(TextRange range) {
+    if (header.clockForm() instanceof ClockForm form) {
+      return SpelledRanges.overlaps(range, form, header);
+    }
+    return !range.isOneString()
+        || (SpelledRanges.onlyNumber(range) instanceof BigDecimal number && mayHaveNumber(number));
   }
 
   @Override
@@ -210,6 +148,15 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public void retain(Predicate<Slice> test, long[] chosen) {
+    if (test instanceof TextRange range && header.limbs() > 0 && !header.dictionary()) {
+      if (header.clockForm() instanceof ClockForm form) {
+        SpelledRanges.retain(range, form, numbers, chosen);
+        return;
+      }
+      if (SpelledRanges.onlyNumber(range) instanceof BigDecimal number) {
+        SpelledRanges.retainNear(number, numbers, chosen);
+      }
+    }
     strings().retain(test, chosen);
   }
 
@@ -221,17 +168,23 @@ final class StoredColumn implements ValueColumn {
     if (header.dictionary()) {
       return strings().codes(into);
     }
-    int[] codes = kept.ints(slots);
-    numbers.unpack(codes, temporary);
-    places.spread(codes, into);
-    return (int) (maximum() - minimum()) + 1;
+    numbers.limbs().getFirst().codes(slots(), into);
+    return (int) (header.maximum() - header.minimum()) + 1;
+  }
+
+  private Slots slots() {
+    if (slots == null) {
+      slots =
+          new Slots(rows, header.values(), header.values(), sections.present(), sections.scratch);
+    }
+    return slots;
   }
 
   private ColumnStrings strings() {
     if (strings == null) {
       strings =
           new ColumnStrings(
-              sections, header, places, new SpelledNumbers(header, numbers, sections.scratch));
+              sections, header, slots(), new SpelledNumbers(header, numbers, slots()));
     }
     return strings;
   }

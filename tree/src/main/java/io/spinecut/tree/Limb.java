@@ -1,0 +1,61 @@
+package io.spinecut.tree;
+
+/**
+ * Integers over a power of ten on some rows of a {@link Tile}, which are its <i>holders</i>. Small
+ * numbers are one limb. Long ones are the sum of several, each with a few of their decimal places,
+ * so that a comparison seldom reads more than the first. Magnitudes are below 2^62.
+ */
+public interface Limb {
+  /** The most limbs that a column has: enough for doubles from 1e-300 to 1. */
+  int MAX_LIMBS = 40;
+
+  /** No unscaled number has this magnitude. */
+  long LIMIT = 1L << 62;
+
+  /** Whether a number times a positive factor is still one that a limb can hold. */
+  static boolean fits(long number, long factor) {
+    long product = Math.abs(number) * factor;
+    return Math.multiplyHigh(Math.abs(number), factor) == 0 && product >= 0 && product < LIMIT;
+  }
+
+  /** A holder's number is {@code unscaled / 10^scale()}. It may be negative. */
+  int scale();
+
+  /** No holder's unscaled number is smaller. */
+  long minimum();
+
+  /** No holder's unscaled number is larger. */
+  long maximum();
+
+  /** Writes the mask of the holders. */
+  void holders(long[] into);
+
+  /** Writes the mask of the holders whose unscaled number lies in the closed range. */
+  void between(long low, long high, long[] into);
+
+  /** One row's unscaled number, or 0 if it is no holder. */
+  long get(int row);
+
+  /** Writes {@link #get} of each row. */
+  void unscaled(long[] into);
+
+  /**
+   * Like {@link #unscaled}, but if it is cheaper it writes only the holders' numbers, and their
+   * mask, and returns true.
+   */
+  default boolean unscaledPacked(long[] into, long[] written) {
+    unscaled(into);
+    return false;
+  }
+
+  /**
+   * The same for a limb whose range fits in ints, and the mask may be of every row. If that is no
+   * cheaper than longs, it writes nothing and returns false.
+   */
+  default boolean unscaledPacked(int[] into, long[] written) {
+    return false;
+  }
+
+  /** The sum of the unscaled numbers on the given rows, modulo 2^64. */
+  long sum(long[] rows);
+}

@@ -1,0 +1,167 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.Limb;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.PlaneKernels;
+import io.spinecut.tree.bits.Planes;
+import io.spinecut.tree.bits.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/** A limb of {@link ColumnNumbers}. Its part is read when it is first needed. */
+final class StoredLimb implements Limb {
+  private final ColumnNumbers column;
+  private final LimbHeader header;
+  private final int offset;
+  private final int rows;
+  private final int places;
+  private final Scratch.Pool temporary;
+  private @Nullable Planes planes;
+  private long @Nullable [] holders;
+
+  StoredLimb(ColumnNumbers column, LimbHeader header, int offset) {
+    this.column = column;
+    this.header = header;
+    this.offset = offset;
+    rows = column.rows();
+    places = header.places(rows);
+    temporary = column.scratch().temporary;
+  }
+
+  @Override
+  public int scale() {
+    return header.scale();
+  }
+
+  @Override
+  public long minimum() {
+    return header.minimum();
+  }
+
+  @Override
+  public long maximum() {
+    return header.maximum();
+  }
+
+  @Override
+  public void holders(long[] into) {
+    Bits.copy(holders(), into, rows);
+  }
+
+  @Override
+  public void between(long low, long high, long[] into) {
+    long from = Math.max(low, minimum());
+    long to = Math.min(high, maximum());
+    if (from > to) {
+      Bits.clearAll(into, rows);
+    } else if (from == minimum() && to == maximum()) {
+      holders(into);
+    } else if (places == rows) {
+      planes().between(from - minimum(), to - minimum(), into);
+      Bits.and(holders(), into, rows);
+    } else {
+      int mark = temporary.mark();
+      long[] packed = temporary.mask(places);
+      planes().between(from - minimum(), to - minimum(), packed);
+      Bits.deposit(packed, holders(), rows, into);
+      temporary.release(mark);
+    }
+  }
+
+  @Override
+  public long get(int row) {
+    return Bits.get(holders(), row)
+        ? minimum() + planes().get(places == rows ? row : Bits.rank(holders(), row))
+        : 0;
+  }
+
+  @Override
+  public void unscaled(long[] into) {
+    if (places == rows) {
+      planes().unpack(minimum(), into);
+      PlaneKernels.BEST.keep(holders(), Bits.words(rows), into);
+    } else {
+      int mark = temporary.mark();
+      long[] packed = temporary.longs(places);
+      planes().unpack(minimum(), packed);
+      Bits.spread(packed, holders(), rows, into);
+      temporary.release(mark);
+    }
+  }
+
+  @Override
+  public boolean unscaledPacked(long[] into, long[] written) {
+    if (places == rows) {
+      return Limb.super.unscaledPacked(into, written);
+    }
+    planes().unpack(minimum(), into);
+    holders(written);
+    return true;
+  }
+
+  @Override
+  public boolean unscaledPacked(int[] into, long[] written) {
+    planes().unpack((int) minimum(), into, temporary);
+    if (places == rows) {
+      Bits.fill(written, rows);
+      PlaneKernels.BEST.keep(holders(), Bits.words(rows), into);
+    } else {
+      holders(written);
+    }
+    return true;
+  }
+
+  @Override
+  public long sum(long[] chosen) {
+    int mark = temporary.mark();
+    long[] packed = temporary.mask(rows);
+    if (places == rows) {
+      var _ = Bits.and(chosen, holders(), packed, rows);
+    } else {
+      Bits.extract(chosen, holders(), rows, packed);
+    }
+    int count = Bits.count(packed, places);
+    long sum = count == 0 ? 0 : PlaneKernels.BEST.sum(planes(), packed) + minimum() * count;
+    temporary.release(mark);
+    return sum;
+  }
+
+  /** Writes each holder's number less the minimum, which has to fit in an int. */
+  void codes(Slots slots, int[] into) {
+    int mark = temporary.mark();
+    int[] codes = places == rows ? into : temporary.ints(places);
+    planes().unpack(codes, temporary);
+    if (places < rows) {
+      slots.spread(codes, into);
+    }
+    temporary.release(mark);
+  }
+
+  /** Whether all of the column's numbers hold it. */
+  boolean isDense() {
+    return header.holders() == column.count();
+  }
+
+  /** Where the next part starts. */
+  int end() {
+    return offset + ColumnHeader.partBytes(header.bytes(column.count(), rows));
+  }
+
+  private long[] holders() {
+    if (holders == null) {
+      holders =
+          isDense()
+              ? column.holders()
+              : column.subset(planes().bytes(), header.holders(), column.holders(), column.count());
+    }
+    return holders;
+  }
+
+  private Planes planes() {
+    if (planes == null) {
+      byte[] bytes = column.part(offset, header.bytes(column.count(), rows));
+      int start = RowSets.bytes(header.holders(), column.count());
+      planes = new Planes(bytes, start, places, header.bits());
+    }
+    return planes;
+  }
+}
