@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * anything into the spare room. A tile and its columns belong to the thread that opened them.
  */
 public interface Tile {
-  /** The most rows that a stored tile has. An expanded one may have more. */
-  int MAX_ROWS = 1 << 16;
+  /** The most rows that a stored tile has, folded or not. An expanded one may have more. */
+  int MAX_ROWS = TileLimits.MAX_AIM * TileLimits.MOST_GROWTH * 3 / 2;
 
   int rows();
 

@@ -3,7 +3,8 @@ package io.spinecut.tree;
 /**
  * How large tiles get, and how their text may be stored. Only tests need other sizes.
  *
- * @param rows the rows that a tile aims at; names, attributes and text count against it too
+ * @param rows the rows that a tile aims at; names, attributes, folded nodes and text count against
+ *     it too, for less
  * @param fragmentBytes content longer than this is split into fragments
  * @param alphabets whether prose may be stored by an {@link Alphabet}, whose code is slow until it
  *     has been compiled. A process that soon ends does better with native LZ4
@@ -11,10 +12,15 @@ package io.spinecut.tree;
 public record TileLimits(int rows, int fragmentBytes, boolean alphabets) {
   public static final TileLimits DEFAULT = new TileLimits(32_768, 1 << 18);
 
-  /**
-   * A tile may grow to one and a half times its aim, and must stay within {@link Tile#MAX_ROWS}.
-   */
-  private static final int MAX_AIM = 40_000;
+  /** The most nodes, and bytes of text, that a tile aims at for each row of its aim. */
+  public static final int NODES_PER_ROW = 7;
+
+  public static final int TEXT_BYTES_PER_ROW = 88;
+
+  /** How many times its aim a tile may aim at before it is folded. It may pass that by half. */
+  public static final int MOST_GROWTH = 5;
+
+  static final int MAX_AIM = 40_000;
 
   private static final int LONGEST_CHARACTER = 4;
 

@@ -79,6 +79,34 @@ class TokenSinkTest {
   }
 
   @Test
+  void recordsWeighLessThanRows() {
+    Documents document = new Documents().open("list");
+    for (int i = 0; i < 20_000; i++) {
+      document.open("r");
+      IntStream.range(0, 10).forEach(field -> document.open("f" + field).text("1").close());
+      document.close();
+    }
+    List<Integer> rows = tileRows(Ingested.of(document.finish(), TileLimits.ofRows(1000)));
+    assertThat(rows.subList(1, rows.size())).allMatch(count -> count > 3500 && count < 5000);
+  }
+
+  @Test
+  void fieldsAroundANestedChildStayWithTheirParent() {
+    // A level takes seven tokens on the way down and six on the way up: no slice ends in a field.
+    List<Token> tokens = Documents.spine(30_000, true, true);
+    Ingested ingested =
+        Ingested.of(tokens, TileLimits.ofRows(1000), 1 + 7 * 7000, tokens.size() - 1 - 6 * 6000);
+    for (Piece piece : ingested.pieces()) {
+      for (int part = 0; part < piece.skeleton().size(); part++) {
+        for (String name : List.of("before", "after")) {
+          LabelTest field = LabelTest.named(NodeKind.ELEMENT, name);
+          assertThat(part != piece.skeleton().hole() && piece.tile(part).mayHave(field)).isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
   void smallIntegersUnderEightNamesTakeSixteenBitsARow() {
     Random random = new Random(1);
     Documents document = new Documents();
@@ -108,7 +136,7 @@ class TokenSinkTest {
 
   @Test
   void aLongTextIsOneNodeOfWholeCharacters() {
-    List<Token> tokens = new Documents().open("a").text("€𝄞é.".repeat(600_000)).finish();
+    List<Token> tokens = new Documents().open("a").text("€𝄞é.".repeat(1_200_000)).finish();
     Ingested ingested = Ingested.of(tokens, TileLimits.DEFAULT);
     assertThat(ingested.manifest().nodes()).isEqualTo(3);
     assertThat(tileRows(ingested)).hasSizeGreaterThan(3);

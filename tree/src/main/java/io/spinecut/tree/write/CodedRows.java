@@ -109,7 +109,12 @@ final class CodedRows {
     return (int) (rowCounts[code] >>> 32);
   }
 
-  int depth(int row) {
+  int textBytes() {
+    int start = source.textBefore(firstCell);
+    return source.textBefore(firstCell + cells) - start;
+  }
+
+  private int depth(int row) {
     return source.depths[firstRow + row] - source.depths[firstRow];
   }
 

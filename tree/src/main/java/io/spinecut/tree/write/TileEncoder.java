@@ -39,13 +39,7 @@ final class TileEncoder {
 
   /** Appends a tile to the file. The hole is a row of the buffer, or -1. */
   TileForest.Entry encode(Rows source, int from, int to, int hole, LabelTable table) {
-    namespaces.clear();
-    if (NamespaceEncoder.occurIn(source, from, to, table)) {
-      NamespaceEncoder.separate(source, from, to, table, withoutNamespaces, namespaces);
-      tile.load(withoutNamespaces, 0, to - from, hole < 0 ? -1 : hole - from, table);
-    } else {
-      tile.load(source, from, to, hole, table);
-    }
+    load(source, from, to, hole, table);
     columns.census.addNodes();
     out.clear();
     fold();
@@ -62,6 +56,28 @@ final class TileEncoder {
         source.weight(from, to),
         DepthProfile.pack(tile.elementsAtDepth, tile.depths, depthColumn),
         outlines.ofRows(source, from, to, hole, table));
+  }
+
+  /** Folds some rows only to see what is left of them, and writes nothing. */
+  CodedRows tryFolding(Rows source, int from, int to, int hole, LabelTable table) {
+    load(source, from, to, hole, table);
+    folder.fold();
+    return tile;
+  }
+
+  /** The tile that was encoded last, until the buffer changes. */
+  CodedRows last() {
+    return tile;
+  }
+
+  private void load(Rows source, int from, int to, int hole, LabelTable table) {
+    namespaces.clear();
+    if (NamespaceEncoder.occurIn(source, from, to, table)) {
+      NamespaceEncoder.separate(source, from, to, table, withoutNamespaces, namespaces);
+      tile.load(withoutNamespaces, 0, to - from, hole < 0 ? -1 : hole - from, table);
+    } else {
+      tile.load(source, from, to, hole, table);
+    }
   }
 
   private void fold() {

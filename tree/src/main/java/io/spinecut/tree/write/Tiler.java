@@ -27,12 +27,18 @@ import java.util.function.Function;
  * by such a forest. When the opens grow many, they are spilled as {@link Block}s, which come back
  * one at a time as their levels close.
  *
+ * <p>A cut leaves out the leaves at both ends of the forest. They are likely to be fields, which
+ * can only be folded in their parent's tile.
+ *
  * <p>Few tokens cause any of that. So {@link #review} works out a weight and a level within which
  * nothing can happen, and reserves room up to there. A token only compares itself with those two.
  */
 final class Tiler {
-  /** The buffer spills when it weighs this many tiles. */
-  private static final int SPILL_TILES = 3;
+  /** The buffer spills when it weighs a tile and this many of the lightest. */
+  private static final int SPILL_TILES = 2;
+
+  /** The most leaves at each end of a forest that a cut leaves with their parent. */
+  private static final int MOST_KEPT_LEAVES = 512;
 
   /** The most weight that is added between two reviews. */
   private static final int STRIDE = 1 << 17;
@@ -46,7 +52,7 @@ final class Tiler {
     void report(Label open, Label expected, long offset, long line);
   }
 
-  private final int limit;
+  private final TileSizer sizer;
   private final Workspace workspace;
   private final BlobWriter out;
   private final Arena arena;
@@ -77,7 +83,7 @@ final class Tiler {
   private int lentCloses;
 
   Tiler(TileLimits limits, Workspace workspace, BlobWriter out, Census census, Arena arena) {
-    this.limit = limits.rows() * Rows.ROW_WEIGHT;
+    sizer = new TileSizer(limits);
     this.workspace = workspace;
     this.out = out;
     this.arena = arena;
@@ -151,7 +157,7 @@ final class Tiler {
     rows.openRows[0] = rows.count - 1;
     closedOuter++;
     rows.depth--;
-    if (rows.weight + closes.weight(closes.count) >= limit || closes.count == MOST_CLOSES) {
+    if (rows.weight + closes.weight(closes.count) >= sizer.limit() || closes.count == MOST_CLOSES) {
       writeCloses();
       review();
     }
@@ -162,7 +168,7 @@ final class Tiler {
     rows.use(labels);
     rows.mostWeight = safeOpenWeight;
     rows.lowestLevel = Math.max(safeLevel, rows.top - closable);
-    rows.mostRunWeight = limit;
+    rows.mostRunWeight = sizer.limit();
     rows.mostCloses =
         closes.count > 0 && closes.reaches(lastOffset, lastLine)
             ? (int) Math.min(closes.count + closableOuter, Math.min(closes.room(), MOST_CLOSES - 1))
@@ -242,7 +248,7 @@ final class Tiler {
   }
 
   private void openAndReview(int label, int nameBytes) {
-    if (rows.weight > SPILL_TILES * limit && rows.top > 0) {
+    if (rows.weight > spillWeight() && rows.top > 0) {
       spill();
     }
     push(label, nameBytes);
@@ -278,7 +284,7 @@ final class Tiler {
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       int added = reader.rows.weight(starts[first], starts[first + middle]);
-      if (fits(rows.top - middle, limit - added)) {
+      if (fits(rows.top - middle, sizer.limit() - added)) {
         low = middle;
       } else {
         high = middle - 1;
@@ -310,16 +316,31 @@ final class Tiler {
 
   /** Restores the invariant after rows from the given one on have joined the innermost forest. */
   private void settle(int joined) {
-    if (joined < rows.count && !fits(rows.top, limit)) {
-      cut(rows.openRows[rows.top] + 1, joined);
+    if (joined < rows.count && !fits(rows.top, sizer.limit())) {
+      int forest = rows.openRows[rows.top] + 1;
+      if (!sizer.hasLearnt() && rows.secondLastHole < forest) {
+        int hole = rows.holeIn(forest, rows.count);
+        sizer.learn(
+            workspace.encoder.tryFolding(rows, forest, rows.count, hole, labels),
+            rows.weight(forest, rows.count));
+      }
+      if (!fits(rows.top, sizer.limit())) {
+        cut(forest, joined);
+      }
     }
     review();
+  }
+
+  private int spillWeight() {
+    return sizer.limit() + SPILL_TILES * sizer.base;
   }
 
   private void review() {
     if (labels.size() > labelLimit || labels.totalBytes() > labelByteLimit) {
       prune();
     }
+    sizer.watch(rows);
+    int limit = sizer.limit();
     // Closing down to level 0 has to bring back what was spilled.
     int low = Math.min(rows.top, spilled.isEmpty() && beforeSpilled.isEmpty() ? 0 : 1);
     int high = rows.top;
@@ -333,7 +354,7 @@ final class Tiler {
     }
     safeLevel = low;
     safeWeight = Math.min(rows.weight + STRIDE, rows.weightBefore(rows.openRows[low] + 1) + limit);
-    safeOpenWeight = Math.min(safeWeight, SPILL_TILES * limit);
+    safeOpenWeight = Math.min(safeWeight, spillWeight());
     int mostRows = Math.min(STRIDE, limit) / Rows.ROW_WEIGHT + 2;
     rows.reserve(
         rows.count + mostRows, rows.cellCount + mostRows * (Rows.ROW_WEIGHT / Rows.CELL_WEIGHT));
@@ -346,8 +367,44 @@ final class Tiler {
     }
   }
 
+  /** Replaces a forest by a hole, but for a few leaves at its ends. */
   private void cut(int forest, int joined) {
-    int end = rows.count;
+    int start = afterLeadingLeaves(forest);
+    int end = beforeTrailingLeaves(start);
+    spare.append(rows, end, rows.count, 0);
+    cut(start, Math.clamp(joined, start, end), end);
+    rows.append(spare, 0, spare.count, 0);
+    spare.truncate(0);
+  }
+
+  /** The first row of a forest that is no leaf, or its first if that is far. */
+  private int afterLeadingLeaves(int forest) {
+    for (int row = forest; row < rows.count && areFew(forest, row); row++) {
+      boolean hasChild = row + 1 < rows.count && rows.depths[row + 1] > rows.depth;
+      if (hasChild || rows.labels[row] == LabelTable.HOLE) {
+        return row;
+      }
+    }
+    return forest;
+  }
+
+  /** The end of the last tree of a forest that is no leaf, or of the forest if that is far. */
+  private int beforeTrailingLeaves(int forest) {
+    for (int end = rows.count; end > forest && areFew(end, rows.count); end--) {
+      if (rows.depths[end - 1] > rows.depth || rows.labels[end - 1] == LabelTable.HOLE) {
+        return end;
+      }
+    }
+    return rows.count;
+  }
+
+  private boolean areFew(int from, int to) {
+    return to - from <= MOST_KEPT_LEAVES && rows.weight(from, to) <= sizer.base / 4;
+  }
+
+  /** Replaces the trees from a row on by a hole, and drops those from the end on. */
+  private void cut(int forest, int joined, int end) {
+    int limit = sizer.limit();
     int earlierHole = rows.holeIn(forest, joined);
     boolean laterHole = rows.holeIn(joined, end) >= 0;
     boolean twoHoles = earlierHole >= 0 && laterHole;
@@ -382,7 +439,9 @@ final class Tiler {
     if (hole >= 0 && to - from == 1) {
       return inHole;
     }
-    return TileForest.of(workspace.encoder.encode(rows, from, to, hole, labels), inHole);
+    TileForest.Entry entry = workspace.encoder.encode(rows, from, to, hole, labels);
+    sizer.learn(workspace.encoder.last(), entry.weight());
+    return TileForest.of(entry, inHole);
   }
 
   /** Moves the levels of the close run from the buffer to the output. No node may be open. */
@@ -401,7 +460,7 @@ final class Tiler {
     workspace
         .blockWriter
         .from(rows, labels, closes.starts, closes)
-        .write(0, closes.count, 2 * limit, store, closeRun);
+        .write(0, closes.count, 2 * sizer.base, store, closeRun);
     closes.clear();
     rows.openRows[0] = -1;
   }
@@ -415,7 +474,7 @@ final class Tiler {
     workspace
         .blockWriter
         .from(rows, labels, rows.openRows, null)
-        .write(1, rows.top + 1, limit, this::holdOutsideHeap, spilled);
+        .write(1, rows.top + 1, sizer.base, this::holdOutsideHeap, spilled);
     rows.truncate(0);
     rows.top = 0;
   }
