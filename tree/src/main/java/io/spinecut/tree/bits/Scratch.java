@@ -21,26 +21,39 @@ public final class Scratch {
     return scratch;
   }
 
-  /** A stack of arrays, each with spare room for vectors and words that overrun. */
+  /**
+   * A stack of arrays, each with spare room for vectors and words that overrun. They are shelved by
+   * type and by size, so a small request never holds a large array whatever the order of requests.
+   */
   public static final class Pool {
     private static final int SPARE = 128;
 
     /** Past this, the arrays of an unusually large tile are let go. */
-    private static final long MAX_RETAINED_BYTES = 6 << 20;
+    private static final long MAX_RETAINED_BYTES = 16 << 20;
 
-    private long[][] longs = new long[0][];
-    private int[][] ints = new int[0][];
-    private byte[][] bytes = new byte[0][];
+    /** Each type has a shelf for each power of two. */
+    private static final int LONGS = 0;
+
+    private static final int INTS = Integer.SIZE;
+    private static final int BYTES = 2 * Integer.SIZE;
+
+    private static final Object[] EMPTY = {};
+
+    private final Object[][] shelves = new Object[3 * Integer.SIZE][];
+    private final int[] lent = new int[shelves.length];
+
+    /** The shelf of each array that is lent. */
+    private byte[] stack = new byte[64];
+
     private int used;
     private long retainedBytes;
 
+    Pool() {
+      Arrays.fill(shelves, EMPTY);
+    }
+
     public long[] longs(int length) {
-      int slot = next();
-      if (longs[slot] == null || longs[slot].length < length + SPARE) {
-        retainedBytes -= longs[slot] == null ? 0 : 8L * longs[slot].length;
-        longs[slot] = new long[capacity(length, 8)];
-      }
-      return longs[slot];
+      return (long[]) take(LONGS, length);
     }
 
     public long[] mask(int rows) {
@@ -48,21 +61,11 @@ public final class Scratch {
     }
 
     public int[] ints(int length) {
-      int slot = next();
-      if (ints[slot] == null || ints[slot].length < length + SPARE) {
-        retainedBytes -= ints[slot] == null ? 0 : 4L * ints[slot].length;
-        ints[slot] = new int[capacity(length, 4)];
-      }
-      return ints[slot];
+      return (int[]) take(INTS, length);
     }
 
     public byte[] bytes(int length) {
-      int slot = next();
-      if (bytes[slot] == null || bytes[slot].length < length + SPARE) {
-        retainedBytes -= bytes[slot] == null ? 0 : bytes[slot].length;
-        bytes[slot] = new byte[capacity(length, 1)];
-      }
-      return bytes[slot];
+      return (byte[]) take(BYTES, length);
     }
 
     public int mark() {
@@ -70,33 +73,48 @@ public final class Scratch {
     }
 
     public void release(int mark) {
-      used = mark;
+      while (used > mark) {
+        lent[stack[--used]]--;
+      }
     }
 
     private void reset() {
-      used = 0;
+      release(0);
       if (retainedBytes > MAX_RETAINED_BYTES) {
-        longs = new long[0][];
-        ints = new int[0][];
-        bytes = new byte[0][];
+        Arrays.fill(shelves, EMPTY);
         retainedBytes = 0;
       }
     }
 
-    private int capacity(int length, long elementBytes) {
-      int capacity = length + length / 8 + SPARE;
-      Heap.expect(capacity * elementBytes);
-      retainedBytes += capacity * elementBytes;
-      return capacity;
+    private Object take(int type, int length) {
+      int shelf = type + Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(length, SPARE) - 1);
+      if (lent[shelf] == shelves[shelf].length || used == stack.length) {
+        makeRoom(type, shelf);
+      }
+      stack[used++] = (byte) shelf;
+      return shelves[shelf][lent[shelf]++];
     }
 
-    private int next() {
-      if (used == longs.length) {
-        longs = Arrays.copyOf(longs, 2 * used + 16);
-        ints = Arrays.copyOf(ints, longs.length);
-        bytes = Arrays.copyOf(bytes, longs.length);
+    private void makeRoom(int type, int shelf) {
+      if (used == stack.length) {
+        stack = Arrays.copyOf(stack, 2 * used);
       }
-      return used++;
+      int count = shelves[shelf].length;
+      if (lent[shelf] == count) {
+        int capacity = (1 << (shelf - type)) + SPARE;
+        long bytes = (long) capacity * (type == LONGS ? 8 : type == INTS ? 4 : 1);
+        Heap.expect(bytes);
+        Object array =
+            switch (type) {
+              case LONGS -> new long[capacity];
+              case INTS -> new int[capacity];
+              default -> new byte[capacity];
+            };
+        Object[] longer = Arrays.copyOf(shelves[shelf], count + 1);
+        longer[count] = array;
+        shelves[shelf] = longer;
+        retainedBytes += bytes;
+      }
     }
   }
 }
