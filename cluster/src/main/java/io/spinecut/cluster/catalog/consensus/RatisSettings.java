@@ -50,6 +50,9 @@ final class RatisSettings {
     // A power cut can tear the last entry. What is left is an old disk, which the gate handles.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
 
+    // Each new term begins a segment, whose zeros are written and synced before its first entry.
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+
     // These bound the heap.
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
     Log.setSegmentCacheNumMax(properties, 2);

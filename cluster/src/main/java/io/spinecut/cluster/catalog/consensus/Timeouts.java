@@ -20,7 +20,10 @@ import org.apache.ratis.util.TimeDuration;
  */
 final class Timeouts implements DivisionProperties {
   /** Ratis's default, 150 ms, flaps on busy cores. */
-  static final int LOWER_MILLIS = 400;
+  static final int LOWER_MILLIS = 300;
+
+  /** Followers campaign within this of the last word from a leader, unless elections churn. */
+  static final int PROMPT_UPPER_MILLIS = 500;
 
   static final int USUAL_UPPER_MILLIS = 800;
   static final int GREATEST_UPPER_MILLIS = 8_000;
@@ -108,7 +111,7 @@ final class Timeouts implements DivisionProperties {
   @Override
   public synchronized TimeDuration maxRpcTimeout() {
     boolean stretches = leads.getAsBoolean() || cautiousUntil - nanos.getAsLong() > 0;
-    long millis = stretches ? Math.round(upperMillis()) : USUAL_UPPER_MILLIS;
+    long millis = stretches ? Math.round(upperMillis()) : PROMPT_UPPER_MILLIS;
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 

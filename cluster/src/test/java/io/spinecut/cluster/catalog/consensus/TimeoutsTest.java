@@ -37,7 +37,7 @@ class TimeoutsTest {
     nanos.addAndGet(Duration.ofSeconds(1).toNanos());
     timeouts.observe(Duration.ofSeconds(1).toNanos());
     campaign(4);
-    assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(Timeouts.USUAL_UPPER_MILLIS);
+    assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(Timeouts.PROMPT_UPPER_MILLIS);
 
     campaign(1);
     assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(1_200);
