@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.LeaderReply;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.node.NodeConfig;
@@ -39,6 +40,7 @@ final class CatalogTrial implements AutoCloseable {
   private final Catalog catalog;
   private final CatalogAdmin admin;
   private final TextTable table = new TextTable("ms", "runs", "median", "p99", "worst");
+  private final String upload;
   private int answered;
 
   CatalogTrial(LocalCluster cluster) throws IOException {
@@ -51,6 +53,7 @@ final class CatalogTrial implements AutoCloseable {
     admin = new CatalogAdmin(channels, config.catalogAddresses());
     var document = SyntheticDocument.ofSize(Shape.BALANCED, Notation.XML, 1_000, 0, 1);
     new Specimen(NAME, document).ingest(cluster.client());
+    upload = catalog.resolve(NAME, Catalog.LATEST, Duration.ZERO).getUploadId();
   }
 
   TextTable table() {
@@ -62,12 +65,15 @@ final class CatalogTrial implements AutoCloseable {
     long term = leader().getTerm();
     DoubleStream.Builder pins = DoubleStream.builder();
     DoubleStream.Builder records = DoubleStream.builder();
+    DoubleStream.Builder boths = DoubleStream.builder();
     for (int query = 0; query < queries; query++) {
+      boths.add(millis(this::pinWithAnswer));
       pins.add(millis(this::pin));
       records.add(millis(this::record));
     }
     report("pin", pins);
     report("record", records);
+    report("both in one write", boths);
     table.row("elections meanwhile", leader().getTerm() - term);
   }
 
@@ -157,8 +163,22 @@ final class CatalogTrial implements AutoCloseable {
   }
 
   private void pin() {
+    catalog.pin(nextQuery(), KEEP);
+  }
+
+  private void pinWithAnswer() {
+    var proposal =
+        Proposal.newBuilder()
+            .setUploadId(upload)
+            .setAnswer(answer(answered))
+            .setKeepMillis(KEEP.toMillis());
+    catalog.pin(nextQuery(), KEEP, proposal.build());
+    answered++;
+  }
+
+  private QueryEntry nextQuery() {
     var query = QueryEntry.newBuilder().setUser(NAME).setId(id(answered)).setDocument(NAME);
-    catalog.pin(query.setText("count(//a/b[@w > 500])").build(), KEEP);
+    return query.setText("count(//a/b[@w > 500])").build();
   }
 
   private void record() {

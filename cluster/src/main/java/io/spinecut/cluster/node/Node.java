@@ -123,6 +123,7 @@ public final class Node implements AutoCloseable {
               config.host(), config.port(), identity, List.of(voter.service(), witness)));
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
+    testify(catalog);
     if (config.role() == NodeConfig.Role.WORKER) {
       runner = Worker.start(config, identity, catalog, witness, faults, parts);
     }
@@ -134,6 +135,27 @@ public final class Node implements AutoCloseable {
         .addKeyValue("role", config.role())
         .addKeyValue("api", api == null ? "none" : api.url())
         .log("started");
+  }
+
+  /**
+   * Any call carries the witness's word. A catalog that has just recovered waits for it, and this
+   * node may take long to warm up and listen.
+   */
+  private void testify(Catalog catalog) {
+    once("testimony", () -> catalog.uploadStates(List.of()));
+  }
+
+  /** Tries the work in the background until it succeeds. */
+  private void once(String name, Runnable work) {
+    AtomicBoolean done = new AtomicBoolean();
+    Runnable attempt =
+        () -> {
+          if (!done.get()) {
+            work.run();
+            done.set(true);
+          }
+        };
+    parts.add(new Chore(name, Duration.ZERO, Duration.ofSeconds(1), attempt));
   }
 
   private void occupy(Path dir) {
@@ -167,15 +189,13 @@ public final class Node implements AutoCloseable {
     } catch (IOException e) {
       throw NodeConfig.bad("cannot read " + hashFile + ": " + e);
     }
-    AtomicBoolean added = new AtomicBoolean();
-    Runnable add =
+    once(
+        "first-token",
         () -> {
-          if (!added.get() && catalog.tokens().isEmpty()) {
+          if (catalog.tokens().isEmpty()) {
             catalog.addToken("admin", Token.Role.ADMIN, hash);
           }
-          added.set(true);
-        };
-    parts.add(new Chore("first-token", Duration.ZERO, Duration.ofSeconds(1), add));
+        });
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.time.Duration;
@@ -92,14 +93,14 @@ final class Executions {
 
   /** Shows a query that its pin has answered, and that therefore never was under way. */
   QueryState.Done answered(Key key, QueryEntry entry, QueryOutcome outcome, long startNanos) {
-    try {
-      QueryState.Done done = Outcomes.shown(entry, outcome);
-      report(key, entry, System.nanoTime() - startNanos, done, null);
-      return done;
-    } catch (SpinecutException error) {
-      report(key, entry, System.nanoTime() - startNanos, null, error);
-      throw error;
+    long nanos = System.nanoTime() - startNanos;
+    if (outcome.hasFailure()) {
+      report(key, entry, nanos, null, Failures.decode(outcome.getFailure()));
     }
+    QueryState.Done done = Outcomes.shown(entry, outcome);
+    // The caller need not wait for the log.
+    Thread.startVirtualThread(() -> report(key, entry, nanos, done, null));
+    return done;
   }
 
   private void report(

@@ -38,7 +38,7 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     // A dead voter must not keep the log from being purged; a slow one gets some slack.
     Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgePreservationLogNum(properties, snapshotEntries / 4);
+    Log.setPurgePreservationLogNum(properties, snapshotEntries);
     Log.setPurgeGap(properties, 1);
 
     // By default a follower's appends queue on the JVM's common pool, so one parallel stream in the

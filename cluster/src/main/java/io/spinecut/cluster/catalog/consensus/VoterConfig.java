@@ -13,7 +13,8 @@ import java.util.Objects;
  * @param addresses each voter's {@code host:port} by name, this one's included. They found a new
  *     cluster and help an empty voter find its peers; otherwise the log says who votes.
  * @param grace how long four voters wait for the fifth before they recover without it
- * @param snapshotEntries how many log entries lie between two snapshots
+ * @param snapshotEntries how many log entries lie between two snapshots, and so the most that a
+ *     start replays
  */
 public record VoterConfig(
     Path dir, String name, Map<String, String> addresses, Duration grace, int snapshotEntries) {
@@ -27,7 +28,7 @@ public record VoterConfig(
   }
 
   public VoterConfig(Path dir, String name, Map<String, String> addresses) {
-    this(dir, name, addresses, Duration.ofSeconds(10), 20_000);
+    this(dir, name, addresses, Duration.ofSeconds(10), 4_000);
   }
 
   public String address() {

@@ -65,7 +65,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     asLeader(
         replies,
         leader -> {
-          Limits.check(command);
+          Limits.checkWhole(command);
           return carryOut(leader, command);
         });
   }

@@ -18,12 +18,18 @@ public final class Limits {
 
   private Limits() {}
 
+  /** The sender's check. */
   public static void check(Command command) {
+    checkWhole(command);
+    checkFields(command);
+  }
+
+  /** The leader's: it may be of an older release than the sender, and must be able to append it. */
+  public static void checkWhole(Command command) {
     if (command.getActionCase() == Command.ActionCase.ACTION_NOT_SET) {
       throw SpinecutException.invalid("UNKNOWN_COMMAND", "This voter's release lacks the command.");
     }
     checkSize("request", command.getSerializedSize(), COMMAND_BYTES);
-    checkFields(command);
   }
 
   static void checkSize(String what, long bytes, long limit) {
