@@ -6,8 +6,8 @@ package io.spinecut.tree;
  * @param rows the rows that a tile aims at; names, attributes, folded nodes and text count against
  *     it too, for less
  * @param fragmentBytes content longer than this is split into fragments
- * @param alphabets whether prose may be stored by an {@link Alphabet}, whose code is slow until it
- *     has been compiled. A process that soon ends does better with native LZ4
+ * @param alphabets whether strings may be stored as planes, whose code is slow until it has been
+ *     compiled. A process that soon ends does better with native LZ4
  */
 public record TileLimits(int rows, int fragmentBytes, boolean alphabets) {
   public static final TileLimits DEFAULT = new TileLimits(32_768, 1 << 18);

@@ -2,6 +2,7 @@ package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -22,7 +23,15 @@ public final class TextChanges {
       new TextChange() {
         @Override
         public void apply(Slice text) {
-          changeCase(text, 'A');
+          Slice copy = new Slice().set(text.bytes(), text.start(), text.end());
+          if (!CAPITAL_SIGMA.test(text)) {
+            var _ = detach(copy);
+            if (applyInPlace(copy)) {
+              text.set(copy.bytes(), copy.start(), copy.end());
+              return;
+            }
+          }
+          viaString(text, 3, it -> it.toLowerCase(Locale.ROOT));
         }
 
         @Override
@@ -37,7 +46,7 @@ public final class TextChanges {
           return before.stream().anyMatch(word -> word.bytes().length == 0) ? List.of() : before;
         }
       };
-  public static final TextChange UPPER_CASE = text -> changeCase(text, 'a');
+  public static final TextChange UPPER_CASE = TextChanges::upperCase;
   public static final TextChange NORMALIZE_SPACE = TextChanges::normalizeSpace;
 
   /** What making a string may take for each character: a builder, its copies, and the UTF-8. */
@@ -47,6 +56,9 @@ public final class TextChanges {
   private static final int LETTERS = 26;
   private static final byte CASE_BIT = 0x20;
   private static final int DELETED = -1;
+
+  /** Its lower case depends on its neighbours. */
+  private static final Needle CAPITAL_SIGMA = new Needle(Slice.of("Σ"));
 
   private TextChanges() {}
 
@@ -66,16 +78,13 @@ public final class TextChanges {
     return copy;
   }
 
-  private static void changeCase(Slice text, char firstLetter) {
+  private static void upperCase(Slice text) {
     if (Utf8.codePoints(text) < text.length()) {
-      viaString(
-          text,
-          3,
-          it -> firstLetter == 'A' ? it.toLowerCase(Locale.ROOT) : it.toUpperCase(Locale.ROOT));
+      viaString(text, 3, it -> it.toUpperCase(Locale.ROOT));
       return;
     }
     var _ = detach(text);
-    changeAsciiCase(text, firstLetter);
+    changeAsciiCase(text, 'a');
   }
 
   /**
@@ -101,9 +110,11 @@ public final class TextChanges {
   /** False if some character becomes a longer or a shorter one, or two. */
   private static boolean lowerBeyondAscii(Slice text) {
     byte[] bytes = text.bytes();
-    for (int at = text.start(); at < text.end(); at += Utf8.width(bytes[at])) {
+    for (int at = Bytes.pastAscii(bytes, text.start(), text.end());
+        at < text.end();
+        at = Bytes.pastAscii(bytes, at + Utf8.width(bytes[at]), text.end())) {
       int character = Utf8.characterAt(bytes, at);
-      if (bytes[at] < 0 && Character.toLowerCase(character) != character) {
+      if (Character.toLowerCase(character) != character) {
         byte[] lower =
             Character.toString(character).toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8);
         if (lower.length != Utf8.width(bytes[at])) {

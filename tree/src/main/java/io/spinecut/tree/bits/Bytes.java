@@ -50,6 +50,17 @@ public final class Bytes {
     return start + 8 <= bytes.length ? getLong(bytes, start) : tail(bytes, start);
   }
 
+  /** The place of the next byte that isn't ASCII, or one that is no less than the end. */
+  public static int pastAscii(byte[] bytes, int from, int end) {
+    for (int at = from; at < end; at += 8) {
+      long high = word(bytes, at) & 0x8080808080808080L;
+      if (high != 0) {
+        return at + Long.numberOfTrailingZeros(high) / 8;
+      }
+    }
+    return end;
+  }
+
   public static int keyLength(long key) {
     return (63 - Long.numberOfLeadingZeros(key)) >>> 3;
   }

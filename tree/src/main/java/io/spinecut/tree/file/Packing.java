@@ -11,31 +11,15 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * Stores bytes as their 32-bit length, the stored length, and a compressor's output if that is
- * shorter. The stored length has its top bit set for LZ4, the next for an {@link Alphabet}, and
- * neither for zstd.
+ * shorter. The stored length has its top bit set for LZ4, and clear for zstd.
  */
 public final class Packing {
   private static final int ZSTD_LEVEL = 1;
   private static final int LZ4_FLAG = Integer.MIN_VALUE;
-  private static final int ALPHABET_FLAG = 1 << 30;
   private static final int HEADER_BYTES = 8;
 
   /** Fewer bytes don't repay a native call on every read. */
   private static final int MIN_COMPRESSED_BYTES = 256;
-
-  /** LZ4 is quicker to search, but looks back only 64 KiB: too little for revisions of a page. */
-  private static final int LONG_VALUE_BYTES = 8 << 10;
-
-  /**
-   * LZ4 is tried on a sample: this share of a text, or more if that has too few bytes or values.
-   */
-  private static final int SAMPLE_SHARE = 64;
-
-  private static final int SAMPLE_BYTES = 4 << 10;
-  private static final int SAMPLE_VALUES = 8;
-
-  /** LZ4 repays its time if it brings the sample down to this share of an alphabet's size. */
-  private static final double WORTHWHILE = 0.8;
 
   private Packing() {}
 
@@ -46,58 +30,25 @@ public final class Packing {
     private Lz4() {}
   }
 
-  /** Appends the bytes as they are. */
-  private static void store(ByteWriter raw, ByteWriter out) {
-    out.writeInt(raw.size());
-    out.writeInt(raw.size());
-    out.write(raw.array(), 0, raw.size());
-  }
-
-  /** Appends bytes that hold so many values, for reading often. */
-  public static void pack(ByteWriter raw, int values, boolean alphabets, ByteWriter out) {
-    boolean isShort = raw.size() < (long) LONG_VALUE_BYTES * values;
-    if (!isShort || !alphabets || !packAsProse(raw, values, out)) {
-      compress(raw, /* lz4= */ isShort, out);
-    }
-  }
-
-  /** Uses an alphabet, unless the text repeats itself enough for LZ4. */
-  private static boolean packAsProse(ByteWriter raw, int values, ByteWriter out) {
-    int length = raw.size();
-    int sample =
-        Math.max(Math.max(length / SAMPLE_SHARE, SAMPLE_BYTES), length / values * SAMPLE_VALUES);
-    if (length < 4 * sample) {
-      return false;
-    }
-    Alphabet alphabet = new Alphabet(raw.array(), length);
-    if (alphabet.share() >= 1
-        || lz4(raw, (length - sample) / 2, sample, out) < WORTHWHILE * alphabet.share() * sample) {
-      return false;
-    }
-    int start = out.size();
+  /** Appends some bytes as they are. */
+  public static void store(byte[] raw, int from, int length, ByteWriter out) {
     out.writeInt(length);
-    out.writeInt(0);
-    alphabet.write(raw, out);
-    int stored = out.size() - start - HEADER_BYTES;
-    Bytes.setInt(out.array(), start + 4, stored | ALPHABET_FLAG);
-    if (stored >= length) {
-      out.resize(start);
-    }
-    return stored < length;
+    out.writeInt(length);
+    out.write(raw, from, from + length);
   }
 
   public static void packQuickly(ByteWriter raw, ByteWriter out) {
-    compress(raw, /* lz4= */ true, out);
+    pack(raw.array(), 0, raw.size(), /* quickly= */ true, out);
   }
 
   /** The offset after what was packed here. */
   public static int end(byte[] bytes, int offset) {
-    return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + 4) & (ALPHABET_FLAG - 1));
+    return offset + HEADER_BYTES + (Bytes.getInt(bytes, offset + 4) & ~LZ4_FLAG);
   }
 
   /** Appends bytes that queries seldom read. */
   public static void packTightly(ByteWriter raw, ByteWriter out) {
-    compress(raw, /* lz4= */ false, out);
+    pack(raw.array(), 0, raw.size(), /* quickly= */ false, out);
   }
 
   /** Returns a reader at the start of the original bytes. {@code room} gives an array for them. */
@@ -108,13 +59,7 @@ public final class Packing {
     if (stored == length) {
       return new ByteReader(bytes, start);
     }
-    byte[] raw = room.apply(length + Alphabet.SLACK);
-    if (stored >>> 30 == 1) {
-      if (!Alphabet.read(bytes, start, end(bytes, offset), raw, length)) {
-        throw StoredFormat.CHUNK.corrupt("its text doesn't decode");
-      }
-      return new ByteReader(raw, 0);
-    }
+    byte[] raw = room.apply(length);
     try {
       long found =
           stored < 0
@@ -131,34 +76,34 @@ public final class Packing {
     return new ByteReader(raw, 0);
   }
 
-  private static void compress(ByteWriter raw, boolean lz4, ByteWriter out) {
-    int length = raw.size();
+  /** Appends some bytes, with LZ4 if it is to be done quickly, and otherwise with zstd. */
+  public static void pack(byte[] raw, int from, int length, boolean quickly, ByteWriter out) {
     if (length >= MIN_COMPRESSED_BYTES) {
       int start = out.size() + HEADER_BYTES;
-      long stored = lz4 ? lz4(raw, 0, length, out) : zstd(raw, out);
+      long stored = quickly ? lz4(raw, from, length, out) : zstd(raw, from, length, out);
       if (stored > 0 && stored < length) {
         out.writeInt(length);
-        out.writeInt((int) stored | (lz4 ? LZ4_FLAG : 0));
+        out.writeInt((int) stored | (quickly ? LZ4_FLAG : 0));
         out.resize(start + (int) stored);
         return;
       }
     }
-    store(raw, out);
+    store(raw, from, length, out);
   }
 
   /** Compresses to where the next header will end, and returns the size. So does {@link #zstd}. */
-  private static int lz4(ByteWriter raw, int from, int length, ByteWriter out) {
+  private static int lz4(byte[] raw, int from, int length, ByteWriter out) {
     int bound = Lz4.FACTORY.fastCompressor().maxCompressedLength(length);
     out.reserve(HEADER_BYTES + bound);
     return Lz4.FACTORY
         .fastCompressor()
-        .compress(raw.array(), from, length, out.array(), out.size() + HEADER_BYTES, bound);
+        .compress(raw, from, length, out.array(), out.size() + HEADER_BYTES, bound);
   }
 
-  private static long zstd(ByteWriter raw, ByteWriter out) {
-    int bound = (int) Zstd.compressBound(raw.size());
+  private static long zstd(byte[] raw, int from, int length, ByteWriter out) {
+    int bound = (int) Zstd.compressBound(length);
     out.reserve(HEADER_BYTES + bound);
     return Zstd.compressByteArray(
-        out.array(), out.size() + HEADER_BYTES, bound, raw.array(), 0, raw.size(), ZSTD_LEVEL);
+        out.array(), out.size() + HEADER_BYTES, bound, raw, from, length, ZSTD_LEVEL);
   }
 }

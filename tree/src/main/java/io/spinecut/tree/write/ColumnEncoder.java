@@ -9,6 +9,7 @@ import io.spinecut.tree.format.v3.ClockForm;
 import io.spinecut.tree.format.v3.ColumnHeader;
 import io.spinecut.tree.format.v3.LimbHeader;
 import io.spinecut.tree.format.v3.RowSets;
+import io.spinecut.tree.format.v3.TextHeader;
 import java.math.BigDecimal;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,9 @@ final class ColumnEncoder {
     writeNumbers(present, rowCount, out);
     out.endSection();
     if (hasText) {
-      text.write(spellings::isSpelled, alphabets, out.body());
+      text.write(spellings::isSpelled, alphabets, out);
+    } else {
+      TextHeader.writeNone(out.header());
     }
     out.endSection();
   }

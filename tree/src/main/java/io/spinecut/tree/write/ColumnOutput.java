@@ -1,17 +1,12 @@
 package io.spinecut.tree.write;
 
 import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.text.PartWriter;
 
 /** Takes what one column stores: all of its sections in order, and at any time its header. */
-interface ColumnOutput {
-  /** Where the sections are appended. It holds earlier ones too. */
-  ByteWriter body();
-
+interface ColumnOutput extends PartWriter {
   /** Ends a section, which may be empty. */
   void endSection();
-
-  /** Appends a checksum to the body's bytes from this one on, so that they can be read alone. */
-  void endPart(int start);
 
   /** Where the header, of fixed size, is appended. */
   ByteWriter header();

@@ -43,7 +43,7 @@ public record ColumnHeader(
     boolean blanks,
     boolean clock,
     boolean filter) {
-  public static final int BYTES = 40;
+  public static final int BYTES = 40 + TextHeader.BYTES;
 
   static final int NUMBERS_SECTION = 0;
   static final int TEXT_SECTION = 1;

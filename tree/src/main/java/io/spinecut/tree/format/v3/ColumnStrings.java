@@ -1,123 +1,111 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.WordTest;
+import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
-import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
-import io.spinecut.tree.file.Packing;
-import java.util.List;
-import java.util.function.Consumer;
+import io.spinecut.tree.text.PartReader;
+import io.spinecut.tree.text.StringFilter;
+import io.spinecut.tree.text.StringList;
+import io.spinecut.tree.text.TextBounds;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a {@link StoredColumn} as strings: its text, and its numbers spelled. */
+/**
+ * The values of a {@link StoredColumn} as strings: its text, laid out as {@link TextHeader} says,
+ * and its numbers spelled.
+ */
 final class ColumnStrings {
   private static final int MAX_LONE_READS = 16;
 
-  /** With one value in this many wanted, one search of all the text is quicker than one of each. */
-  private static final int SEARCH_ALL_ABOVE = 4;
+  /**
+   * With fewer values wanted than one for so many entries of a dictionary, only theirs are used.
+   */
+  private static final int FEW_ENTRIES = 8;
 
+  private final ColumnSections sections;
   private final ColumnHeader header;
+  private final TextHeader text;
   private final Slots places;
   private final SpelledNumbers spelled;
   private final Scratch scratch;
-  private final int slots;
-  private final Planes codePlanes;
+  private final Scratch.Pool temporary;
+  private final int codesAt;
+  private @Nullable StringList list;
+  private @Nullable Planes codePlanes;
   private int @Nullable [] codes;
   private int loneReads;
 
-  private final byte[] text;
-  private final int[] starts;
-
   ColumnStrings(
       ColumnSections sections, ColumnHeader header, Slots places, SpelledNumbers spelled) {
+    this.sections = sections;
+    this.header = header;
     this.places = places;
     this.spelled = spelled;
-    this.header = header;
+    text = TextHeader.read(sections.header());
     scratch = sections.scratch;
-    slots = places.count;
-    Scratch.Pool kept = scratch.kept;
-    byte[] section = sections.read(ColumnHeader.TEXT_SECTION, kept);
-    codePlanes =
-        new Planes(section, 0, slots, header.dictionary() ? Planes.bitsFor(header.texts() - 1) : 0);
-    ByteReader in =
-        header.texts() == 0
-            ? new ByteReader(section, 0)
-            : Packing.unpack(section, codePlanes.end(), kept::bytes);
-    text = in.array();
-    starts = kept.ints(header.texts() + 1);
-    in.readSums(header.texts(), starts);
-    for (int i = 0; i <= header.texts(); i++) {
-      starts[i] += in.position();
-    }
+    temporary = scratch.temporary;
+    codesAt = text.hasFilter() ? StringFilter.bytes(header.texts()) : 0;
   }
 
-  void read(int row, Slice into) {
-    int slot = places.slotOf(row);
-    if (spelled.has(slot)) {
-      spelled.read(slot, into);
-    } else {
-      readText(textOf(slot), into);
+  /** False only if no value lies in the range. It reads a block of the filter at most. */
+  static boolean mayHave(ColumnSections sections, ColumnHeader header, TextRange range) {
+    TextHeader text = TextHeader.read(sections.header());
+    if (!text.isComplete()) {
+      return true;
     }
+    return TextBounds.mayMeet(sections.header(), TextHeader.BOUNDS_AT, range)
+        && (!text.hasFilter()
+            || !range.isOneString()
+            || StringFilter.mayHave(
+                parts(sections, 0), header.texts(), range.low(), sections.scratch.temporary));
   }
 
-  void lengths(long[] chosen, int[] into) {
-    int[] listed = places.valueRows();
-    for (int value = 0; value < places.values; value++) {
-      int row = listed[value];
-      if (Bits.get(chosen, row)) {
-        into[row] = length(slots == places.rows ? row : value);
-      }
-    }
+  private static PartReader parts(ColumnSections sections, int start) {
+    return (offset, length, pool) ->
+        sections.readPart(ColumnHeader.TEXT_SECTION, start + offset, length, pool);
   }
 
-  void characters(long[] chosen, int[] into) {
-    Slice value = new Slice();
-    for (int index = 0; index < places.values; index++) {
-      int row = places.valueRows()[index];
-      if (Bits.get(chosen, row)) {
-        read(row, value);
-        into[row] = value.codePoints();
-      }
-    }
+  private int codeBits() {
+    return header.dictionary() ? Planes.bitsFor(header.texts() - 1) : 0;
   }
 
-  void copy(long[] chosen, int[] rowStarts, byte[] into) {
-    int[] listed = places.valueRows();
-    for (int value = 0; value < places.values; value++) {
-      int row = listed[value];
-      if (Bits.get(chosen, row)) {
-        copy(slots == places.rows ? row : value, into, rowStarts[row + 1]);
-      }
-    }
+  private int codeBytes() {
+    return 8 * Bits.words(places.count) * codeBits();
   }
 
-  void retain(Predicate<Slice> test, long[] chosen) {
-    int rows = places.rows;
-    Bits.and(places.present, chosen, rows);
-    int candidates = Bits.count(chosen, rows);
-    if (header.dictionary() && candidates >= header.texts()) {
-      retainSlots(bySlot -> select(test, bySlot), chosen);
-      return;
+  private StringList list() {
+    if (list == null) {
+      int start = codesAt + (header.dictionary() ? codeBytes() + PartReader.CHECKSUM_BYTES : 0);
+      int end = sections.length(ColumnHeader.TEXT_SECTION) - PartReader.CHECKSUM_BYTES;
+      list =
+          StringList.open(
+              text.form(),
+              header.texts(),
+              parts(sections, start),
+              end - text.directoryBytes() - start,
+              text.directoryBytes(),
+              scratch);
     }
-    if (test instanceof WordTest sought
-        && !sought.words().isEmpty()
-        && !header.dictionary()
-        && header.texts() > 0
-        && candidates >= slots / SEARCH_ALL_ABOVE) {
-      retainSlots(bySlot -> selectWith(sought.words(), bySlot), chosen);
+    return list;
+  }
+
+  private Planes codePlanes() {
+    if (codePlanes == null) {
+      byte[] part = parts(sections, codesAt).read(0, codeBytes(), scratch.kept);
+      codePlanes = new Planes(part, 0, places.count, codeBits());
     }
-    Slice value = new Slice();
-    for (int word = 0; word < Bits.words(rows); word++) {
-      for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
-        int row = word << 6 | Long.numberOfTrailingZeros(bits);
-        read(row, value);
-        chosen[word] ^= test.test(value) ? 0 : 1L << row;
-      }
+    return codePlanes;
+  }
+
+  /** Each slot's code in the dictionary. */
+  private int[] codes() {
+    if (codes == null) {
+      codes = scratch.kept.ints(places.count);
+      codePlanes().unpack(codes, temporary);
     }
+    return codes;
   }
 
   /** Writes each present row's code in the dictionary, and returns the dictionary's size. */
@@ -126,102 +114,142 @@ final class ColumnStrings {
     return header.texts();
   }
 
-  private void retainSlots(Consumer<long[]> selection, long[] chosen) {
-    int mark = scratch.temporary.mark();
-    long[] bySlot = scratch.temporary.mask(slots);
-    long[] byRow = scratch.temporary.mask(places.rows);
-    selection.accept(bySlot);
-    places.toRows(bySlot, byRow);
-    Bits.and(byRow, chosen, places.rows);
-    scratch.temporary.release(mark);
-  }
-
-  private int length(int slot) {
-    if (spelled.has(slot)) {
-      return spelled.length(slot);
+  /** Where a slot's string is in the list. A read or two isn't worth unpacking every code for. */
+  private int indexOf(int slot) {
+    if (!header.dictionary()) {
+      return slot;
     }
-    int index = textOf(slot);
-    return starts[index + 1] - starts[index];
-  }
-
-  /** Writes a value so that it ends at {@code end}. */
-  private void copy(int slot, byte[] into, int end) {
-    if (spelled.has(slot)) {
-      spelled.copy(slot, into, end);
-    } else {
-      int index = textOf(slot);
-      int length = starts[index + 1] - starts[index];
-      System.arraycopy(text, starts[index], into, end - length, length);
-    }
-  }
-
-  private int textOf(int slot) {
-    return header.dictionary() ? codeOf(slot) : slot;
-  }
-
-  /** A summary reads a value or two, which isn't worth unpacking every code for. */
-  private int codeOf(int slot) {
     if (codes != null || ++loneReads > MAX_LONE_READS) {
       return codes()[slot];
     }
     int code = 0;
-    for (int bit = 0; bit < codePlanes.bits(); bit++) {
-      code |= (int) (codePlanes.word(bit, slot >>> 6) >>> slot & 1) << bit;
+    for (int bit = 0; bit < codeBits(); bit++) {
+      code |= (int) (codePlanes().word(bit, slot >>> 6) >>> slot & 1) << bit;
     }
     return code;
   }
 
-  /** Each slot's code in the dictionary. */
-  private int[] codes() {
-    if (codes == null) {
-      codes = scratch.kept.ints(slots);
-      codePlanes.unpack(codes, scratch.temporary);
-    }
-    return codes;
+  private boolean isSpelled(int slot) {
+    return !text.isComplete() && spelled.has(slot);
   }
 
-  /** Tests each string of the dictionary once, and writes the mask of the slots that pass. */
-  private void select(Predicate<Slice> test, long[] into) {
-    int mark = scratch.temporary.mark();
-    long[] passing = scratch.temporary.mask(header.texts());
-    Bits.clearAll(passing, header.texts());
+  void read(int row, Slice into) {
+    int slot = places.slotOf(row);
+    if (isSpelled(slot)) {
+      spelled.read(slot, into);
+    } else {
+      list().read(indexOf(slot), into);
+    }
+  }
+
+  void lengths(long[] rows, int[] into) {
+    measure(rows, /* codePoints= */ false, into);
+  }
+
+  void characters(long[] rows, int[] into) {
+    measure(rows, /* codePoints= */ true, into);
+  }
+
+  private void measure(long[] rows, boolean codePoints, int[] into) {
+    int mark = temporary.mark();
+    long[] slots = slotsOf(rows);
+    int[] lengths = temporary.ints(header.texts());
+    if (header.texts() > 0) {
+      list().measure(indexesOf(slots), codePoints, lengths);
+    }
+    for (int word = 0; word < Bits.words(places.rows); word++) {
+      for (long left = rows[word] & places.present[word]; left != 0; left &= left - 1) {
+        int row = word << 6 | Long.numberOfTrailingZeros(left);
+        int slot = places.slotOf(row);
+        into[row] = isSpelled(slot) ? spelled.length(slot) : lengths[indexOf(slot)];
+      }
+    }
+    temporary.release(mark);
+  }
+
+  void copy(long[] rows, int[] starts, byte[] into) {
     Slice value = new Slice();
-    for (int code = 0; code < header.texts(); code++) {
-      readText(code, value);
-      if (test.test(value)) {
-        Bits.set(passing, code);
-      }
-    }
-    codePlanes.select(passing, header.texts(), into, scratch.temporary);
-    scratch.temporary.release(mark);
-  }
-
-  /**
-   * Writes a mask of the slots in which a word may be: all whose text has one, and those that are
-   * spelled from their numbers. The column has no dictionary.
-   */
-  private void selectWith(List<Needle> words, long[] into) {
-    Bits.clearAll(into, slots);
-    int end = starts[header.texts()];
-    for (Needle word : words) {
-      int slot = 0;
-      for (int at = word.find(text, starts[0], end);
-          at >= 0;
-          at = word.find(text, starts[slot + 1], end)) {
-        while (starts[slot + 1] <= at) {
-          slot++;
+    for (int word = 0; word < Bits.words(places.rows); word++) {
+      for (long left = rows[word] & places.present[word]; left != 0; left &= left - 1) {
+        int row = word << 6 | Long.numberOfTrailingZeros(left);
+        int slot = places.slotOf(row);
+        if (isSpelled(slot)) {
+          spelled.copy(slot, into, starts[row + 1]);
+        } else {
+          list().read(indexOf(slot), value);
+          int length = value.length();
+          System.arraycopy(value.bytes(), value.start(), into, starts[row + 1] - length, length);
         }
-        Bits.set(into, slot);
-      }
-    }
-    for (int slot = 0; spelled.any() && slot < slots; slot++) {
-      if (spelled.has(slot)) {
-        Bits.set(into, slot);
       }
     }
   }
 
-  private void readText(int index, Slice into) {
-    into.set(text, starts[index], starts[index + 1]);
+  void retain(Predicate<Slice> test, long[] rows) {
+    int mark = temporary.mark();
+    long[] slots = slotsOf(rows);
+    long[] passing = temporary.mask(places.count);
+    if (header.texts() == 0) {
+      Bits.clearAll(passing, places.count);
+    } else if (header.dictionary()) {
+      selectByCode(test, slots, passing);
+    } else {
+      list().select(test, slots, passing);
+    }
+    if (!text.isComplete()) {
+      testSpelled(test, slots, passing);
+    }
+    places.toRows(passing, rows);
+    temporary.release(mark);
+  }
+
+  /** Tests each entry of the dictionary at most once. */
+  private void selectByCode(Predicate<Slice> test, long[] slots, long[] into) {
+    long[] entries = temporary.mask(header.texts());
+    list().select(test, indexesOf(slots), entries);
+    if (Bits.isEmpty(entries, header.texts())) {
+      Bits.clearAll(into, places.count);
+    } else {
+      codePlanes().select(entries, header.texts(), into, temporary);
+      Bits.and(slots, into, places.count);
+    }
+  }
+
+  private void testSpelled(Predicate<Slice> test, long[] slots, long[] passing) {
+    Slice value = new Slice();
+    for (int slot = Bits.next(slots, 0, places.count);
+        slot >= 0;
+        slot = Bits.next(slots, slot + 1, places.count)) {
+      if (spelled.has(slot)) {
+        spelled.read(slot, value);
+        Bits.clear(passing, slot);
+        passing[slot >>> 6] |= test.test(value) ? 1L << slot : 0;
+      }
+    }
+  }
+
+  /** A temporary mask of the slots of some rows. */
+  private long[] slotsOf(long[] rows) {
+    long[] slots = temporary.mask(places.count);
+    places.toSlots(rows, slots);
+    return slots;
+  }
+
+  /** A mask of the strings in the list that some slots have, and perhaps of others. */
+  private long[] indexesOf(long[] slots) {
+    if (!header.dictionary()) {
+      return slots;
+    }
+    long[] entries = temporary.mask(header.texts());
+    if (FEW_ENTRIES * Bits.count(slots, places.count) >= header.texts()) {
+      Bits.fill(entries, header.texts());
+      return entries;
+    }
+    Bits.clearAll(entries, header.texts());
+    for (int slot = Bits.next(slots, 0, places.count);
+        slot >= 0;
+        slot = Bits.next(slots, slot + 1, places.count)) {
+      Bits.set(entries, indexOf(slot));
+    }
+    return entries;
   }
 }

@@ -129,7 +129,7 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public boolean mayHave(TextRange range) {
-    return header.texts() > 0 || maySpell(range);
+    return header.texts() > 0 ? ColumnStrings.mayHave(sections, header, range) : maySpell(range);
   }
 
   /** The same for a column that has no text. */

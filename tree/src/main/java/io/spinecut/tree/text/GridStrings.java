@@ -1,0 +1,204 @@
+package io.spinecut.tree.text;
+
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.Planes;
+import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.bits.SymbolKernels;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Short strings that follow a pattern, such as identifiers, hashes and times, stored by position.
+ * The directory has the number of positions, and for each the bytes that occur there, sorted, with
+ * zero for a string that has ended. A position with more than one has a part: each string's place
+ * in that list, as planes.
+ *
+ * <p>So codes are in the strings' order, and a comparison reads positions only until it is decided.
+ */
+final class GridStrings extends StringList {
+  private static final int BLOCK_WORDS = 8;
+  private static final int BLOCK_STRINGS = 64 * BLOCK_WORDS;
+
+  private final int width;
+  private final byte[] directory;
+
+  // By position.
+  private final int[] symbolsAt;
+  private final int[] symbolCounts;
+  private final int[] partsAt;
+  private final @Nullable Planes[] codes;
+
+  GridStrings(PartReader parts, int size, ByteReader in, Scratch scratch) {
+    super(parts, size, scratch);
+    directory = in.array();
+    width = in.readCount();
+    symbolsAt = new int[width];
+    symbolCounts = new int[width];
+    partsAt = new int[width];
+    codes = new Planes[width];
+    for (int position = 0, offset = 0; position < width; position++) {
+      symbolCounts[position] = in.readCount();
+      symbolsAt[position] = in.skip(symbolCounts[position]);
+      partsAt[position] = offset;
+      offset += bits(position) == 0 ? 0 : partBytes(position) + PartReader.CHECKSUM_BYTES;
+    }
+  }
+
+  private int bits(int position) {
+    return Planes.bitsFor(symbolCounts[position] - 1);
+  }
+
+  private int partBytes(int position) {
+    return 8 * Bits.words(size) * bits(position);
+  }
+
+  private Planes codes(int position) {
+    Planes planes = codes[position];
+    if (planes == null) {
+      byte[] bytes =
+          bits(position) == 0
+              ? directory
+              : parts.read(partsAt[position], partBytes(position), scratch.kept);
+      planes = new Planes(bytes, 0, size, bits(position));
+      codes[position] = planes;
+    }
+    return planes;
+  }
+
+  private int symbol(int position, int code) {
+    return directory[symbolsAt[position] + code] & 0xFF;
+  }
+
+  @Override
+  int first(int block) {
+    return Math.min(block * BLOCK_STRINGS, size);
+  }
+
+  @Override
+  int blockOf(int index) {
+    return index / BLOCK_STRINGS;
+  }
+
+  @Override
+  Block decode(int block, Scratch.Pool pool) {
+    int count = first(block + 1) - first(block);
+    int[] starts = pool.ints(count + 1);
+    byte[] text = pool.bytes((count + 1) * width);
+    int mark = scratch.temporary.mark();
+    byte[] columns = scratch.temporary.bytes(width * BLOCK_STRINGS);
+    byte[] byteOf = scratch.temporary.bytes(256);
+    Arrays.fill(starts, 0, count + 1, 0);
+    int shortest = 0;
+    for (int position = 0; position < width; position++) {
+      System.arraycopy(directory, symbolsAt[position], byteOf, 0, symbolCounts[position]);
+      int at = position * BLOCK_STRINGS;
+      SymbolKernels.BEST.spell(
+          codes(position), block * BLOCK_WORDS, Bits.words(count), byteOf, columns, at);
+      if (byteOf[0] == 0) {
+        countBytes(columns, at, count, starts);
+      } else {
+        shortest++;
+      }
+    }
+    for (int string = 0; string < count; string++) {
+      starts[string + 1] += starts[string] + shortest;
+    }
+    // Backwards, so that the zeros after a string's end are overwritten by the strings after it.
+    for (int position = width - 1; position >= 0; position--) {
+      scatter(columns, position, count, starts, text);
+    }
+    scratch.temporary.release(mark);
+    return new Block(first(block), count, text, starts);
+  }
+
+  private static void countBytes(byte[] columns, int at, int count, int[] lengths) {
+    for (int string = 0; string < count; string++) {
+      lengths[string + 1] += (columns[at + string] & 0xFF) + 0xFF >>> 8;
+    }
+  }
+
+  private static void scatter(byte[] columns, int position, int count, int[] starts, byte[] text) {
+    int at = position * BLOCK_STRINGS;
+    for (int string = 0; string < count; string++) {
+      text[starts[string] + position] = columns[at + string];
+    }
+  }
+
+  @Override
+  public void select(Predicate<Slice> test, long[] chosen, long[] into) {
+    if (!(test instanceof TextRange range)) {
+      super.select(test, chosen, into);
+      return;
+    }
+    Bits.copy(chosen, into, size);
+    for (int position = 0; position < range.sharedBytes(); position++) {
+      if (!keepEqual(position, range.low()[position], into)) {
+        return;
+      }
+    }
+    int mark = scratch.temporary.mark();
+    long[] past = scratch.temporary.mask(size);
+    keepAtLeast(range.low(), range.sharedBytes(), into);
+    Bits.copy(into, past, size);
+    keepAtLeast(range.high(), range.sharedBytes(), past);
+    var _ = Bits.andNot(into, past, into, size);
+    scratch.temporary.release(mark);
+  }
+
+  /** Of strings that start with so many bytes of a bound, keeps those that aren't less than it. */
+  private void keepAtLeast(byte[] bound, int alike, long[] strings) {
+    int mark = scratch.temporary.mark();
+    long[] greater = scratch.temporary.mask(size);
+    long[] mask = scratch.temporary.mask(size);
+    Bits.clearAll(greater, size);
+    boolean undecided = true;
+    for (int position = alike; position < bound.length && undecided; position++) {
+      if (position < width) {
+        int above = codesUpTo(position, bound[position]);
+        if (above < symbolCounts[position]) {
+          between(position, above, symbolCounts[position] - 1, mask);
+          Bits.or(Bits.and(strings, mask, mask, size), greater, size);
+        }
+      }
+      undecided = keepEqual(position, bound[position], strings);
+    }
+    Bits.or(greater, strings, size);
+    scratch.temporary.release(mark);
+  }
+
+  /** Keeps the strings that have a byte at a position, and returns whether there are any. */
+  private boolean keepEqual(int position, byte symbol, long[] strings) {
+    int code = position < width && symbol != 0 ? codesUpTo(position, symbol) - 1 : -1;
+    if (code < 0 || symbol(position, code) != (symbol & 0xFF)) {
+      Bits.clearAll(strings, size);
+      return false;
+    }
+    int mark = scratch.temporary.mark();
+    long[] mask = scratch.temporary.mask(size);
+    between(position, code, code, mask);
+    Bits.and(mask, strings, size);
+    scratch.temporary.release(mark);
+    return !Bits.isEmpty(strings, size);
+  }
+
+  private void between(int position, int lowCode, int highCode, long[] into) {
+    if (highCode - lowCode == symbolCounts[position] - 1) {
+      Bits.fill(into, size);
+    } else {
+      codes(position).between(lowCode, highCode, into);
+    }
+  }
+
+  /** How many of a position's symbols are no greater than a byte. */
+  private int codesUpTo(int position, byte symbol) {
+    int code = 0;
+    while (code < symbolCounts[position] && symbol(position, code) <= (symbol & 0xFF)) {
+      code++;
+    }
+    return code;
+  }
+}
