@@ -141,7 +141,7 @@ final class Conversion {
         .concurrency()
         .map(
             piles,
-            Math.max(1, services.roster().workers().size()),
+            width(services.roster().workers()),
             pile -> {
               ConvertedGroup group =
                   Optional.ofNullable(checkpoints.get((long) pile.index))
@@ -160,6 +160,11 @@ final class Conversion {
     keep(first, services.replicator().store(disks(first), first.holding, file, content));
     manifests.remember(commit(file, after), file, after);
     return true;
+  }
+
+  /** Half of the cores, and one on each worker at least. */
+  private static int width(List<Member> workers) {
+    return Math.max(1, Math.max(workers.size(), Roster.cores(workers) / 2));
   }
 
   /** A conversion that filled the disks would stop ingest, and never free anything. */

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -10,8 +11,11 @@ import io.spinecut.cluster.storage.Peers;
 import io.spinecut.tree.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +84,7 @@ public final class Conversions implements AutoCloseable {
     if (left.isEmpty()) {
       return false;
     }
+    left.sort(mostWantedFirst());
     ConvertedFiles found = ConvertedFiles.survey(peers, left);
     if (found.workers().stream().map(Member::getId).noneMatch(backlog.olderNodes()::contains)) {
       left.removeIf(placement -> attempt(placement, found, Conversion::adopt));
@@ -89,6 +94,16 @@ public final class Conversions implements AutoCloseable {
           attempt(placement, ConvertedFiles.survey(peers, List.of(placement)), Conversion::run));
     }
     return left.size() < backlog.placements().size();
+  }
+
+  /** A query on old chunks costs about as much as converting them, and most read the latest. */
+  private Comparator<Placement> mostWantedFirst() {
+    Set<String> latest =
+        peers.catalog().documents().stream()
+            .map(document -> document.getLatest().getUploadId())
+            .collect(Collectors.toSet());
+    return Comparator.comparing((Placement each) -> !latest.contains(each.getUploadId()))
+        .thenComparingLong(each -> each.getGroupsList().stream().mapToLong(Group::getBytes).sum());
   }
 
   private boolean attempt(Placement placement, ConvertedFiles found, Predicate<Conversion> work) {

@@ -16,7 +16,7 @@ import java.time.Duration;
  * @param checkpointInterval how often a running upload records what it has saved
  * @param maxSliceBytes the most source that becomes one chunk
  * @param converts whether versions in an older format are converted
- * @param convertBytesPerSecond how much of their chunks one worker converts
+ * @param convertBytesPerSecond how much of their chunks one core converts
  */
 public record StorageSettings(
     Duration callTimeout,
