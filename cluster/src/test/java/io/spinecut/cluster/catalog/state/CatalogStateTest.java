@@ -50,6 +50,15 @@ class CatalogStateTest {
   }
 
   @Test
+  void aConversionStaysOutOfTheLogUntilEveryVoterKnowsIt() {
+    Command convert =
+        Command.newBuilder().setConvert(Command.Convert.newBuilder().setUploadId("a")).build();
+    assertThat(state.read(convert).orElseThrow().getRefusal().getCode()).isEqualTo("OLDER_VOTERS");
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    assertThat(state.read(convert)).isEmpty();
+  }
+
+  @Test
   void leasesIgnoreWallClocksAndOtherLeadersClocks() {
     apply(open("a", "doc", "", 1_000));
     for (Command.Stamp next :
