@@ -34,8 +34,8 @@ public final class HuntCommand extends BaseCommand {
   private static final List<Shape> SHAPES =
       List.of(Shape.BALANCED, Shape.CHAIN, Shape.CATERPILLAR, Shape.LEFT_COMB, Shape.RIGHT_COMB);
 
-  /** In ms a GB: about what it takes to read one column. A query that takes less skips tiles. */
-  private static final double FLOOR = 10;
+  /** Less task time than this, in ms, is mostly what a query costs on a document of any size. */
+  private static final double LEAST_MILLIS = 1.5;
 
   /**
    * A suspect is timed again for so many times as long, and on documents so many times as large.
@@ -105,7 +105,7 @@ public final class HuntCommand extends BaseCommand {
       Derivation query = grammar.derive("query", random.nextInt(1, MAX_RULES), random);
       double ratio = ratio(query.toString(), race, millis);
       timed += ratio > 0 ? 1 : 0;
-      if (ratio > bound && ratio(query.toString(), race, CLOSER_LOOK * millis) > bound) {
+      if (ratio > bound && ratio(query.toString(), larger, CLOSER_LOOK * millis) > bound) {
         over++;
         double nearly = Math.max(bound, Math.sqrt(ratio));
         Derivation shown =
@@ -129,7 +129,8 @@ public final class HuntCommand extends BaseCommand {
   }
 
   private static double ratio(List<Lap> laps) {
-    return Math.max(FLOOR, worst(laps).millis()) / Math.max(FLOOR, laps.getFirst().millis());
+    return Math.max(LEAST_MILLIS, worst(laps).millis())
+        / Math.max(LEAST_MILLIS, laps.getFirst().millis());
   }
 
   private static Lap worst(List<Lap> laps) {
@@ -145,7 +146,7 @@ public final class HuntCommand extends BaseCommand {
               Locale.ROOT,
               "%5.1f %4.1f %2d %s  %s",
               ratio(laps),
-              worst(laps).millis() / worst(small).millis(),
+              worst(laps).perGigabyte() / worst(small).perGigabyte(),
               worst(laps).supersteps(),
               laps.stream().map(HuntCommand::cell).collect(Collectors.joining()),
               query));
@@ -155,7 +156,7 @@ public final class HuntCommand extends BaseCommand {
   }
 
   private static String cell(Lap lap) {
-    return String.format(Locale.ROOT, "%7.0f", lap.millis())
+    return String.format(Locale.ROOT, "%7.0f", lap.perGigabyte())
         + (lap.rows() > 1 ? " (" + lap.rows() + ")" : "");
   }
 }

@@ -12,16 +12,15 @@ import java.util.List;
 
 /** Documents of one size in several shapes, on which a query is timed in turn. */
 final class ShapeRace implements AutoCloseable {
-  /** The least task time of a query on one shape, in ms a GB, and the rows of its answer. */
-  record Lap(Shape shape, double millis, long rows, int supersteps) {}
+  /** The least task time of a query on one shape, in ms, and the rows of its answer. */
+  record Lap(double millis, double perGigabyte, long rows, int supersteps) {}
 
-  private final List<Shape> shapes;
   private final int megabytes;
   private final List<LocalDocument> documents = new ArrayList<>();
   private final List<OneCore> cores = new ArrayList<>();
 
   ShapeRace(List<Shape> shapes, Notation notation, int megabytes, long seed) throws IOException {
-    this.shapes = shapes;
+
     this.megabytes = megabytes;
     for (Shape shape : shapes) {
       var source = SyntheticDocument.ofSize(shape, notation, megabytes * 1_000_000L, 0, seed);
@@ -32,7 +31,7 @@ final class ShapeRace implements AutoCloseable {
 
   /** Goes round the shapes for so much CPU time, and at least once. Throws the query's error. */
   List<Lap> run(String query, double millis) {
-    Lap[] best = new Lap[shapes.size()];
+    Lap[] best = new Lap[cores.size()];
     double end = Cpu.millis() + millis;
     do {
       for (int at = 0; at < best.length; at++) {
@@ -49,7 +48,8 @@ final class ShapeRace implements AutoCloseable {
         cores
             .get(at)
             .run(query, answer -> rows[0] = answer instanceof Answer.Table it ? it.total() : 1);
-    return new Lap(shapes.get(at), run.taskMillis() * 1000 / megabytes, rows[0], run.supersteps());
+    return new Lap(
+        run.taskMillis(), run.taskMillis() * 1000 / megabytes, rows[0], run.supersteps());
   }
 
   @Override

@@ -141,8 +141,13 @@ final class LinearSystem {
         requireDisjoint(terms.values().stream().map(user -> user.get(index).valid()).toList());
       }
     }
+    Labels members =
+        order.stream()
+            .map(index -> totals.get(index).children().labels())
+            .reduce(Labels.NONE, Labels::or);
     List<Operator<Numbers>> solved =
-        LinearFold.solve(maxPlus ? Semiring.MAX_PLUS : Semiring.PLUS_TIMES, rows);
+        LinearFold.solve(
+            maxPlus ? Semiring.MAX_PLUS : Semiring.PLUS_TIMES, rows, Mask.of(members).operator());
     Amounts value = wanted.get(CONSTANT);
     for (int at = 0; at < order.size(); at++) {
       Amounts coefficient = wanted.get(order.get(at));

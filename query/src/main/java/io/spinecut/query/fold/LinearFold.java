@@ -3,6 +3,7 @@ package io.spinecut.query.fold;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Wide;
 import io.spinecut.query.fold.Matrices.Matrix;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A recursion over children in which every term is linear in the row's own totals, over one
@@ -40,23 +42,35 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
 
   private final Matrices matrices;
   private final List<Operator<Numbers>> cells;
+  private final Operator<long[]> members;
   private final Matrix empty;
   private final Matrix hole;
 
-  private LinearFold(Matrices matrices, List<Operator<Numbers>> cells) {
-    super(Looks.INSIDE, "fold", List.of(matrices.semiring(), matrices.products()), cells);
+  private LinearFold(Matrices matrices, List<Operator<Numbers>> cells, Operator<long[]> members) {
+    super(
+        Looks.INSIDE,
+        "fold",
+        List.of(matrices.semiring(), matrices.products()),
+        Stream.<Operator<?>>concat(cells.stream(), Stream.of(members)).toList());
+    this.members = members;
     this.matrices = matrices;
     this.cells = cells;
     this.empty = matrices.empty();
     this.hole = matrices.hole();
   }
 
-  /** Each total on every row. A maximum of no terms isn't valid. */
-  public static List<Operator<Numbers>> solve(Semiring semiring, List<Total> totals) {
+  /**
+   * Each total on every row. A maximum of no terms isn't valid.
+   *
+   * @param members has every node whose term can change a total of its parent
+   */
+  public static List<Operator<Numbers>> solve(
+      Semiring semiring, List<Total> totals, Operator<long[]> members) {
     LinearFold fold =
         new LinearFold(
             new Matrices(semiring, totals.stream().map(Total::product).toList()),
-            totals.stream().flatMap(total -> total.coefficients.stream()).toList());
+            totals.stream().flatMap(total -> total.coefficients.stream()).toList(),
+            members);
     return IntStream.range(0, totals.size())
         .mapToObj(total ->
             Operator.<Numbers>local(
@@ -66,6 +80,11 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
 
   private List<Numbers> columns(Frame frame) {
     return cells.stream().map(frame::get).toList();
+  }
+
+  @Override
+  public boolean evaluatesFolded(Frame frame) {
+    return frame.isOnlyOnRows(members);
   }
 
   @Override
@@ -83,6 +102,9 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
 
   @Override
   public List<Numbers> evaluate(Frame frame) {
+    if (frame.owner() != null) {
+      return ofNoChildren(frame.scratch());
+    }
     Matrix inside = frame.boundary(this).inside();
     NarrowFold narrow =
         NarrowFold.of(matrices, frame.shape(), columns(frame), inside, frame.scratch().none());
@@ -105,6 +127,15 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
               row -> Objects.requireNonNullElse(children[row].cells()[cell], BigDecimal.ZERO)));
     }
     return totals;
+  }
+
+  private List<Numbers> ofNoChildren(Scratch scratch) {
+    return matrices.products().stream()
+        .map(product ->
+            product || matrices.semiring() == Semiring.PLUS_TIMES
+                ? Numbers.constant(scratch, BigDecimal.ZERO)
+                : Numbers.none(scratch))
+        .toList();
   }
 
   /** The fold by the definition, for numbers too wide for a kernel. Notes each row's children. */

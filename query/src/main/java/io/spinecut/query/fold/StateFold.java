@@ -184,7 +184,16 @@ public final class StateFold extends Homomorphism<Long, StateFold.States> {
   }
 
   @Override
+  public boolean evaluatesFolded(Frame frame) {
+    return terms.stream().allMatch(frame::isOnlyOnRows);
+  }
+
+  @Override
   public States evaluate(Frame frame) {
+    if (frame.owner() != null) {
+      Scratch scratch = frame.scratch();
+      return new States(scratch.exactly(scratch.none()), scratch.bytes());
+    }
     Run run = new Run(frame, frame.boundary(this).inside());
     run.fold(0, run.forest.rows());
     return new States(run.rows, run.found);

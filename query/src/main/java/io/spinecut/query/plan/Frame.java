@@ -57,9 +57,14 @@ public interface Frame {
     return false;
   }
 
+  /** Whether a column is known to be empty on all folded nodes of these rows. */
+  default boolean isOnlyOnRows(Operator<?> operator) {
+    return !mayBeOnFoldedText(operator) && fieldsWith(operator).isEmpty();
+  }
+
   /** Whether no folded node gives a scan its input, or wants its result. */
   default boolean keepsToRows(Operator<?> scan, Operator<?> input) {
-    return !isWantedOnFields(scan) && !mayBeOnFoldedText(input) && fieldsWith(input).isEmpty();
+    return !isWantedOnFields(scan) && isOnlyOnRows(input);
   }
 
   /** Whether it is known to be empty everywhere. */

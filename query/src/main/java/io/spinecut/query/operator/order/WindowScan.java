@@ -136,12 +136,8 @@ public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cel
 
   /** Whether no folded node that another row can see is counted, or has a value to give. */
   private boolean keepsToRows(Frame frame) {
-    boolean countsRows = window.line() == Line.ANCESTORS || isOnRows(frame, counted);
-    return countsRows && (!reversed || isOnRows(frame, values));
-  }
-
-  private static boolean isOnRows(Frame frame, Operator<?> input) {
-    return !frame.mayBeOnFoldedText(input) && frame.fieldsWith(input).isEmpty();
+    boolean countsRows = window.line() == Line.ANCESTORS || frame.isOnlyOnRows(counted);
+    return countsRows && (!reversed || frame.isOnlyOnRows(values));
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +61,19 @@ public final class BarrierSum extends Homomorphism<BarrierSum.Summary, Numbers> 
       stack[depths[row] + 1] = ownNumbers[row];
     }
     int hole = frame.shape().hole();
-    return new Shares(
-        ownNumbers,
-        hole < 0 ? -1 : nearest[hole],
-        NumberTotals.byGroup(frame.get(numbers).where(frame.real()), 0, nearest, count + 1));
+    @Nullable BigDecimal[] sums =
+        NumberTotals.byGroup(SumMonoid.SUM.moved(frame, numbers), 0, nearest, count + 1);
+    for (Frame field : frame.fieldsWith(numbers)) {
+      var more =
+          NumberTotals.byGroup(SumMonoid.SUM.moved(field, numbers), 0, ownNumbers, count + 1);
+      Arrays.setAll(sums, barrier -> NumberTotals.combine(0, sums[barrier], more[barrier]));
+    }
+    return new Shares(ownNumbers, hole < 0 ? -1 : nearest[hole], sums);
+  }
+
+  @Override
+  public boolean evaluatesFolded(Frame frame) {
+    return !frame.mayBeOnFoldedText(numbers);
   }
 
   @Override
@@ -74,6 +84,10 @@ public final class BarrierSum extends Homomorphism<BarrierSum.Summary, Numbers> 
 
   @Override
   public Numbers evaluate(Frame frame) {
+    if (frame.owner() != null) {
+      return Numbers.constant(frame.scratch(), BigDecimal.ZERO)
+          .where(frame.among(frame.real(), barriers));
+    }
     Shares shares = share(frame);
     BigDecimal inside = frame.boundary(this).inside().sum;
     return NumberMath.compute(
