@@ -1,7 +1,12 @@
 package io.spinecut.query.group;
 
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.model.Answer;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -16,47 +21,40 @@ public final class GroupTable {
   /** The most groups or distinct values. */
   public static final int MAX_GROUPS = 1_000_000;
 
-  /** The most bytes in all the keys together. */
+  /** The most bytes in the keys' distinct values, of which those of under eight take none. */
   public static final int MAX_KEY_BYTES = 48_000_000;
 
-  private final KeyValues[] keys;
-  private final KeyPairs[] pairs;
+  /** What a look-up gives for keys that no group has. */
+  public static final int ABSENT = -1;
+
+  private final KeyIndex[] keys;
+  private final KeyIndex[] pairs;
   private final GroupTotals[] totals;
-  private int size;
-  private long keyBytes;
+  private final KeyList arriving = new KeyList();
   private int @Nullable [] sorted;
 
-  /** Gives a key's value on each of some rows, by its number. */
+  /** Gives a key's values on some rows. */
   @FunctionalInterface
   public interface KeyReader {
-    int[] read(int key, KeyValues.Numbering numbering);
+    /** Adds to an empty list values that some row has, and returns each row's place in it. */
+    int[] read(int key, KeyList into);
   }
 
   /** Each sign is 0 for a sum, 1 for a maximum or -1 for a minimum. */
   public GroupTable(int keyCount, int[] signs) {
-    keys = new KeyValues[keyCount];
-    Arrays.setAll(keys, _ -> new KeyValues());
-    pairs = new KeyPairs[keyCount - 1];
-    Arrays.setAll(pairs, _ -> new KeyPairs());
+    keys = new KeyIndex[keyCount];
+    Arrays.setAll(keys, _ -> new KeyIndex());
+    pairs = new KeyIndex[keyCount - 1];
+    Arrays.setAll(pairs, _ -> new KeyIndex());
     totals = Arrays.stream(signs).mapToObj(GroupTotals::new).toArray(GroupTotals[]::new);
   }
 
-  /** A part of the document never has more than all of it, so this doesn't depend on the cut. */
-  static void checkSize(int groups, long keyBytes) {
-    if (groups > MAX_GROUPS || keyBytes > MAX_KEY_BYTES) {
-      throw SpinecutException.invalid(
-          "TOO_MANY_GROUPS",
-          ("a query may have " + MAX_GROUPS + " groups or distinct values, with ")
-              + (MAX_KEY_BYTES + " bytes in all their keys; filter first, or use a coarser key"));
-    }
-  }
-
   public int size() {
-    return size;
+    return pairs.length == 0 ? keys[0].size() : pairs[pairs.length - 1].size();
   }
 
-  public KeyValues values(int key) {
-    return keys[key];
+  public KeyList values(int key) {
+    return keys[key].values();
   }
 
   public GroupTotals totals(int aggregate) {
@@ -65,34 +63,52 @@ public final class GroupTable {
 
   /** The group of each of so many rows, which is made if it is new. */
   public int[] add(int count, KeyReader reader) {
-    int[] groups = number(count, reader, true);
+    int[] groups = number(count, reader, arriving, true);
     admitNewGroups();
     return groups;
   }
 
-  /** The group of each of so many rows, or {@link KeyValues#ABSENT}. This changes nothing. */
+  /** The group of each of so many rows, or {@link #ABSENT}. This changes nothing. */
   public int[] find(int count, KeyReader reader) {
-    return number(count, reader, false);
+    return number(count, reader, new KeyList(), false);
   }
 
-  private int[] number(int count, KeyReader reader, boolean adds) {
-    int[] groups = reader.read(0, keys[0].numbering(adds));
-    for (int key = 1; key < keys.length; key++) {
-      pairs[key - 1].number(groups, reader.read(key, keys[key].numbering(adds)), count, adds);
+  private int[] number(int count, KeyReader reader, KeyList list, boolean adds) {
+    int[] groups = {};
+    for (int key = 0; key < keys.length; key++) {
+      list.clear();
+      int[] values = reader.read(key, list);
+      int[] ids = keys[key].number(list, adds);
+      for (int at = 0; at < count; at++) {
+        values[at] = ids[values[at]];
+      }
+      if (key > 0) {
+        list.clear();
+        for (int at = 0; at < count; at++) {
+          list.addPair(groups[at], values[at]);
+        }
+      }
+      groups = key == 0 ? values : pairs[key - 1].number(list, adds);
     }
     return groups;
   }
 
+  /**
+   * A part of the document never has more than all of it, so the limits don't depend on the cut.
+   */
   private void admitNewGroups() {
-    int found = pairs.length == 0 ? keys[0].size() : pairs[pairs.length - 1].size();
-    for (; size < found; size++) {
-      for (int key = 0; key < keys.length; key++) {
-        keyBytes += keys[key].length(value(key, size));
-      }
+    long keyBytes = 0;
+    for (KeyIndex key : keys) {
+      keyBytes += key.values().longBytes();
     }
-    checkSize(size, keyBytes);
+    if (size() > MAX_GROUPS || keyBytes > MAX_KEY_BYTES) {
+      throw SpinecutException.invalid(
+          "TOO_MANY_GROUPS",
+          ("a query may have " + MAX_GROUPS + " groups or distinct values, with ")
+              + (MAX_KEY_BYTES + " bytes in all their keys; filter first, or use a coarser key"));
+    }
     for (GroupTotals each : totals) {
-      each.makeRoom(size);
+      each.makeRoom(size());
     }
   }
 
@@ -100,52 +116,80 @@ public final class GroupTable {
   public int value(int key, int group) {
     int id = group;
     for (int later = keys.length - 1; later > key; later--) {
-      id = pairs[later - 1].left(id);
+      id = pairs[later - 1].values().left(id);
     }
-    return key == 0 ? id : pairs[key - 1].right(id);
+    return key == 0 ? id : pairs[key - 1].values().right(id);
   }
 
   /** The groups in the order of their keys. No more may be added afterwards. */
   public int[] sorted() {
     if (sorted == null) {
-      int[] order = keys[0].sorted();
+      int[] order = KeyOrder.sorted(values(0));
       for (int key = 1; key < keys.length; key++) {
-        order = pairs[key - 1].sorted(order, keys[key].sorted());
+        order = KeyOrder.sorted(pairs[key - 1].values(), order, KeyOrder.sorted(values(key)));
       }
       sorted = order;
     }
     return sorted;
   }
 
-  public void write(DataOutput out) throws IOException {
-    keys[0].write(out);
-    for (int key = 1; key < keys.length; key++) {
-      keys[key].write(out);
-      KeyPairs written = pairs[key - 1];
-      Wire.writeLong(out, written.size());
-      for (int id = 0; id < written.size(); id++) {
-        Wire.writeLong(out, written.left(id));
-        Wire.writeLong(out, written.right(id));
+  /** Of the groups in order, those whose key has a type. Seldom must they be sorted to tell. */
+  public long[] keyIs(int key, Answer.Type type, Scratch scratch) {
+    KeyList values = values(key);
+    int typed = 0;
+    for (int id = 0; id < values.size(); id++) {
+      typed += values.type(id) == type ? 1 : 0;
+    }
+    if (typed == 0 || typed == values.size()) {
+      return typed == 0 ? scratch.none() : scratch.all();
+    }
+    long[] rows = scratch.copy(scratch.all());
+    scratch.retain(rows, row -> values.type(value(key, sorted()[row])) == type);
+    return rows;
+  }
+
+  /** The key of each of the groups in order, valid where it is a number. */
+  public Numbers keyNumbers(int key, Scratch scratch) {
+    KeyList values = values(key);
+    long[] valid = scratch.emptyMask();
+    long[] integers = scratch.longs();
+    long bound = 0;
+    for (int row = 0; row < size(); row++) {
+      int id = value(key, sorted()[row]);
+      if (values.form(id) == KeyList.SHORT_NUMBER && values.scale(id) == 0) {
+        Bits.set(valid, row);
+        integers[row] = values.unscaled(id);
+        bound = Math.max(bound, Math.abs(integers[row]));
+      } else if (values.number(id) != null) {
+        return NumberMath.compute(
+            scratch, scratch.all(), each -> values.number(value(key, sorted()[each])));
       }
     }
+    return Narrow.of(scratch, valid, integers, 0, bound);
+  }
+
+  public void write(DataOutput out) throws IOException {
+    values(0).write(out);
+    for (int key = 1; key < keys.length; key++) {
+      values(key).write(out);
+      pairs[key - 1].values().write(out);
+    }
     for (GroupTotals each : totals) {
-      each.write(size, out);
+      each.write(size(), out);
     }
   }
 
   /** Adds the groups of a table that was written. */
   public void addAll(DataInput in) throws IOException {
-    int[] groups = keys[0].addAll(in);
+    int[] groups = keys[0].number(KeyList.read(in), true);
     for (int key = 1; key < keys.length; key++) {
-      int[] values = keys[key].addAll(in);
-      int[] lefts = new int[Wire.readInt(in)];
-      int[] rights = new int[lefts.length];
-      for (int id = 0; id < lefts.length; id++) {
-        lefts[id] = groups[Wire.readInt(in)];
-        rights[id] = values[Wire.readInt(in)];
+      int[] values = keys[key].number(KeyList.read(in), true);
+      KeyList written = KeyList.read(in);
+      arriving.clear();
+      for (int id = 0; id < written.size(); id++) {
+        arriving.addPair(groups[written.left(id)], values[written.right(id)]);
       }
-      pairs[key - 1].number(lefts, rights, lefts.length, true);
-      groups = lefts;
+      groups = pairs[key - 1].number(arriving, true);
     }
     admitNewGroups();
     for (GroupTotals each : totals) {

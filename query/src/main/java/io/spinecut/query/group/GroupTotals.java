@@ -93,7 +93,8 @@ public final class GroupTotals {
       unscaled[group] = Math.max(total, sign * value);
       return;
     }
-    long sum = (total == NONE ? 0 : total) + value;
+    // Dropping the top bit turns NONE into 0, and leaves any total as it is.
+    long sum = (total << 1 >> 1) + value;
     if (Math.abs(sum) >= Narrow.LIMIT) {
       addWide(group, BigDecimal.valueOf(sum, scale));
       sum = 0;
@@ -167,12 +168,16 @@ public final class GroupTotals {
   void write(int groups, DataOutput out) throws IOException {
     Wire.writeLong(out, scale);
     out.writeBoolean(wide != null);
+    Heap.expect((long) Long.BYTES * groups);
+    long[] written = new long[groups];
     for (int group = 0; group < groups; group++) {
-      // Totals are doubled, to leave one short odd number for none.
-      Wire.writeLong(out, unscaled[group] == NONE ? 1 : 2 * narrow(group));
-      if (wide != null) {
-        Wire.writeOptionalNumber(out, wide[group]);
-      }
+      // Small totals of either sign, and none, all start with zeros.
+      long total = narrow(group);
+      written[group] = unscaled[group] == NONE ? 1 : (total << 1 ^ total >> 63) << 1;
+    }
+    PackedLongs.write(written, groups, out);
+    for (int group = 0; wide != null && group < groups; group++) {
+      Wire.writeOptionalNumber(out, wide[group]);
     }
   }
 
@@ -181,14 +186,15 @@ public final class GroupTotals {
     int writtenScale = Wire.readInt(in);
     boolean hasWide = in.readBoolean();
     raiseScale(writtenScale);
-    for (int group : groups) {
-      long doubled = Wire.readLong(in);
-      if (doubled != 1) {
-        add(group, doubled >> 1, writtenScale);
+    long[] written = PackedLongs.read(in);
+    for (int at = 0; at < groups.length; at++) {
+      if (written[at] != 1) {
+        add(groups[at], written[at] >>> 2 ^ -(written[at] >>> 1 & 1), writtenScale);
       }
-      BigDecimal aside = hasWide ? Wire.readOptionalNumber(in) : null;
-      if (aside != null) {
-        addWide(group, aside);
+    }
+    for (int at = 0; hasWide && at < groups.length; at++) {
+      if (Wire.readOptionalNumber(in) instanceof BigDecimal aside) {
+        addWide(groups[at], aside);
       }
     }
   }

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,13 +85,15 @@ class GroupTableTest {
     int[] groups =
         table.add(
             ROWS,
-            (index, numbering) ->
-                keys.stream()
-                    .mapToInt(key ->
-                        index == 0
-                            ? numbering.ofNumber(key.number)
-                            : numbering.ofString(Slice.of(key.text)))
-                    .toArray());
+            each(
+                ROWS,
+                (index, row, into) -> {
+                  if (index == 0) {
+                    into.addNumber(keys.get(row).number);
+                  } else {
+                    into.addString(Slice.of(keys.get(row).text));
+                  }
+                }));
     Scratch scratch = new Scratch();
     scratch.reset(ROWS);
     Numbers column = NumberMath.compute(scratch, scratch.all(), values::get);
@@ -110,31 +114,76 @@ class GroupTableTest {
             .get(random.nextInt(5)));
   }
 
+  private interface RowReader {
+    void read(int key, int row, KeyList into);
+  }
+
+  private static GroupTable.KeyReader each(int rows, RowReader reader) {
+    return (key, into) -> {
+      IntStream.range(0, rows).forEach(row -> reader.read(key, row, into));
+      return IntStream.range(0, rows).toArray();
+    };
+  }
+
+  /** Thousands of values tie on their first bytes, or as doubles. */
+  @Test
+  void numbersInAnySpellingComeInOrderBeforeStrings() throws IOException {
+    Random random = new Random(1);
+    List<String> bases =
+        List.of("0", "9007199254740000", "-9007199254740000", "1e19", "-1e19", "1e400", "-1e400");
+    List<BigDecimal> numbers = new ArrayList<>();
+    List<String> strings = new ArrayList<>();
+    for (int at = 0; at < 20_000; at++) {
+      int scale = List.of(0, 0, 2, 22, 23, 350).get(random.nextInt(6));
+      numbers.add(
+          new BigDecimal(bases.get(random.nextInt(bases.size())))
+              .add(BigDecimal.valueOf(random.nextInt(-2000, 2000), scale)));
+      strings.add(
+          "x".repeat(random.nextInt(24))
+              + Integer.toString(random.nextInt(300), 3).replace('0', '\0').replace('2', 'é'));
+    }
+    GroupTable table = new GroupTable(1, new int[0]);
+    int count = numbers.size();
+    table.add(count, each(count, (_, row, into) -> into.addNumber(numbers.get(row))));
+    table.add(count, each(count, (_, row, into) -> into.addString(Slice.of(strings.get(row)))));
+    GroupTable merged = new GroupTable(1, new int[0]);
+    merged.addAll(Messages.reader(Messages.encode(table::write)));
+    merged.add(
+        count,
+        each(count, (_, row, into) -> into.addNumeral(Slice.of(numbers.get(row).toPlainString()))));
+    Slice text = new Slice();
+    List<String> sorted = new ArrayList<>();
+    for (int group : merged.sorted()) {
+      merged.values(0).text(group, text);
+      sorted.add(text.toString());
+    }
+    assertThat(sorted)
+        .isEqualTo(
+            Stream.concat(
+                    new TreeSet<>(numbers).stream().map(Numbers::print),
+                    new TreeSet<>(strings).stream())
+                .toList());
+  }
+
   @Test
   void findingAddsNothing() {
     GroupTable table = new GroupTable(2, new int[0]);
-    table.add(2, (key, numbering) -> new int[] {numbering.ofNumber(key, 0), numbering.ofNan()});
-    int[] found =
-        table.find(
-            3,
-            (key, numbering) ->
-                new int[] {
-                  numbering.ofNan(),
-                  numbering.ofEmpty(),
-                  key == 0 ? numbering.ofNan() : numbering.ofNumber(10, 1)
-                });
-    assertThat(found).containsExactly(1, KeyValues.ABSENT, KeyValues.ABSENT);
+    table.add(2, each(2, (key, row, into) -> into.addNumber(row * (key + 1), 0)));
+    long[][] tenths = {{10, 20}, {10, 0}, {70, 20}, {0, 70}};
+    int[] found = table.find(4, each(4, (key, row, into) -> into.addNumber(tenths[row][key], 1)));
+    assertThat(found).containsExactly(1, GroupTable.ABSENT, GroupTable.ABSENT, GroupTable.ABSENT);
     assertThat(table.size()).isEqualTo(2);
   }
 
   @Test
   void theGroupAfterTheLimitIsRefused() {
     GroupTable table = new GroupTable(1, new int[0]);
-    int most = GroupTable.MAX_GROUPS;
-    table.add(
-        most,
-        (_, numbering) -> IntStream.range(0, most).map(at -> numbering.ofNumber(at, 0)).toArray());
-    assertThatThrownBy(() -> table.add(1, (_, numbering) -> new int[] {numbering.ofEmpty()}))
+    int batch = 100_000;
+    while (table.size() < GroupTable.MAX_GROUPS) {
+      int first = table.size();
+      table.add(batch, each(batch, (_, row, into) -> into.addNumber(first + row, 0)));
+    }
+    assertThatThrownBy(() -> table.add(1, each(1, (_, _, into) -> into.addEmpty())))
         .isInstanceOfSatisfying(
             SpinecutException.class,
             error -> assertThat(error.code()).isEqualTo("TOO_MANY_GROUPS"));

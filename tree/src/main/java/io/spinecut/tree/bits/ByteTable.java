@@ -122,12 +122,22 @@ public class ByteTable {
 
   /** The key of eight bytes or more. */
   private static long longKey(int tag, byte[] bytes, int start, int end) {
+    long hash = hash(bytes, start, end);
+    return Long.MIN_VALUE | (long) tag << TAG_SHIFT | hash >>> (Long.SIZE - TAG_SHIFT);
+  }
+
+  /** A hash of eight bytes or more, which differs from process to process. */
+  public static long hash(byte[] bytes, int start, int end) {
     long hash = SECOND_SEED + (end - start);
     for (int at = start + 8; at < end - 8; at += 8) {
       hash = mix(hash ^ Bytes.getLong(bytes, at), MULTIPLIER);
     }
-    hash = mix(SEED ^ Bytes.getLong(bytes, start), hash ^ Bytes.getLong(bytes, end - 8));
-    return Long.MIN_VALUE | (long) tag << TAG_SHIFT | hash >>> (Long.SIZE - TAG_SHIFT);
+    return mix(SEED ^ Bytes.getLong(bytes, start), hash ^ Bytes.getLong(bytes, end - 8));
+  }
+
+  /** The same for a word. Its high bits are the best. */
+  public static long hash(long word) {
+    return mix(word ^ SEED, MULTIPLIER) * MULTIPLIER;
   }
 
   private static long mix(long first, long second) {

@@ -1,10 +1,8 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.group.KeyValues;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.item.NumberCombiner;
@@ -59,15 +57,7 @@ public final class Grouping extends Sink<GroupTable> {
   /** The groups whose key has a type. NaN is a number that isn't valid. */
   public Operator<long[]> keyIs(int key, Answer.Type type) {
     return perGroup(
-        "key is",
-        List.of(key, type),
-        (frame, groups) -> {
-          long[] rows = frame.scratch().copy(frame.scratch().all());
-          frame
-              .scratch()
-              .retain(rows, row -> groups.values(key).type(value(groups, key, row)) == type);
-          return rows;
-        });
+        "key is", List.of(key, type), (frame, groups) -> groups.keyIs(key, type, frame.scratch()));
   }
 
   /** The key as it prints. */
@@ -78,24 +68,15 @@ public final class Grouping extends Sink<GroupTable> {
         (frame, groups) ->
             Texts.of(
                 frame.scratch(),
-                (row, into) -> groups.values(key).text(value(groups, key, row), into),
+                (row, into) ->
+                    groups.values(key).text(groups.value(key, groups.sorted()[row]), into),
                 false));
   }
 
   /** Valid where the key is a number. */
   public Operator<Numbers> keyNumber(int key) {
     return perGroup(
-        "key number",
-        List.of(key),
-        (frame, groups) ->
-            NumberMath.compute(
-                frame.scratch(),
-                frame.scratch().all(),
-                row -> groups.values(key).number(value(groups, key, row))));
-  }
-
-  private static int value(GroupTable groups, int key, int row) {
-    return groups.value(key, groups.sorted()[row]);
+        "key number", List.of(key), (frame, groups) -> groups.keyNumbers(key, frame.scratch()));
   }
 
   /** Valid where the group has a valid number, for sums too. */
@@ -118,7 +99,7 @@ public final class Grouping extends Sink<GroupTable> {
           RowKeys found = new RowKeys(frame, values, rows);
           int[] groups = frame.get(this).find(found.count(), found);
           for (int at = 0; at < found.count(); at++) {
-            if (groups[at] == KeyValues.ABSENT) {
+            if (groups[at] == GroupTable.ABSENT) {
               Bits.clear(rows, found.rows()[at]);
             }
           }

@@ -4,7 +4,7 @@ import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.group.KeyValues.Numbering;
+import io.spinecut.query.group.KeyList;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
@@ -12,15 +12,14 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntSupplier;
-import java.util.function.IntUnaryOperator;
-import java.util.function.ToIntFunction;
 
 /**
- * Numbers the keys of some rows. Where a column has codes, only the first row with each code is
- * read and hashed.
+ * Lists the keys of some rows. Where a column has codes, only the first row with each code is read.
  */
 final class RowKeys implements GroupTable.KeyReader {
+  /** With more codes than this for each row, few rows share one. */
+  private static final int MAX_CODES_A_ROW = 8;
+
   private final Frame frame;
   private final Scratch scratch;
   private final List<Field> fields;
@@ -47,106 +46,160 @@ final class RowKeys implements GroupTable.KeyReader {
   }
 
   @Override
-  public int[] read(int key, Numbering numbering) {
-    int[] ids = scratch.ints();
+  public int[] read(int key, KeyList into) {
+    Reading reading = new Reading(into);
     long[] rest = mask;
     for (Field.Case alternative : fields.get(key).cases()) {
       long[] chosen = frame.among(rest, alternative.when());
       if (!scratch.isEmpty(chosen)) {
         rest = scratch.andNot(rest, chosen);
-        read(alternative, chosen, numbering, ids);
+        reading.read(alternative, chosen);
       }
     }
-    fill(rest, numbering::ofEmpty, ids);
-    return ids;
+    reading.fill(rest, into::addEmpty);
+    return reading.places;
   }
 
-  private void read(Field.Case alternative, long[] chosen, Numbering numbering, int[] ids) {
-    switch (alternative) {
-      case Field.StringCase it ->
-          readTexts(frame.get(it.column()), chosen, numbering::ofString, ids);
-      case Field.NumeralCase it ->
-          readTexts(frame.get(it.column()), chosen, numbering::ofNumeral, ids);
-      case Field.NumberCase it -> {
-        Numbers numbers = frame.get(it.column()).where(chosen);
-        readNumbers(numbers, numbering, ids);
-        fill(scratch.andNot(chosen, numbers.valid()), numbering::ofNan, ids);
+  /** One key's values, and each row's place among them. */
+  private final class Reading {
+    private final KeyList values;
+    private final int[] places = scratch.ints();
+
+    /** The rows whose values are to be added next. */
+    private int[] wanted = rows;
+
+    private int wantedCount;
+
+    Reading(KeyList values) {
+      this.values = values;
+    }
+
+    void read(Field.Case alternative, long[] chosen) {
+      switch (alternative) {
+        case Field.StringCase it -> readStrings(frame.get(it.column()), chosen);
+        case Field.NumeralCase it -> readNumerals(frame.get(it.column()), chosen);
+        case Field.NumberCase it -> readNumbers(frame.get(it.column()).where(chosen), chosen);
+        case Field.BooleanCase it -> {
+          long[] holds = frame.among(chosen, it.column());
+          fill(holds, () -> values.addBoolean(true));
+          fill(scratch.andNot(chosen, holds), () -> values.addBoolean(false));
+        }
+        case Field.NodeCase _, Field.ReferenceCase _ ->
+            throw new IllegalArgumentException("a node is not a key");
       }
-      case Field.BooleanCase it -> {
-        long[] holds = frame.among(chosen, it.column());
-        fill(holds, () -> numbering.ofBoolean(true), ids);
-        fill(scratch.andNot(chosen, holds), () -> numbering.ofBoolean(false), ids);
+    }
+
+    private void readStrings(Texts texts, long[] chosen) {
+      int[] codes = scratch.ints();
+      place(chosen, codes, texts.codes(chosen, codes));
+      Slice value = new Slice();
+      for (int at = 0; at < wantedCount; at++) {
+        texts.read(wanted[at], value);
+        values.addString(value);
       }
-      case Field.NodeCase _, Field.ReferenceCase _ ->
-          throw new IllegalArgumentException("a node is not a key");
     }
-  }
 
-  private void readTexts(Texts texts, long[] chosen, ToIntFunction<Slice> idOf, int[] ids) {
-    Slice value = new Slice();
-    int[] codes = scratch.ints();
-    int bound = texts.codes(chosen, codes);
-    IntUnaryOperator idOfRow =
-        row -> {
-          texts.read(row, value);
-          return idOf.applyAsInt(value);
-        };
-    read(chosen, codes, bound, idOfRow, ids);
-  }
-
-  private void readNumbers(Numbers numbers, Numbering numbering, int[] ids) {
-    if (scratch.isEmpty(numbers.valid())) {
-      return;
+    private void readNumerals(Texts texts, long[] chosen) {
+      int[] codes = scratch.ints();
+      place(chosen, codes, texts.codes(chosen, codes));
+      Slice value = new Slice();
+      for (int at = 0; at < wantedCount; at++) {
+        texts.read(wanted[at], value);
+        values.addNumeral(value);
+      }
     }
-    int[] codes = scratch.ints();
-    int bound = numbers.codes(numbers.valid(), codes);
-    IntUnaryOperator idOfRow = row -> numbering.ofNumber(numbers.get(row));
-    if (numbers.narrow() instanceof Narrow narrow) {
-      long[] values = narrow.values();
-      idOfRow = row -> numbering.ofNumber(values[row], narrow.scale());
-    }
-    read(numbers.valid(), codes, bound, idOfRow, ids);
-  }
 
-  private void read(long[] chosen, int[] codes, int bound, IntUnaryOperator idOfRow, int[] ids) {
-    if (bound < 0) {
-      for (int at = 0; at < count; at++) {
+    private void readNumbers(Numbers numbers, long[] chosen) {
+      fill(scratch.andNot(chosen, numbers.valid()), values::addNan);
+      if (scratch.isEmpty(numbers.valid())) {
+        return;
+      }
+      int[] codes = scratch.ints();
+      if (numbers instanceof Narrow narrow) {
+        long[] unscaled = narrow.values();
+        place(numbers.valid(), codes, offsets(unscaled, numbers.valid(), codes));
+        for (int at = 0; at < wantedCount; at++) {
+          values.addNumber(unscaled[wanted[at]], narrow.scale());
+        }
+        return;
+      }
+      place(numbers.valid(), codes, -1);
+      for (int at = 0; at < wantedCount; at++) {
+        values.addNumber(numbers.get(wanted[at]));
+      }
+    }
+
+    /** Numbers in a small range are their own codes, however large they are. */
+    private int offsets(long[] numbers, long[] chosen, int[] codes) {
+      int[] listed = scratch.isSame(chosen, mask) ? rows : scratch.ints();
+      int length = listed == rows ? count : Bits.list(chosen, scratch.rows(), listed);
+      long least = Long.MAX_VALUE;
+      long most = Long.MIN_VALUE;
+      for (int at = 0; at < length; at++) {
+        least = Math.min(least, numbers[listed[at]]);
+        most = Math.max(most, numbers[listed[at]]);
+      }
+      if (Long.compareUnsigned(most - least, length) >= 0) {
+        return -1;
+      }
+      for (int at = 0; at < length; at++) {
+        codes[listed[at]] = (int) (numbers[listed[at]] - least);
+      }
+      return (int) (most - least) + 1;
+    }
+
+    /** Gives the chosen rows their places, and says which rows' values are to fill them. */
+    private void place(long[] chosen, int[] codes, int bound) {
+      boolean all = scratch.isSame(chosen, mask);
+      wanted = all ? rows : scratch.ints();
+      wantedCount = all ? count : Bits.list(chosen, scratch.rows(), wanted);
+      int[] own = all ? places : scratch.ints();
+      if (bound < 0 || bound > (long) MAX_CODES_A_ROW * wantedCount) {
+        int first = values.size();
+        for (int at = 0; at < wantedCount; at++) {
+          own[at] = first + at;
+        }
+      } else {
+        placeByCode(codes, bound, own);
+      }
+      for (int at = 0, next = 0; !all && at < count; at++) {
         if (Bits.get(chosen, rows[at])) {
-          ids[at] = idOfRow.applyAsInt(rows[at]);
+          places[at] = own[next++];
         }
       }
-      return;
     }
-    int[] byCode = bound <= scratch.rows() ? scratch.ints() : new int[bound];
-    Arrays.fill(byCode, 0, bound, -1);
-    // Whether a code is new can't be predicted, so those rows are listed without a branch.
-    int[] firsts = scratch.ints();
-    int distinct = 0;
-    boolean all = scratch.isSame(chosen, mask);
-    for (int at = 0; at < count; at++) {
-      int row = rows[at];
-      if (all || Bits.get(chosen, row)) {
-        firsts[distinct] = row;
-        distinct += byCode[codes[row]] >>> 31;
-        byCode[codes[row]] = 0;
-      }
-    }
-    for (int at = 0; at < distinct; at++) {
-      byCode[codes[firsts[at]]] = idOfRow.applyAsInt(firsts[at]);
-    }
-    for (int at = 0; at < count; at++) {
-      if (all || Bits.get(chosen, rows[at])) {
-        ids[at] = byCode[codes[rows[at]]];
-      }
-    }
-  }
 
-  /** Gives the chosen rows one value, which isn't numbered unless there are some. */
-  private void fill(long[] chosen, IntSupplier value, int[] ids) {
-    if (!scratch.isEmpty(chosen)) {
-      int id = value.getAsInt();
-      for (int at = 0; at < count; at++) {
-        ids[at] = Bits.get(chosen, rows[at]) ? id : ids[at];
+    private void placeByCode(int[] codes, int bound, int[] own) {
+      int[] byCode = bound <= scratch.rows() ? scratch.ints() : new int[bound];
+      Arrays.fill(byCode, 0, bound, -1);
+      for (int at = 0; at < wantedCount; at++) {
+        own[at] = codes[wanted[at]];
+        byCode[own[at]] = wanted[at];
+      }
+      // Whether a code occurs can't be predicted, so those that do are listed without a branch.
+      int[] firsts = scratch.ints();
+      int distinct = 0;
+      for (int code = 0, first = values.size(); code < bound; code++) {
+        int row = byCode[code];
+        firsts[distinct] = row;
+        byCode[code] = first + distinct;
+        distinct += ~row >>> 31;
+      }
+      for (int at = 0; at < wantedCount; at++) {
+        own[at] = byCode[own[at]];
+      }
+      wanted = firsts;
+      wantedCount = distinct;
+    }
+
+    /** Gives the chosen rows one value, which isn't added unless there are some. */
+    void fill(long[] chosen, Runnable add) {
+      if (!scratch.isEmpty(chosen)) {
+        int place = values.size();
+        add.run();
+        for (int at = 0; at < count; at++) {
+          places[at] = Bits.get(chosen, rows[at]) ? place : places[at];
+        }
       }
     }
   }

@@ -1,0 +1,112 @@
+package io.spinecut.query.group;
+
+import io.spinecut.tree.bits.ByteTable;
+import io.spinecut.tree.memory.Heap;
+
+/**
+ * Numbers distinct values in the order first seen. It takes them by the block, and first looks at
+ * each one's own slot in a loop without a branch, so that their cache misses overlap.
+ */
+final class KeyIndex {
+  private static final int BLOCK = 512;
+  private static final int FIRST_SLOTS = 64;
+
+  /** A table that fits the cache is kept emptier, since each collision is a mispredicted branch. */
+  private static final int CACHED_SLOTS = 1 << 16;
+
+  private final KeyList values = new KeyList();
+
+  /** Each slot holds a number plus one, or 0. */
+  private int[] slots = new int[FIRST_SLOTS];
+
+  private int shift = Long.numberOfLeadingZeros(FIRST_SLOTS - 1);
+
+  KeyList values() {
+    return values;
+  }
+
+  int size() {
+    return values.size();
+  }
+
+  /**
+   * The number of each value of a list. Unless it {@code adds} those that are new, they are {@link
+   * GroupTable#ABSENT}, and threads may share the index.
+   */
+  int[] number(KeyList list, boolean adds) {
+    Heap.expect((long) Integer.BYTES * list.size());
+    int[] ids = new int[list.size()];
+    int[] missed = new int[Math.min(BLOCK, ids.length)];
+    for (int from = 0; from < ids.length; from += BLOCK) {
+      int misses = guess(list.words(), from, Math.min(ids.length, from + BLOCK), ids, missed);
+      if (adds) {
+        makeRoom(size() + misses);
+      }
+      for (int miss = 0; miss < misses; miss++) {
+        int at = missed[miss];
+        if (ids[at] < 0 || !holds(ids[at], list, at)) {
+          ids[at] = probe(list, at, adds);
+        }
+      }
+    }
+    return ids;
+  }
+
+  /** Writes the number in each word's own slot, and lists those that may not be its value's. */
+  private int guess(long[] words, int from, int to, int[] ids, int[] missed) {
+    for (int at = from; at < to; at++) {
+      ids[at] = slots[firstSlot(words[at])] - 1;
+    }
+    long[] known = values.words();
+    int misses = 0;
+    for (int at = from; at < to; at++) {
+      long differs = known[ids[at] & ~(ids[at] >> 31)] ^ words[at];
+      missed[misses] = at;
+      misses += (int) ((differs | -differs | words[at]) >>> 63);
+    }
+    return misses;
+  }
+
+  private boolean holds(int id, KeyList list, int at) {
+    long word = list.words()[at];
+    return values.words()[id] == word && (word >= 0 || values.sameBytes(id, list, at));
+  }
+
+  private int probe(KeyList list, int at, boolean adds) {
+    int slot = firstSlot(list.words()[at]);
+    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      if (holds(slots[slot] - 1, list, at)) {
+        return slots[slot] - 1;
+      }
+    }
+    if (!adds) {
+      return GroupTable.ABSENT;
+    }
+    values.add(list, at);
+    slots[slot] = size();
+    return size() - 1;
+  }
+
+  private int firstSlot(long word) {
+    return (int) (ByteTable.hash(word) >>> shift);
+  }
+
+  private void makeRoom(int count) {
+    boolean cached = slots.length <= CACHED_SLOTS;
+    if ((cached ? 4L : 2L) * count <= slots.length) {
+      return;
+    }
+    int length = Integer.highestOneBit(count) << (cached ? 4 : 2);
+    Heap.expect((long) Integer.BYTES * length);
+    slots = new int[length];
+    shift = Long.numberOfLeadingZeros(length - 1L);
+    long[] words = values.words();
+    for (int id = 0; id < size(); id++) {
+      int slot = firstSlot(words[id]);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (length - 1);
+      }
+      slots[slot] = id + 1;
+    }
+  }
+}
