@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -41,6 +42,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Warmup implements AutoCloseable {
   private static final Duration LONGEST = Duration.ofSeconds(60);
+
+  /** On starved cores, a slow answer is better than none. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
+
   private static final int LEDGER_CALLS = 400;
   private static final int SLICE_BYTES = 16 << 10;
 
@@ -56,7 +61,7 @@ final class Warmup implements AutoCloseable {
     /** Enough nodes for the kernels to be compiled. */
     WORKER(40_000, 1 << 20, 60, 4),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
-    COORDINATOR(120, 512, 5, 1);
+    COORDINATOR(120, 512, 8, 1);
 
     private final int elements;
     private final int chunkBytes;
@@ -95,6 +100,7 @@ final class Warmup implements AutoCloseable {
     List<Clocks> history = new ArrayList<>();
     IntPredicate goOn =
         rounds -> {
+          loaded.complete(true);
           history.add(Clocks.now());
           return rounds < course.rounds
               && !closed
@@ -119,7 +125,7 @@ final class Warmup implements AutoCloseable {
         };
     running = true;
     Thread.ofPlatform().daemon().name("warm-up").start(warm);
-    loaded.join();
+    loaded.completeOnTimeout(true, LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   boolean isRunning() {
@@ -164,7 +170,10 @@ final class Warmup implements AutoCloseable {
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
   int exercise(NodeIdentity identity, IntPredicate goOn) {
-    List<Supplier<WarmupSample>> makers = WarmupSample.ofSize(course.elements);
+    List<Supplier<WarmupSample>> makers =
+        WarmupSample.ofSize(course.elements).stream()
+            .limit(course == Course.WORKER ? Long.MAX_VALUE : FIRST_SAMPLES)
+            .toList();
     List<WarmupSample> samples = new ArrayList<>();
     List<LocalDocument> documents = new CopyOnWriteArrayList<>();
     AtomicInteger repeats = new AtomicInteger(1);
@@ -219,7 +228,7 @@ final class Warmup implements AutoCloseable {
       ingest(samples.get(index), course).close();
       return;
     }
-    WarmupSample sample = WarmupSample.ofSize(Course.WORKER.elements).get(index).get();
+    WarmupSample sample = WarmupSample.ofSize(Course.WORKER.elements / 4).get(index).get();
     IngestOptions options = IngestOptions.of(sample.format());
     var source = new ByteArrayInputStream(sample.source().getBytes(StandardCharsets.UTF_8));
     try {
