@@ -35,15 +35,15 @@ class ScalarSymbolKernels implements SymbolKernels {
   }
 
   @Override
-  public boolean match(byte[] plane, int from, int words, int wanted, int known, long[] places) {
+  public boolean match(byte[] plane, int from, int words, BitPattern pattern, long[] places) {
     long any = 0;
     for (int word = 0; word < words; word++) {
       long low = Bytes.getLong(plane, from + 8 * word);
       long high = Bytes.getLong(plane, from + 8 * word + 8) << 1;
       long alike = places[word];
-      for (int left = known & 0xFF; left != 0 && alike != 0; left &= left - 1) {
+      for (int left = pattern.known(); left != 0 && alike != 0; left &= left - 1) {
         int shift = Integer.numberOfTrailingZeros(left);
-        alike &= (low >>> shift | high << 63 - shift) ^ (wanted >>> shift & 1L) - 1;
+        alike &= (low >>> shift | high << 63 - shift) ^ (pattern.wanted() >>> shift & 1L) - 1;
       }
       places[word] = alike;
       any |= alike;

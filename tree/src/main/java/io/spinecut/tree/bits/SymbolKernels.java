@@ -20,11 +20,10 @@ public interface SymbolKernels {
   void spell(Planes planes, int firstWord, int words, byte[] byteOf, byte[] into, int at);
 
   /**
-   * Keeps in a mask the places from which a plane, which starts at a given byte, reads as the low
-   * byte of {@code wanted} does in the bits that are set in {@code known}. Returns whether any are
-   * left.
+   * Keeps in a mask the places from which a plane, which starts at a given byte, reads as the
+   * pattern does. Returns whether any are left.
    */
-  boolean match(byte[] plane, int from, int words, int wanted, int known, long[] places);
+  boolean match(byte[] plane, int from, int words, BitPattern pattern, long[] places);
 
   /** Copies the chosen bytes side by side, and returns where they end. It may write 64 more. */
   int list(byte[] text, int from, long[] chosen, int words, byte[] into, int at);

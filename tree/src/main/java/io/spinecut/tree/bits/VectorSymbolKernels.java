@@ -2,12 +2,11 @@ package io.spinecut.tree.bits;
 
 import static io.spinecut.tree.bits.PlaneWriter.BYTES;
 import static io.spinecut.tree.bits.PlaneWriter.INTS;
-import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
-import static jdk.incubator.vector.VectorOperators.XOR;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -20,7 +19,7 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
   private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
   private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
-  /** Undoes the order in which {@link Vectors#codesOfHalf} spreads 32 bits over the bytes. */
+  /** Undoes the order in which {@link Vectors#withBit} spreads 32 bits over the bytes. */
   private static final VectorShuffle<Byte> IN_ORDER =
       VectorShuffle.fromOp(BYTES, i -> 4 * (i % 8) + i / 8);
 
@@ -49,57 +48,33 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
     int stride = 8 * planes.words();
     int start = planes.offset() + 8 * firstWord;
     int bits = planes.bits();
+    if (bits == 0) {
+      Arrays.fill(into, at, at + 64 * words, byteOf[0]);
+      return;
+    }
     for (int eighth = 0; eighth < 8 * words; eighth += BYTES.length() / 8) {
-      ByteVector codes =
-          BYTES.length() == Long.SIZE
-              ? Vectors.codesOfWord(bytes, start + eighth, stride, bits)
-              : Vectors.codesOfHalf(bytes, start + eighth, stride, bits);
+      ByteVector codes = Vectors.codes(bytes, start + eighth, stride, bits);
       Vectors.lookUp(codes, byteOf, 1 << bits).intoArray(into, at + 8 * eighth);
     }
   }
 
-  /** Written out, so that every shift is by a constant and the bits stay in registers. */
+  /** A look-up wraps its index to the vector's length, so the other bits need no clearing. */
   @Override
-  public boolean match(byte[] plane, int from, int words, int wanted, int known, long[] places) {
-    LongVector wanted0 = Vectors.spread(wanted, 0);
-    LongVector wanted1 = Vectors.spread(wanted, 1);
-    LongVector wanted2 = Vectors.spread(wanted, 2);
-    LongVector wanted3 = Vectors.spread(wanted, 3);
-    LongVector wanted4 = Vectors.spread(wanted, 4);
-    LongVector wanted5 = Vectors.spread(wanted, 5);
-    LongVector wanted6 = Vectors.spread(wanted, 6);
-    LongVector wanted7 = Vectors.spread(wanted, 7);
-    LongVector known0 = Vectors.spread(known, 0);
-    LongVector known1 = Vectors.spread(known, 1);
-    LongVector known2 = Vectors.spread(known, 2);
-    LongVector known3 = Vectors.spread(known, 3);
-    LongVector known4 = Vectors.spread(known, 4);
-    LongVector known5 = Vectors.spread(known, 5);
-    LongVector known6 = Vectors.spread(known, 6);
-    LongVector known7 = Vectors.spread(known, 7);
+  public boolean match(byte[] plane, int from, int words, BitPattern pattern, long[] places) {
+    ByteVector first = ByteVector.fromArray(BYTES, pattern.tables(), 0);
+    ByteVector second = ByteVector.fromArray(BYTES, pattern.tables(), BitPattern.TABLE_BYTES);
+    ByteVector third = ByteVector.fromArray(BYTES, pattern.tables(), 2 * BitPattern.TABLE_BYTES);
+    ByteVector fourth = ByteVector.fromArray(BYTES, pattern.tables(), 3 * BitPattern.TABLE_BYTES);
     LongVector any = LongVector.zero(LONGS);
     for (int word = 0; word < words; word += LONGS.length()) {
-      LongVector left = LongVector.fromArray(LONGS, places, word);
-      if (Vectors.isAnySet(left)) {
-        LongVector low = Vectors.words(plane, from + 8 * word);
-        LongVector high = Vectors.words(plane, from + 8 * word + 8);
-        left =
-            left.lanewise(
-                AND_NOT,
-                low.lanewise(XOR, wanted0)
-                    .and(known0)
-                    .or(Vectors.differs(low, high, 1, wanted1, known1))
-                    .or(Vectors.differs(low, high, 2, wanted2, known2))
-                    .or(Vectors.differs(low, high, 3, wanted3, known3))
-                    .or(Vectors.differs(low, high, 4, wanted4, known4))
-                    .or(Vectors.differs(low, high, 5, wanted5, known5))
-                    .or(Vectors.differs(low, high, 6, wanted6, known6))
-                    .or(Vectors.differs(low, high, 7, wanted7, known7)));
-        left.intoArray(places, word);
-        any = any.or(left);
-      }
+      LongVector left =
+          Vectors.lookUpNibbles(plane, from + 8 * word, first, second)
+              .and(Vectors.lookUpNibbles(plane, from + 8 * word + 1, third, fourth))
+              .and(LongVector.fromArray(LONGS, places, word));
+      left.intoArray(places, word);
+      any = any.or(left);
     }
-    return Vectors.isAnySet(any);
+    return any.compare(NE, 0).anyTrue();
   }
 
   @Override
@@ -133,43 +108,36 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
 
   /** The launcher has the JIT inline these, by the class's name. */
   private static final class Vectors {
-    static LongVector words(byte[] plane, int at) {
-      return ByteVector.fromArray(BYTES, plane, at).reinterpretAsLongs();
+    static LongVector lookUpNibbles(byte[] plane, int at, ByteVector low, ByteVector high) {
+      ByteVector bytes = ByteVector.fromArray(BYTES, plane, at);
+      ByteVector shifted = bytes.reinterpretAsLongs().lanewise(LSHR, 4).reinterpretAsBytes();
+      return bytes.selectFrom(low).and(shifted.selectFrom(high)).reinterpretAsLongs();
     }
 
-    static LongVector spread(int bits, int bit) {
-      return LongVector.broadcast(LONGS, -(bits >>> bit & 1L));
-    }
-
-    static boolean isAnySet(LongVector words) {
-      return words.compare(NE, 0).anyTrue();
-    }
-
-    static LongVector differs(
-        LongVector low, LongVector high, int shift, LongVector wanted, LongVector known) {
-      return low.lanewise(LSHR, shift)
-          .or(high.lanewise(LSHL, 64 - shift))
-          .lanewise(XOR, wanted)
-          .and(known);
-    }
-
-    static ByteVector codesOfWord(byte[] planes, int at, int stride, int bits) {
-      ByteVector codes = ByteVector.zero(BYTES);
-      for (int bit = bits - 1; bit >= 0; bit--) {
-        VectorMask<Byte> set = VectorMask.fromLong(BYTES, Bytes.getLong(planes, at + bit * stride));
-        codes = codes.add(codes).add((byte) 1, set);
+    /** Written out, since a loop of a few rounds costs more than its body. */
+    static ByteVector codes(byte[] planes, int at, int stride, int bits) {
+      ByteVector codes = withBit(ByteVector.zero(BYTES), planes, at, 0);
+      codes = bits > 1 ? withBit(codes, planes, at + stride, 1) : codes;
+      codes = bits > 2 ? withBit(codes, planes, at + 2 * stride, 2) : codes;
+      codes = bits > 3 ? withBit(codes, planes, at + 3 * stride, 3) : codes;
+      codes = bits > 4 ? withBit(codes, planes, at + 4 * stride, 4) : codes;
+      for (int bit = 5; bit < bits; bit++) {
+        codes = withBit(codes, planes, at + bit * stride, bit);
       }
-      return codes;
+      return BYTES.length() == Long.SIZE ? codes : codes.rearrange(IN_ORDER);
     }
 
-    /** Without mask registers, each of eight ints takes every eighth bit. */
-    static ByteVector codesOfHalf(byte[] planes, int at, int stride, int bits) {
-      IntVector codes = IntVector.zero(INTS);
-      for (int bit = bits - 1; bit >= 0; bit--) {
-        IntVector plane = IntVector.broadcast(INTS, Bytes.getInt(planes, at + bit * stride));
-        codes = codes.add(codes).or(plane.lanewise(LSHR, LANE_NUMBERS).and(0x01010101));
+    /** Without mask registers, each of eight ints takes every eighth bit of the plane. */
+    static ByteVector withBit(ByteVector codes, byte[] planes, int at, int bit) {
+      if (BYTES.length() == Long.SIZE) {
+        return codes.add((byte) (1 << bit), VectorMask.fromLong(BYTES, Bytes.getLong(planes, at)));
       }
-      return codes.reinterpretAsBytes().rearrange(IN_ORDER);
+      return codes.or(
+          IntVector.broadcast(INTS, Bytes.getInt(planes, at))
+              .lanewise(LSHR, LANE_NUMBERS)
+              .and(0x01010101)
+              .lanewise(LSHL, bit)
+              .reinterpretAsBytes());
     }
 
     /** A vector looks up as many entries at once as it has lanes. */

@@ -1,6 +1,7 @@
 package io.spinecut.tree.text;
 
 import io.spinecut.tree.Needle;
+import io.spinecut.tree.bits.BitPattern;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ final class Alphabet {
   private static final int SAMPLES = 64;
   private static final int SAMPLE_BYTES = 128;
   private static final int CASE_BIT = 0x20;
+  private static final int LONGEST_PATTERN = Integer.SIZE;
 
   private final int bits;
   private final int escape;
@@ -29,13 +31,12 @@ final class Alphabet {
   record Choice(Alphabet alphabet, double share) {}
 
   /**
-   * How the first 64 bytes of a word look in each plane.
+   * How a word's first bytes look in each plane, eight at a time.
    *
-   * @param known the bytes whose bit is the same in both cases
    * @param isExact whether nothing but the word looks so
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Pattern(Needle word, long[] wanted, long[] known, boolean isExact) {}
+  record Pattern(Needle word, BitPattern[][] planes, boolean isExact) {}
 
   private Alphabet(int bits, int escape, byte[] byteOf) {
     this.bits = bits;
@@ -141,22 +142,30 @@ final class Alphabet {
     return codeOf;
   }
 
+  /** Of a letter in any case, only the bits are looked for that both codes have. */
   Pattern pattern(Needle needle) {
     byte[] word = needle.bytes();
-    long[] wanted = new long[bits];
-    long[] known = new long[bits];
-    boolean isExact = word.length <= Long.SIZE && !needle.isAnyCase();
-    for (int at = 0; at < Math.min(word.length, Long.SIZE); at++) {
+    int length = Math.min(word.length, LONGEST_PATTERN);
+    int[] wanted = new int[bits];
+    int[] known = new int[bits];
+    boolean isExact = length == word.length && !needle.isAnyCase();
+    for (int at = 0; at < length; at++) {
       int symbol = word[at] & 0xFF;
       int code = codeOf[symbol];
       boolean hasCases = needle.isAnyCase() && symbol < 128 && Character.isLetter(symbol);
       int same = hasCases ? ~(code ^ codeOf[symbol ^ CASE_BIT]) : -1;
       for (int bit = 0; bit < bits; bit++) {
-        wanted[bit] |= (code >>> bit & 1L) << at;
-        known[bit] |= (same >>> bit & 1L) << at;
+        wanted[bit] |= (code >>> bit & 1) << at;
+        known[bit] |= (same >>> bit & 1) << at;
       }
       isExact &= code != escape;
     }
-    return new Pattern(needle, wanted, known, isExact);
+    BitPattern[][] planes = new BitPattern[bits][Math.ceilDiv(length, 8)];
+    for (int bit = 0; bit < bits; bit++) {
+      for (int at = 0; at < length; at += 8) {
+        planes[bit][at / 8] = new BitPattern(wanted[bit] >>> at, known[bit] >>> at);
+      }
+    }
+    return new Pattern(needle, planes, isExact);
   }
 }

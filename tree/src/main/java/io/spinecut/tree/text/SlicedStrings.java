@@ -4,6 +4,7 @@ import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.WordTest;
+import io.spinecut.tree.bits.BitPattern;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Planes;
@@ -130,11 +131,9 @@ final class SlicedStrings extends BlockedStrings {
       Arrays.fill(places, words, words + SymbolKernels.MATCH_WORDS, 0);
       Bits.fill(places, length);
       for (int bit = 0; bit < alphabet.bits(); bit++) {
-        long wanted = pattern.wanted()[bit];
-        long known = pattern.known()[bit];
-        for (int from = 0; known != 0; from++, wanted >>>= 8, known >>>= 8) {
-          if (!SymbolKernels.BEST.match(
-              plane(bit), from, words, (int) wanted, (int) known, places)) {
+        BitPattern[] eighths = pattern.planes()[bit];
+        for (int from = 0; from < eighths.length; from++) {
+          if (!SymbolKernels.BEST.match(plane(bit), from, words, eighths[from], places)) {
             return false;
           }
         }

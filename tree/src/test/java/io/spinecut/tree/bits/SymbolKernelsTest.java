@@ -65,7 +65,7 @@ class SymbolKernelsTest {
           }
         }
       }
-      assertThat(kernels.match(plane, from, words, wanted, known, places))
+      assertThat(kernels.match(plane, from, words, new BitPattern(wanted, known), places))
           .isEqualTo(!Bits.isEmpty(expected, 64 * words));
       assertThat(places).isEqualTo(expected);
     }
