@@ -1,6 +1,8 @@
 package io.spinecut.cluster.node;
 
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.queries.Evaluator;
+import io.spinecut.cluster.queries.ResultGuard;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.Dispatcher;
@@ -18,12 +20,14 @@ import io.spinecut.query.TaskRunner;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +53,10 @@ final class Warmup implements AutoCloseable {
   private static final int LEDGER_CALLS = 400;
   private static final int SLICE_BYTES = 16 << 10;
 
-  /** It is over once the compilers have had less than this share of the time of a few rounds. */
+  /**
+   * A worker's is over once the compilers have had less than this share of the time of a few
+   * rounds.
+   */
   private static final double QUIET_SHARE = 0.35;
 
   private static final int QUIET_ROUNDS = 3;
@@ -61,7 +68,7 @@ final class Warmup implements AutoCloseable {
     /** Enough nodes for the kernels to be compiled. */
     WORKER(40_000, 1 << 20, 60, 4),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
-    COORDINATOR(120, 512, 8, 1);
+    COORDINATOR(120, 512, 20, 1);
 
     private final int elements;
     private final int chunkBytes;
@@ -79,13 +86,15 @@ final class Warmup implements AutoCloseable {
   }
 
   private final Course course;
+  private final Path scratch;
   private final Runnable giveWay;
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private volatile boolean running;
   private volatile boolean closed;
 
   /** {@code giveWay} holds it back while real queries need the cores. */
-  Warmup(Course course, Runnable giveWay) {
+  Warmup(Course course, Path nodeFolder, Runnable giveWay) {
+    this.scratch = nodeFolder.resolve("warm-up");
     this.course = course;
     this.giveWay = giveWay;
   }
@@ -105,7 +114,8 @@ final class Warmup implements AutoCloseable {
           return rounds < course.rounds
               && !closed
               && System.nanoTime() - start < LONGEST.toNanos()
-              && !(rounds > QUIET_ROUNDS
+              && !(course == Course.WORKER
+                  && rounds > QUIET_ROUNDS
                   && history.getLast().isQuietSince(history.get(rounds - 1 - QUIET_ROUNDS)));
         };
     Runnable warm =
@@ -191,7 +201,11 @@ final class Warmup implements AutoCloseable {
         RpcServer server = RpcServer.start("127.0.0.1", 0, identity, List.of(tasks));
         Channels channels = new Channels(identity);
         Dispatcher dispatcher =
-            new Dispatcher(_ -> channels.get(server.address()), HedgePolicy.DEFAULT)) {
+            new Dispatcher(_ -> channels.get(server.address()), HedgePolicy.DEFAULT);
+        ApiRehearsal api =
+            course == Course.WORKER
+                ? null
+                : new ApiRehearsal(makers.size(), evaluator(dispatcher, documents), scratch)) {
       int round = 0;
       do {
         if (round > 0) {
@@ -208,11 +222,15 @@ final class Warmup implements AutoCloseable {
           }
           for (String template : samples.get(sample).queries()) {
             giveWay.run();
-            var executor =
-                dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
-            var _ =
-                Query.parse(template.formatted(990 - 47 * round % 1_000))
-                    .run(documents.get(sample).manifest(), Page.FIRST, executor);
+            String query = template.formatted(990 - 47 * round % 1_000);
+            if (api != null) {
+              api.ask(sample, query);
+            } else {
+              var executor =
+                  dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
+              var _ =
+                  Query.parse(query).run(documents.get(sample).manifest(), Page.FIRST, executor);
+            }
           }
         }
       } while (goOn.test(++round));
@@ -220,6 +238,15 @@ final class Warmup implements AutoCloseable {
     } finally {
       documents.forEach(LocalDocument::close);
     }
+  }
+
+  private static Evaluator evaluator(Dispatcher dispatcher, List<LocalDocument> documents) {
+    ResultGuard guard = new ResultGuard(Heap::admits);
+    return (id, version) ->
+        new Evaluator.Opened(
+            documents.get(Integer.parseInt(version.getDocument())).manifest(),
+            dispatcher.executor(id, new OnOneWorker(version.getDocument())),
+            guard);
   }
 
   /** An upload through cold code takes several times the CPU, and takes it from queries. */

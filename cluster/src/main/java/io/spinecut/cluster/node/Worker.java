@@ -42,7 +42,7 @@ final class Worker {
                 StorageSettings.fromSystemProperties(),
                 rightOfWay));
     WorkerStore store = storage.store();
-    Warmup warmup = parts.add(new Warmup(Warmup.Course.WORKER, rightOfWay::giveWay));
+    Warmup warmup = parts.add(new Warmup(Warmup.Course.WORKER, config.dir(), rightOfWay::giveWay));
     if (config.warmup()) {
       warmup.start(identity);
     }

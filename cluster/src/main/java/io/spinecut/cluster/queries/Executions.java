@@ -112,6 +112,9 @@ final class Executions {
     String code = error == null ? "OK" : error.code();
     observer.ended(code, nanos, done == null ? null : done.outcome());
     boolean bug = error != null && error.kind() == Kind.INTERNAL;
+    if (!bug && key.user().equals(QueryService.REHEARSING_USER)) {
+      return;
+    }
     (bug ? LOG.atError().setCause(error) : LOG.atInfo())
         .addKeyValue("query", key.label())
         .addKeyValue("document", entry.getDocument())

@@ -35,6 +35,9 @@ public final class QueryService implements AutoCloseable {
     void ended(String code, long nanos, @Nullable QueryOutcome outcome);
   }
 
+  /** The warm-up's, whose queries are not logged. No token can have this name. */
+  public static final String REHEARSING_USER = "warm up";
+
   public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
 
   private final Catalog catalog;
