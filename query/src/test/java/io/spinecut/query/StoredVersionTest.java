@@ -61,6 +61,10 @@ class StoredVersionTest {
 
   @Test
   void exportsItsSource() throws IOException {
+    assertExport();
+  }
+
+  private void assertExport() throws IOException {
     var out = new ByteArrayOutputStream();
     Exporter.export(manifest, chunks::get, out);
     assertThat(out.toString(UTF_8)).isEqualTo(Files.readString(folder.resolve("source")));
@@ -69,6 +73,10 @@ class StoredVersionTest {
 
   @Test
   void givesTheSameAnswers() throws IOException {
+    assertAnswers();
+  }
+
+  private void assertAnswers() throws IOException {
     assertThat(Files.readAllLines(folder.resolve("answers.tsv")))
         .isNotEmpty()
         .allSatisfy(line -> {
@@ -96,8 +104,8 @@ class StoredVersionTest {
     manifest = Manifest.fromBytes(before.converted(reports).toBytes());
     assertThat(manifest.depth()).isEqualTo(before.depth());
     assertThat(manifest.rim()).isNotEqualTo(Rim.UNKNOWN);
-    exportsItsSource();
-    givesTheSameAnswers();
+    assertExport();
+    assertAnswers();
   }
 
   private static String digest(MemorySegment chunk) {

@@ -77,7 +77,7 @@ class StoredFolderTest {
     TestCluster.await(this::hasOnlyConvertedFiles);
     nodes.close();
     nodes = new Parts();
-    theBackupRestores();
+    restore();
   }
 
   private boolean hasOnlyConvertedFiles() {
@@ -88,6 +88,10 @@ class StoredFolderTest {
 
   @Test
   void theBackupRestores() throws IOException {
+    restore();
+  }
+
+  private void restore() throws IOException {
     NodeConfig c1 = folder.config("c1", "catalog");
     Files.move(c1.dir(), dir.resolve("lost"));
     Voter.restore(Node.voterConfig(c1), dir.resolve("backup"));
