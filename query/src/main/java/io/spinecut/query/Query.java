@@ -54,16 +54,29 @@ public final class Query {
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
-    Recipe recipe = Recipe.write(this, layout, page);
     try {
-      return Heap.within(() -> {
-        Driver driver = new Driver(recipe.plan(), layout);
-        Answer answer = driver.run(recipe.bytes(), executor);
-        return new Result(answer, driver.supersteps(), driver.reading(), recipe.plan().hints());
-      });
+      return Heap.within(() -> run(layout, layout.profile(), page, executor, 0));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
+  }
+
+  private Result run(
+      Layout layout, Profile profile, Page page, SuperstepExecutor executor, int done) {
+    Recipe recipe = Recipe.write(this, profile, layout, page);
+    Driver driver = new Driver(recipe.plan(), layout, done);
+    driver.run(recipe.bytes(), executor);
+    // An error about a text node without a row would name its element, and whether it has a row can
+    // depend on the cut.
+    if (driver.hasFailed()
+        && done == 0
+        && driver.supersteps() > 0
+        && compiler.forAnyDocument().expanded()
+        && !recipe.plan().isExpanded()) {
+      return run(layout, Compiler.anyOfSameFormat(profile), page, executor, driver.supersteps());
+    }
+    return new Result(
+        driver.answer(), driver.supersteps(), driver.reading(), recipe.plan().hints());
   }
 
   boolean givesScalar() {

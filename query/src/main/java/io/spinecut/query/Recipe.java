@@ -26,8 +26,7 @@ record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
   private static final int ENGINE_VERSION = 5;
 
-  static Recipe write(Query query, Layout layout, Page page) {
-    Profile profile = layout.profile();
+  static Recipe write(Query query, Profile profile, Layout layout, Page page) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
     Profile recording =
         profile(question -> {

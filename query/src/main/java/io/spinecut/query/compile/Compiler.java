@@ -25,14 +25,6 @@ public final class Compiler {
 
   /** Any document whose elements have only these types. */
   private record AnyDocument(Set<JsonType> types) implements Profile {
-    /** XML stays apart from JSON, since its values compare in other ways. */
-    static AnyDocument ofSameFormat(Profile profile) {
-      EnumSet<JsonType> xml = EnumSet.of(JsonType.NONE);
-      return new AnyDocument(
-          profile.mayHaveType(LabelTest.of(NodeKind.ELEMENT), JsonType.NONE)
-              ? xml
-              : EnumSet.complementOf(xml));
-    }
 
     @Override
     public boolean mayOccur(LabelTest test) {
@@ -110,6 +102,15 @@ public final class Compiler {
     return specialize(Parser.parse(text), Results.Form.of(givesScalar, whole), profile);
   }
 
+  /** A profile that knows only whether a document is XML, whose values compare in other ways. */
+  public static Profile anyOfSameFormat(Profile profile) {
+    EnumSet<JsonType> xml = EnumSet.of(JsonType.NONE);
+    return new AnyDocument(
+        profile.mayHaveType(LabelTest.of(NodeKind.ELEMENT), JsonType.NONE)
+            ? xml
+            : EnumSet.complementOf(xml));
+  }
+
   private static Output general(Program program) {
     return translate(program, ANY_DOCUMENT, Results.Form.EITHER);
   }
@@ -131,7 +132,7 @@ public final class Compiler {
       return translate(program, profile, form);
     } catch (SpinecutException _) {
       // A simplification can hide from a later rule the form that it accepts.
-      return translate(program, AnyDocument.ofSameFormat(profile), form);
+      return translate(program, anyOfSameFormat(profile), form);
     }
   }
 

@@ -40,7 +40,9 @@ public final class Driver {
   private int supersteps;
   private Reading reading = Reading.NONE;
 
-  public Driver(Plan plan, Layout layout) {
+  /** Its supersteps follow so many others. */
+  public Driver(Plan plan, Layout layout, int supersteps) {
+    this.supersteps = supersteps;
     this.plan = plan;
     this.graph = plan.graph();
     this.skeleton = layout.skeleton();
@@ -51,7 +53,7 @@ public final class Driver {
   }
 
   /** Workers make the same plan from the recipe. */
-  public Answer run(byte[] recipe, SuperstepExecutor executor) {
+  public void run(byte[] recipe, SuperstepExecutor executor) {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
       IntPredicate wanted = piecesFor(pass);
@@ -65,6 +67,15 @@ public final class Driver {
       }
       solving.finish();
     }
+  }
+
+  /** Once it has run, whether the answer is an error about a node. */
+  public boolean hasFailed() {
+    return plan.fails(constants);
+  }
+
+  /** Once it has run, returns the answer or throws the error. */
+  public Answer answer() {
     return plan.answer(constants);
   }
 

@@ -151,7 +151,7 @@ public final class Plan {
     return passes;
   }
 
-  boolean isExpanded() {
+  public boolean isExpanded() {
     return output.expanded();
   }
 
@@ -186,6 +186,10 @@ public final class Plan {
       total += frame.get(part.total).get(0).longValueExact();
     }
     return new Answer.Table(table.columns(), rows, page.offset(), total);
+  }
+
+  boolean fails(Frame frame) {
+    return checks.stream().anyMatch(check -> !frame.get(check).entries().isEmpty());
   }
 
   private void raiseEarliestError(Frame frame) {

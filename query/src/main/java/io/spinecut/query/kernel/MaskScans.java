@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ final class MaskScans {
   private @Nullable TokenScans tokenScans;
   private @Nullable Leading leading;
 
+  /** By axis, whether a sparse scan has given up on this tile, as the next is then likely to. */
+  private int gaveUp;
+
   MaskScans(Shape shape) {
     this.shape = shape;
     this.scratch = shape.scratch();
@@ -37,28 +41,66 @@ final class MaskScans {
         return before.result;
       }
     }
-    long[] result =
-        switch (axis) {
-          case CHILD -> parentsOf(marks);
-          case PARENT -> childrenOf(marks);
-          case ANCESTOR -> toRows(tokenScans().descendantsOf(toTokens(marks)));
-          case DESCENDANT -> toRows(tokenScans().ancestorsOf(toTokens(marks)));
-          case PRECEDING_SIBLING -> siblingsOf(marks, 1);
-          case FOLLOWING_SIBLING -> siblingsOf(marks, -1);
-          case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
-          case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
-        };
+    long[] sparse = sparse(axis, marks);
+    long[] result = sparse != null ? sparse : scanAll(axis, marks);
     known.add(new Known(axis, scratch.copy(marks), result));
     return result;
   }
 
-  /** Clears from the rows those that see no marked row. */
-  void retainSeeing(Axis axis, long[] marks, long[] rows) {
+  private boolean isWorthTrying(Axis axis, long[] marks) {
+    return axis.isVertical()
+        && (gaveUp >>> axis.ordinal() & 1) == 0
+        && SparseScans.areFew(scratch.count(marks), shape.rows());
+  }
+
+  private long @Nullable [] sparse(Axis axis, long[] marks) {
+    return isWorthTrying(axis, marks)
+        ? noting(axis, SparseScans.scan(axis, shape.parentheses(), marks, scratch))
+        : null;
+  }
+
+  private long @Nullable [] noting(Axis axis, long @Nullable [] found) {
+    gaveUp |= found == null ? 1 << axis.ordinal() : 0;
+    return found;
+  }
+
+  /** As {@link Shape#retainSeeing}. */
+  void retainSeeing(Axis axis, UnaryOperator<long[]> marksAmong, long[] rows) {
+    if (axis == Axis.PARENT && isWorthTrying(Axis.CHILD, rows)) {
+      int[] parentOf = scratch.ints();
+      if (noting(Axis.CHILD, SparseScans.parents(shape.parentheses(), rows, parentOf, scratch))
+          instanceof long[] parents) {
+        long[] marks = marksAmong.apply(parents);
+        scratch.retain(rows, row -> parentOf[row] >= 0 && Bits.get(marks, parentOf[row]));
+        return;
+      }
+    }
+    long[] seen = sparse(axis.inverse(), rows);
+    retainSeeingAny(
+        axis,
+        marksAmong.apply(seen == null ? shape.real() : scratch.and(seen, shape.real())),
+        rows);
+  }
+
+  private void retainSeeingAny(Axis axis, long[] marks, long[] rows) {
     if (axis == Axis.PARENT && leading != null && leading.covers(rows)) {
       leading.retainChildrenOf(marks, rows);
     } else {
       Bits.and(rows, scan(axis, marks), rows, shape.rows());
     }
+  }
+
+  private long[] scanAll(Axis axis, long[] marks) {
+    return switch (axis) {
+      case CHILD -> parentsOf(marks);
+      case PARENT -> childrenOf(marks);
+      case ANCESTOR -> toRows(tokenScans().descendantsOf(toTokens(marks)));
+      case DESCENDANT -> toRows(tokenScans().ancestorsOf(toTokens(marks)));
+      case PRECEDING_SIBLING -> siblingsOf(marks, 1);
+      case FOLLOWING_SIBLING -> siblingsOf(marks, -1);
+      case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
+      case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
+    };
   }
 
   private long[] childrenOf(long[] marks) {

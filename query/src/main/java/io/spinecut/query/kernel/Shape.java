@@ -4,6 +4,7 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The structure of one tile in the forms that kernels need, each derived on first use. */
@@ -101,9 +102,12 @@ public final class Shape {
     return scans.scan(axis, marks);
   }
 
-  /** Clears from the rows those that aren't {@link #seeing} a marked row. */
-  public void retainSeeing(Axis axis, long[] marks, long[] rows) {
-    scans.retainSeeing(axis, marks, rows);
+  /**
+   * Clears from the rows those that aren't {@link #seeing} a marked row. The function gives the
+   * marks among some rows, which are few if these are.
+   */
+  public void retainSeeing(Axis axis, UnaryOperator<long[]> marksAmong, long[] rows) {
+    scans.retainSeeing(axis, marksAmong, rows);
   }
 
   /** The rows that see on an axis what is around the tile, or in its hole, whichever is marked. */

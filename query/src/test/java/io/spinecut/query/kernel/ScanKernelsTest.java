@@ -41,7 +41,7 @@ class ScanKernelsTest {
 
       // A scan over children may leave behind what lets the next one take a short cut.
       var _ = shape.seeing(Axis.CHILD, mask(shape, asked));
-      shape.retainSeeing(axis, mask(shape, marked), retained);
+      shape.retainSeeing(axis, seen -> shape.scratch().and(seen, mask(shape, marked)), retained);
 
       assertThat(rows(tile, retained)).isEqualTo(IntStream.of(asked).filter(sees).toArray());
       assertThat(rows(tile, shape.seeing(axis, mask(shape, marked)))).isEqualTo(rows(tile, sees));

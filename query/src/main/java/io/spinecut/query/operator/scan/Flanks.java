@@ -47,7 +47,9 @@ public final class Flanks {
       String way, Axis axis, Operator<long[]> marks, BiFunction<Shape, long[], long[]> seeing) {
     return new WithinTile(way, axis, marks) {
       @Override
-      void retainSeeing(Shape shape, long[] marked, long[] rows) {
+      void retainSeeing(Frame frame, long[] rows) {
+        Shape shape = frame.shape();
+        long[] marked = frame.among(frame.real(), marks);
         Bits.and(
             rows,
             shape.scratch().isEmpty(marked) ? marked : seeing.apply(shape, marked),

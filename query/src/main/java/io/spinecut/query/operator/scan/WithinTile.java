@@ -2,7 +2,6 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -26,9 +25,9 @@ class WithinTile extends Filter {
     this.marks = marks;
   }
 
-  /** Clears from the rows those that see none of some marked rows. */
-  void retainSeeing(Shape shape, long[] marked, long[] rows) {
-    shape.retainSeeing(axis, marked, rows);
+  /** Clears from the rows those that see no marked row. */
+  void retainSeeing(Frame frame, long[] rows) {
+    frame.shape().retainSeeing(axis, seen -> frame.among(seen, marks), rows);
   }
 
   @Override
@@ -45,7 +44,7 @@ class WithinTile extends Filter {
       long[] marked = scratch.or(holders, frame.among(frame.real(), marks));
       Bits.and(rows, scratch.or(holders, frame.shape().seeing(axis, marked)), rows, scratch.rows());
     } else {
-      retainSeeing(frame.shape(), frame.among(frame.real(), marks), rows);
+      retainSeeing(frame, rows);
     }
   }
 
@@ -63,7 +62,7 @@ class WithinTile extends Filter {
     long[] rest = withoutMarkedField(frame, rows);
     Bits.andNot(rows, rest, rows, scratch.rows());
     if (!frame.isRuledOut(marks) && !scratch.isEmpty(rest)) {
-      retainSeeing(frame.shape(), frame.among(frame.real(), marks), rest);
+      retainSeeing(frame, rest);
       Bits.or(rows, rest, rows, scratch.rows());
     }
   }
