@@ -119,10 +119,24 @@ record Labels(List<Alternative> alternatives) implements Predicate<Label> {
     return alternatives.isEmpty();
   }
 
+  /** The compiler asks this more than anything else. */
   boolean includes(Labels other) {
     Effort.spend(1 + (long) alternatives.size() * other.alternatives.size());
-    return other.alternatives.stream()
-        .allMatch(theirs -> alternatives.stream().anyMatch(mine -> mine.includes(theirs)));
+    for (int at = 0; this != other && at < other.alternatives.size(); at++) {
+      if (!includes(other.alternatives.get(at))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean includes(Alternative other) {
+    for (int at = 0; at < alternatives.size(); at++) {
+      if (alternatives.get(at).includes(other)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean meets(Labels other) {
@@ -131,13 +145,7 @@ record Labels(List<Alternative> alternatives) implements Predicate<Label> {
 
   @Override
   public boolean test(Label label) {
-    Alternative exact = Alternative.exactly(label.kind(), label.name());
-    for (Alternative alternative : alternatives) {
-      if (alternative.includes(exact)) {
-        return true;
-      }
-    }
-    return false;
+    return includes(Alternative.exactly(label.kind(), label.name()));
   }
 
   LabelTest toTest() {

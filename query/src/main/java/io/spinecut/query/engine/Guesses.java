@@ -158,7 +158,8 @@ final class Guesses {
     int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
     for (int world = 0; world < outcomes.length; world++) {
       frame.enter(world & relevant);
-      for (int at = 0; at < scans.length + sinks.length; at++) {
+      // Sinks first: they evaluate on all rows at once what a summary would on some of them.
+      for (int at = scans.length + sinks.length - 1; at >= 0; at--) {
         int id = at < scans.length ? scans[at] : sinks[at - scans.length];
         int same = world & relevant & dependence[id] & ~outsideBit[id] & ~insideBit[id];
         if (same != world) {

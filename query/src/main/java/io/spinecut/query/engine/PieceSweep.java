@@ -116,11 +116,11 @@ final class PieceSweep {
         pass.targets(),
         wanted,
         part -> {
-          for (int at = 0; at < summarized.length; at++) {
-            summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
-          }
           for (int at = 0; at < partials.length; at++) {
             partials[at] = frame.collect(pass.collected()[at], partials[at]);
+          }
+          for (int at = 0; at < summarized.length; at++) {
+            summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
           }
           guesses.add(frame, outcomes, part);
         });

@@ -7,6 +7,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Support;
+import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -99,6 +100,16 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
       Boundary<Summary<Boolean>> boundary = frame.boundary(this);
       return frame.owner() != null && axis.isVertical() && axis != Axis.ANCESTOR
           || !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
+    }
+
+    /** Finding a long spine costs as much as the scan down it, which the plan is likely to need. */
+    @Override
+    Boolean totalSeenFromHole(Frame frame) {
+      if (axis != Axis.ANCESTOR || 8 * frame.extent().levels() < frame.scratch().rows()) {
+        return super.totalSeenFromHole(frame);
+      }
+      return Bits.get(
+          frame.shape().seeing(axis, frame.among(frame.real(), marks)), frame.tile().hole());
     }
 
     @Override

@@ -173,7 +173,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     V inward = outward;
     if (!frame.isRuledOut(input)) {
       outward = total(frame, frame.shape().seenFromOutside(axis));
-      inward = total(frame, seenFromHole(frame.shape()));
+      inward = totalSeenFromHole(frame);
     }
     if (axis.looksInside() && !oneLevel) {
       for (Frame field : frame.fieldsWith(input)) {
@@ -181,6 +181,10 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
       }
     }
     return new Summary<>(blank.hole, outward, inward);
+  }
+
+  V totalSeenFromHole(Frame frame) {
+    return total(frame, seenFromHole(frame.shape()));
   }
 
   long[] seenFromHole(Shape shape) {
