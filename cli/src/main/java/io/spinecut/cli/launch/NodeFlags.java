@@ -31,6 +31,18 @@ public final class NodeFlags {
           "-XX:MetaspaceSize=256m",
           "-XX:-UsePerfData");
 
+  /**
+   * Most of a coordinator's and a voter's code runs once a query. By default it would be
+   * interpreted for the first 200 queries, and optimized only after 5,000.
+   */
+  private static final List<String> COMPILE_EARLY =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:Tier3InvocationThreshold=16",
+          "-XX:Tier3MinInvocationThreshold=8",
+          "-XX:Tier3InvokeNotifyFreqLog=8",
+          "-XX:Tier4InvocationThreshold=500");
+
   private NodeFlags() {}
 
   static List<String> of(Role role) {
@@ -42,6 +54,7 @@ public final class NodeFlags {
       flags.add("-Xms64m");
       // One of each kind, so that the node can lower the priority of all that optimize.
       flags.add("-XX:CICompilerCount=2");
+      flags.addAll(COMPILE_EARLY);
     }
     if (role == Role.CATALOG) {
       // Other nodes fail only the work that ran out. A voter must not go on from half a step.
