@@ -10,9 +10,9 @@ import io.spinecut.tree.file.Tags;
 import java.util.Arrays;
 
 /**
- * The rows and cells of the tile that is being encoded, counted by label. Labels have codes in the
- * order first seen: those of rows, then of attributes. A {@link Folder} then takes rows out, and
- * adds codes for what they have become.
+ * The rows and cells of the tile that is being encoded, counted by label. Labels have codes: first
+ * those of rows, then of fields by lane, then two for new and for repeated whitespace if any is
+ * folded, and then those of attributes.
  */
 final class CodedRows {
   /** Flags for what a label's rows and cells count as. */
@@ -21,14 +21,19 @@ final class CodedRows {
   private static final int CELL_IS_NODE = 2;
   private static final int IS_ELEMENT = 4;
 
-  Rows source = new Rows();
-  LabelTable table = new LabelTable();
+  /** The tile as it came, which has the cells' values. */
+  Forest source = new Forest(new Rows(), 0, 0, -1, new LabelTable());
 
-  // The range of the source.
-  int firstRow;
+  /** The rows that stay, and the cells' rows. */
+  Forest shape = source;
+
+  LabelTable table = source.table();
+
+  // Where the cells start in each of the two.
+  int firstValue;
   int firstCell;
-  int cells;
 
+  int cells;
   int rows;
 
   /** Counted from the first row, or -1. */
@@ -45,11 +50,8 @@ final class CodedRows {
   int[] cellCodes = {};
   int[] elementsAtDepth = {};
 
-  /** Where rows open, until {@link #parentheses} is called. */
-  byte[] opens = {};
-
   int rowLabels;
-  int attributesEnd;
+  int firstAttribute;
   int labels;
 
   /** How many distinct names the labels have. */
@@ -68,17 +70,26 @@ final class CodedRows {
   private final LabelCodes codes = new LabelCodes();
   private final ByteTable distinctNames = new ByteTable();
   private final Marks marks = new Marks();
+  private byte[] opens = {};
   private long[] parentheses = {};
 
-  /** The hole is a row of the buffer, or -1. */
-  void load(Rows buffer, int from, int to, int holeRow, LabelTable labelTable) {
-    source = buffer;
-    table = labelTable;
-    firstRow = from;
+  /**
+   * Takes a tile, and what has stayed of its rows.
+   *
+   * @param foldedKeys what the shape's cells have in place of the labels of fields and whitespace
+   * @param foldedLabels those labels
+   */
+  void load(Forest whole, Forest kept, int[] foldedKeys, int[] foldedLabels) {
+    source = whole;
+    shape = kept;
+    table = whole.table();
+    Rows buffer = kept.rows();
+    int from = kept.from();
+    firstValue = whole.rows().firstCell(whole.from());
     firstCell = buffer.firstCell(from);
-    cells = buffer.firstCell(to) - firstCell;
-    rows = to - from;
-    hole = holeRow < 0 ? -1 : holeRow - from;
+    cells = whole.rows().firstCell(whole.to()) - firstValue;
+    rows = kept.size();
+    hole = kept.ownHole();
     int split = hole < 0 ? rows : hole;
     int resume = hole < 0 ? rows : hole + 1;
     reserve();
@@ -87,9 +98,12 @@ final class CodedRows {
     rowCodes[split] = 0;
     codes.encode(buffer.labels, from + resume, rows - resume, rowCodes, resume);
     rowLabels = codes.size();
+    for (int key : foldedKeys) {
+      codes.codeOf(key);
+    }
+    firstAttribute = codes.size();
     codes.encode(buffer.cellLabels, firstCell, cells, cellCodes, 0);
-    attributesEnd = codes.size();
-    classifyLabels();
+    classifyLabels(foldedLabels);
     count(split, resume);
   }
 
@@ -105,40 +119,34 @@ final class CodedRows {
     return (int) rowCounts[code];
   }
 
-  int parentCount(int code) {
-    return (int) (rowCounts[code] >>> 32);
+  boolean isParent(int code) {
+    return rowCounts[code] >>> 32 != 0;
   }
 
   int textBytes() {
-    int start = source.textBefore(firstCell);
-    return source.textBefore(firstCell + cells) - start;
+    int start = source.rows().textBefore(firstValue);
+    return source.rows().textBefore(firstValue + cells) - start;
   }
 
-  private int depth(int row) {
-    return source.depths[firstRow + row] - source.depths[firstRow];
+  /** Counts folded nodes with a label. */
+  void addRows(int code, int count) {
+    rowCounts[code] += count;
   }
 
-  /** Gives the label of a code one more, which nothing has yet. */
-  int copyLabel(int code) {
-    int copy = addLabel(ids[code]);
-    nameOf[copy] = nameOf[code];
-    return copy;
-  }
-
-  /** Notes that so many rows and cells are no longer a code's. */
-  void remove(int code, int rowCount, int cellCount) {
-    rowCounts[code] -= rowCount;
-    cellCounts[code] -= cellCount;
-  }
-
-  /** Clears {@link #opens}. */
-  void forgetShape() {
-    opens = marks.begin(2 * rows);
+  /** Notes that a row has folded children, of which so many are elements. */
+  void addChildren(int row, int elements) {
+    rowCounts[rowCodes[row]] |= 1L << 32;
+    elementsAtDepth[depth(row) + 1] += elements;
+    depths = Math.max(depths, depth(row) + 2);
   }
 
   long[] parentheses() {
     marks.finish(2 * rows, parentheses);
     return parentheses;
+  }
+
+  private int depth(int row) {
+    return shape.rows().depths[shape.from() + row] - shape.rows().depths[shape.from()];
   }
 
   private void reserve() {
@@ -152,18 +160,19 @@ final class CodedRows {
     }
   }
 
-  private void classifyLabels() {
+  private void classifyLabels(int[] foldedLabels) {
     labels = 0;
     distinctNames.clear(codes.size());
     for (int code = 0; code < codes.size(); code++) {
-      int id = codes.idOf(code);
-      var _ = addLabel(id);
+      boolean isFolded = code >= rowLabels && code < firstAttribute;
+      int id = isFolded ? foldedLabels[code - rowLabels] : codes.idOf(code);
+      addLabel(id);
       nameOf[code] = distinctNames.intern(0, table.bytes(), table.start(id), table.end(id));
     }
     names = distinctNames.size();
   }
 
-  private int addLabel(int id) {
+  private void addLabel(int id) {
     if (labels == ids.length) {
       int capacity = 2 * labels + 16;
       ids = Arrays.copyOf(ids, capacity);
@@ -183,28 +192,30 @@ final class CodedRows {
           case ATTRIBUTE -> CELL_IS_NODE;
           default -> kind.isNode() ? ROW_IS_NODE : 0;
         };
-    return labels++;
+    labels++;
   }
 
   private void count(int split, int resume) {
-    Arrays.fill(elementsAtDepth, 0, rows, 0);
+    Arrays.fill(elementsAtDepth, 0, rows + 1, 0);
     depths = 0;
     roots = 0;
-    forgetShape();
-    int cellsBefore = source.firstCell(firstRow + split) - firstCell;
+    opens = marks.begin(2 * rows);
+    int folded = source.size() - rows;
+    int foldedBefore = hole < 0 ? folded : source.ownHole() - hole;
+    int cellsBefore = hole < 0 ? cells : source.rows().firstCell(source.hole()) - firstValue;
     countRows(0, split);
     countCells(0, cellsBefore);
-    int before = rowNodes() + cellNodes();
-    expandedHole = hole < 0 ? -1 : hole + cellNodes();
+    int before = foldedBefore + rowNodes() + cellNodes();
+    expandedHole = hole < 0 ? -1 : source.ownHole() + cellNodes();
     countRows(resume, rows);
     countCells(cellsBefore, cells);
-    expandedRows = rows + cellNodes();
+    expandedRows = source.size() + cellNodes();
     int levels = hole < 0 ? 0 : depth(hole);
     if (hole >= 0) {
       opens[2 * hole - levels] = 1;
       roots += levels == 0 ? 1 : 0;
     }
-    extent = new Extent(before, rowNodes() + cellNodes() - before, levels);
+    extent = new Extent(before, folded + rowNodes() + cellNodes() - before, levels);
   }
 
   /**
@@ -212,10 +223,10 @@ final class CodedRows {
    * - d, so the parentheses need no branch on shape.
    */
   private void countRows(int from, int to) {
-    int[] rowDepths = source.depths;
+    int[] rowDepths = shape.rows().depths;
     int[] codeOfRow = rowCodes;
     byte[] marked = opens;
-    int first = firstRow;
+    int first = shape.from();
     int top = rowDepths[first];
     int next = rowDepths[first + Math.min(to, rows - 1)] - top;
     int deepest = 0;

@@ -1,81 +1,79 @@
 package io.spinecut.tree.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.tree.bits.Bits;
-import io.spinecut.tree.bits.PlaneWriter;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * Takes the fields and the whitespace out of a tile's rows. The fields' labels get codes of their
- * own, and two more follow if whitespace is folded: for the first cell with each value, and for the
- * other cells, which aren't stored.
+ * Takes the fields and the whitespace out of a tile's rows, and loads what is left.
+ *
+ * <p>It first folds every leaf that it can, which is right for regular records. If that gives too
+ * many lanes, a poor one or a repeated field, it goes over the rows once more. A name that has been
+ * refused a lane stays refused for the rest of the slice, so one pass is the rule there too.
  */
-final class Folder {
-  final RunEncoder runs = new RunEncoder();
+final class Folder implements RowSplitter.Policy {
+  private static final int MAX_LANES = 128;
 
-  int lanes;
-  int fieldLabels;
+  /**
+   * A name gets no lane if more than one in so many of its elements would stay rows, since a query
+   * would then have to read both. That leaves out lists and the markup within prose.
+   */
+  private static final int FIELDS_PER_ROW = 4;
 
-  /** How many whitespace nodes are folded. */
-  int blanks;
+  /** A tile with fewer rows says too little about the next. */
+  private static final int TELLING_ROWS = 1024;
 
-  /** For each row that the tile had, the row that it has become or is folded into. */
-  int[] storedRows = {};
+  private final RowSplitter splitter = new RowSplitter();
+  final RunEncoder runs = splitter.runs;
+  final Lanes lanes = new Lanes(splitter);
 
   private final CodedRows tile;
-  private final Foldables foldables;
   private boolean isFolded;
-  private int distinctBlanks;
+  private LabelTable table = new LabelTable();
 
-  /** For each code of a row, which of the fields' labels it is, or -1. */
-  private int[] fieldOf = {};
+  // By label.
+  private final BitSet refused = new BitSet();
+  private final BitSet accepted = new BitSet();
 
-  private int[] memberOfBlank = {};
-  private int[] rowAt = {};
+  /** For the labels of a name that repeats under a parent, the rows that have such a field. */
+  private final Map<Integer, BitSet> watched = new HashMap<>();
 
-  // By field label.
-  private int[] laneOf = {};
-
-  /** Fields in the low half, and those with a value in the high half. */
-  private long[] fieldCounts = {};
-
-  // By lane.
-  private int[] firstFields = {};
-  private int[] lastOwners = {};
-  private boolean[] outOfOrder = {};
-
-  /** Word by word, the masks of the rows with each field label, with each lane, and with any. */
-  private long[] masks = {};
-
-  private int stride;
-  private long[] mask = {};
+  private boolean isSecondPass;
 
   Folder(CodedRows tile) {
     this.tile = tile;
-    foldables = new Foldables(tile);
   }
 
-  void fold() {
-    int[] fields = foldables.find();
-    isFolded = fields.length > 0 || foldables.hasBlanks();
-    blanks = 0;
-    distinctBlanks = 0;
-    assignLanes(fields);
-    if (!isFolded) {
-      return;
+  /** Forgets what earlier tiles showed. */
+  void begin() {
+    refused.clear();
+  }
+
+  void fold(Forest forest) {
+    if (!forest.table().equals(table)) {
+      table = forest.table();
+      begin();
     }
-    takeOut();
-    for (int field = 0; field < fieldLabels; field++) {
-      int values = (int) (fieldCounts[field] >>> 32);
-      int code = tile.copyLabel(fields[field]);
-      tile.remove(fields[field], (int) fieldCounts[field], values);
-      tile.cellCounts[code] = values;
+    isSecondPass = false;
+    watched.clear();
+    isFolded = RowSplitter.mayFold(forest) && split(forest);
+    if (isFolded && !areLanesGood(forest)) {
+      isSecondPass = true;
+      isFolded = split(forest);
+      if (isFolded) {
+        lanes.findRows(mostUsed(_ -> true), tile.rows);
+      }
     }
-    if (blanks > 0) {
-      tile.remove(foldables.textCode, blanks, blanks);
-      int kept = tile.copyLabel(foldables.textCode);
-      int dropped = tile.copyLabel(foldables.textCode);
-      tile.cellCounts[kept] = distinctBlanks;
-      tile.cellCounts[dropped] = blanks - distinctBlanks;
+    if (isFolded) {
+      countFolded();
+    } else {
+      lanes.clear();
+      tile.load(forest, forest, new int[0], new int[0]);
     }
   }
 
@@ -83,151 +81,101 @@ final class Folder {
     return isFolded;
   }
 
-  /** The first of a lane's field labels, or the end of the last lane's. */
-  int firstField(int lane) {
-    return firstFields[lane];
+  @Override
+  public boolean folds(int label) {
+    return isSecondPass ? accepted.get(label) : !refused.get(label);
   }
 
-  int laneOf(int field) {
-    return laneOf[field];
+  @Override
+  public boolean watches(int label) {
+    return isSecondPass && watched.containsKey(label);
   }
 
-  boolean isInDocumentOrder(int lane) {
-    return !outOfOrder[lane];
+  @Override
+  public boolean admits(int label, int owner) {
+    BitSet owners = requireNonNull(watched.get(label));
+    boolean isFirst = !owners.get(owner);
+    owners.set(owner);
+    return isFirst;
   }
 
-  /** The rows that have a field label. Like the next two masks, it lasts until the next call. */
-  long[] rowsWith(int field) {
-    return mask(field);
-  }
-
-  long[] rowsInLane(int lane) {
-    return mask(fieldLabels + lane);
-  }
-
-  long[] holders() {
-    return mask(stride - 1);
-  }
-
-  private long[] mask(int index) {
-    if (mask.length < Bits.words(tile.rows)) {
-      mask = new long[2 * Bits.words(tile.rows)];
+  /** Returns whether anything is folded, and if so loads the rest. */
+  private boolean split(Forest forest) {
+    Forest kept = splitter.split(forest, this);
+    if (runs.gaps == 0) {
+      return false;
     }
-    for (int word = 0; word < Bits.words(tile.rows); word++) {
-      mask[word] = masks[word * stride + index];
+    lanes.group(table);
+    int fields = lanes.labels();
+    int[] keys = new int[fields + (lanes.blanks > 0 ? 2 : 0)];
+    int[] labels = new int[keys.length];
+    for (int place = 0; place < keys.length; place++) {
+      keys[place] =
+          splitter.keyOfField(place < fields ? lanes.fieldAt[place] : place - keys.length);
+      labels[place] = place < fields ? lanes.labelAt(place) : LabelTable.TEXT;
     }
-    return mask;
+    tile.load(forest, kept, keys, labels);
+    return true;
   }
 
-  private void assignLanes(int[] fields) {
-    fieldLabels = fields.length;
-    if (fieldOf.length < tile.rowLabels) {
-      fieldOf = new int[2 * tile.rowLabels];
-    }
-    Arrays.fill(fieldOf, 0, tile.rowLabels, -1);
-    laneOf = new int[fieldLabels];
-    fieldCounts = new long[fieldLabels];
-    firstFields = new int[fieldLabels + 1];
-    lanes = 0;
-    for (int field = 0; field < fieldLabels; field++) {
-      if (field == 0 || tile.nameOf[fields[field]] != tile.nameOf[fields[field - 1]]) {
-        firstFields[lanes++] = field;
+  /** If they aren't, it sets the policy for the second pass. */
+  private boolean areLanesGood(Forest forest) {
+    int[] misfits = new int[lanes.count()];
+    for (int code = 0; code < tile.rowLabels; code++) {
+      int lane = tile.isElement(code) ? lanes.find(table, tile.ids[code]) : -1;
+      if (lane >= 0) {
+        misfits[lane] += tile.rowCount(code);
       }
-      fieldOf[fields[field]] = field;
-      laneOf[field] = lanes - 1;
     }
-    firstFields[lanes] = fieldLabels;
-    lastOwners = new int[lanes];
-    outOfOrder = new boolean[lanes];
-    stride = fieldLabels + lanes + 1;
-  }
-
-  private void reserve() {
-    if (storedRows.length < tile.rows) {
-      storedRows = new int[tile.rows + tile.rows / 4 + PlaneWriter.SPARE];
-    }
-    if (rowAt.length < tile.depths + 2) {
-      rowAt = new int[2 * tile.depths + 2];
-    }
-    if (memberOfBlank.length < foldables.distinctBlanks()) {
-      memberOfBlank = new int[2 * foldables.distinctBlanks()];
-    }
-    Arrays.fill(memberOfBlank, -1);
-  }
-
-  private void takeOut() {
-    reserve();
-    runs.clear();
-    tile.forgetShape();
-    int[] depths = tile.source.depths;
-    int[] codes = tile.rowCodes;
-    int[] cellOf = foldables.cellOf;
-    int first = tile.firstRow;
-    int top = depths[first];
-    int stored = 0;
-    for (int row = 0, rows = tile.rows; row < rows; row++) {
-      int depth = depths[first + row] - top;
-      int member = cellOf[row] == Foldables.STAYS ? -1 : fold(row, rowAt[depth]);
-      if (member >= 0) {
-        runs.add(2 * stored - depth, member);
-        storedRows[row] = rowAt[depth];
-      } else {
-        if ((stored & 63) == 0) {
-          addMaskWord(stored >>> 6);
+    boolean[] chosen = mostUsed(lane -> lanes.sizes[lane] > FIELDS_PER_ROW * misfits[lane]);
+    lanes.findRows(chosen, tile.rows);
+    accepted.clear();
+    boolean good = true;
+    for (int lane = 0; lane < lanes.count(); lane++) {
+      int fields = chosen[lane] ? Bits.count(lanes.rowsInLane(lane), tile.rows) : 0;
+      int repeats = lanes.sizes[lane] - fields;
+      boolean isWorthIt = fields > FIELDS_PER_ROW * (misfits[lane] + repeats);
+      good &= isWorthIt && repeats == 0;
+      BitSet owners = new BitSet(0);
+      for (int place = lanes.firstPlaces[lane]; place < lanes.firstPlaces[lane + 1]; place++) {
+        int label = lanes.labelAt(place);
+        accepted.set(label, isWorthIt);
+        refused.set(label, !isWorthIt && forest.size() >= TELLING_ROWS);
+        if (isWorthIt && repeats > 0) {
+          watched.put(label, owners);
         }
-        codes[stored] = codes[row];
-        tile.opens[2 * stored - depth] = 1;
-        rowAt[depth + 1] = stored;
-        storedRows[row] = stored++;
       }
     }
-    tile.rows = stored;
-    tile.hole = tile.hole < 0 ? -1 : storedRows[tile.hole];
+    return good;
   }
 
-  private void addMaskWord(int word) {
-    if (masks.length < (word + 1) * stride) {
-      masks = Arrays.copyOf(masks, 2 * (word + 1) * stride);
-    }
-    Arrays.fill(masks, word * stride, (word + 1) * stride, 0);
+  /** The largest of the lanes that pass, as many as a tile may have. */
+  private boolean[] mostUsed(IntPredicate test) {
+    boolean[] chosen = new boolean[lanes.count()];
+    IntStream.range(0, lanes.count())
+        .filter(test)
+        .mapToLong(lane -> (long) -lanes.sizes[lane] << 32 | lane)
+        .sorted()
+        .limit(MAX_LANES)
+        .forEach(ranked -> chosen[(int) ranked] = true);
+    return chosen;
   }
 
-  /** Returns a row's member of a run, or -1 if it has no lane or its owner has such a field. */
-  private int fold(int row, int owner) {
-    int code = tile.rowCodes[row];
-    int cell = foldables.cellOf[row];
-    int words = (owner >>> 6) * stride;
-    long bit = 1L << owner;
-    if (code == foldables.textCode) {
-      masks[words + stride - 1] |= bit;
-      return foldBlank(foldables.blankOf[row], cell);
+  private void countFolded() {
+    for (int place = 0; place < lanes.labels(); place++) {
+      tile.addRows(tile.rowLabels + place, lanes.countAt[place]);
     }
-    int field = fieldOf[code];
-    if (field < 0 || (masks[words + fieldLabels + laneOf[field]] & bit) != 0) {
-      return -1;
+    if (lanes.blanks > 0) {
+      tile.addRows(tile.firstAttribute - 1, lanes.blanks);
     }
-    int lane = laneOf[field];
-    masks[words + field] |= bit;
-    masks[words + fieldLabels + lane] |= bit;
-    masks[words + stride - 1] |= bit;
-    outOfOrder[lane] |= owner < lastOwners[lane];
-    lastOwners[lane] = owner;
-    if (cell < 0) {
-      fieldCounts[field]++;
-      return 2 * field;
+    int[] elements = new int[runs.count()];
+    for (int run = 0; run < elements.length; run++) {
+      for (int index = runs.start(run); index < runs.start(run + 1); index++) {
+        elements[run] += runs.member(index) < RowSplitter.FIRST_BLANK ? 1 : 0;
+      }
     }
-    fieldCounts[field] += 1L << 32 | 1;
-    tile.cellCodes[cell] = tile.attributesEnd + field;
-    return 2 * field + 1;
-  }
-
-  private int foldBlank(int blank, int cell) {
-    boolean isNew = memberOfBlank[blank] < 0;
-    if (isNew) {
-      memberOfBlank[blank] = 2 * fieldLabels + distinctBlanks++;
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      tile.addChildren(runs.owners[gap], elements[runs.runOf[gap]]);
     }
-    tile.cellCodes[cell] = tile.attributesEnd + fieldLabels + (isNew ? 0 : 1);
-    blanks++;
-    return memberOfBlank[blank];
   }
 }

@@ -27,7 +27,7 @@ final class LabelEncoder {
   private static final int MAX_PAGES = 32;
 
   private final CodedRows tile;
-  private final Folder folder;
+  private final Lanes lanes;
   private final PlaneWriter planes = new PlaneWriter();
 
   /** The stored code of each of the tile's. */
@@ -46,9 +46,9 @@ final class LabelEncoder {
   /** Where each page of rare labels starts, and the last ends. */
   private int[] pageStarts = {};
 
-  LabelEncoder(CodedRows tile, Folder folder) {
+  LabelEncoder(CodedRows tile, Lanes lanes) {
     this.tile = tile;
-    this.folder = folder;
+    this.lanes = lanes;
   }
 
   /** Numbers the labels, and says so in the header. */
@@ -61,10 +61,10 @@ final class LabelEncoder {
     }
     findFrequentNames();
     count = 0;
-    list(0, tile.rowLabels, code -> isStored(code) && isFrequent[tile.nameOf[code]]);
+    list(0, tile.rowLabels, code -> isFrequent[tile.nameOf[code]]);
     firstField = count;
-    list(tile.attributesEnd, tile.attributesEnd + folder.fieldLabels, _ -> true);
-    list(tile.rowLabels, tile.attributesEnd, code -> isFrequent[tile.nameOf[code]]);
+    list(tile.rowLabels, tile.rowLabels + lanes.labels(), _ -> true);
+    list(tile.firstAttribute, tile.labels, code -> isFrequent[tile.nameOf[code]]);
     listRare();
     chooseDirectCodes();
     Arrays.fill(storedCodes, 0, tile.labels, 0);
@@ -75,7 +75,7 @@ final class LabelEncoder {
     header.set(Count.LABELS, count);
     header.set(Count.FREQUENT_LABELS, pageStarts[0]);
     header.set(Count.FIRST_FIELD_LABEL, firstField);
-    header.set(Count.END_OF_FIELD_LABELS, firstField + folder.fieldLabels);
+    header.set(Count.END_OF_FIELD_LABELS, firstField + lanes.labels());
     header.set(Count.DIRECT_CODES, direct);
   }
 
@@ -108,15 +108,14 @@ final class LabelEncoder {
     }
   }
 
-  private boolean isStored(int code) {
-    return code >= tile.rowLabels || tile.rowCount(code) > 0;
-  }
-
   private void findFrequentNames() {
     int[] uses = new int[tile.names];
     long all = 0;
-    for (int code = 0; code < tile.attributesEnd; code++) {
-      int own = code < tile.rowLabels ? tile.rowCount(code) : tile.cellCounts[code];
+    for (int code = 0; code < tile.labels; code++) {
+      int own =
+          code < tile.rowLabels
+              ? tile.rowCount(code)
+              : isAttribute(code) ? tile.cellCounts[code] : 0;
       uses[tile.nameOf[code]] += own;
       all += own;
     }
@@ -127,10 +126,16 @@ final class LabelEncoder {
       hashes[code] = LabelTest.hash(tile.table.bytes(), tile.table.start(id), tile.table.end(id));
       isFrequent[name] =
           length == 0
-              || code >= tile.attributesEnd
               || (length <= LONGEST_FREQUENT_NAME
                   && (tile.names <= FREQUENT_NAMES || (long) FREQUENT_NAMES * uses[name] >= all));
     }
+    for (int code = tile.rowLabels; code < tile.firstAttribute; code++) {
+      isFrequent[tile.nameOf[code]] = true;
+    }
+  }
+
+  private boolean isAttribute(int code) {
+    return code >= tile.firstAttribute;
   }
 
   private void list(int fromCode, int toCode, IntPredicate wanted) {
@@ -144,7 +149,7 @@ final class LabelEncoder {
   /** A counting sort by page. */
   private void listRare() {
     int frequent = count;
-    list(0, tile.attributesEnd, code -> isStored(code) && !isFrequent[tile.nameOf[code]]);
+    list(0, tile.labels, code -> !isFrequent[tile.nameOf[code]]);
     int[] rare = Arrays.copyOfRange(listed, frequent, count);
     int pages =
         Integer.highestOneBit(Math.min(MAX_PAGES, Math.ceilDiv(rare.length, LABELS_PER_PAGE)));
@@ -191,7 +196,7 @@ final class LabelEncoder {
     }
     if (code < tile.rowLabels) {
       header.add(TagSet.OF_ROWS, tag);
-      if (tile.parentCount(code) > 0) {
+      if (tile.isParent(code)) {
         header.add(TagSet.OF_PARENTS, tag);
       }
       if (stored >= direct) {
@@ -238,9 +243,9 @@ final class LabelEncoder {
     out.resize(out.size() + to - from);
     for (int stored = from; stored < to; stored++) {
       int code = listed[stored];
-      int field = code - tile.attributesEnd;
-      int home = field < 0 ? tile.columnOf[code] : folder.laneOf(field);
-      out.writeShort(LabelPage.entry(tile.tag(code), tile.parentCount(code) > 0, home));
+      boolean isField = code >= tile.rowLabels && !isAttribute(code);
+      int home = isField ? lanes.laneAt[code - tile.rowLabels] : tile.columnOf[code];
+      out.writeShort(LabelPage.entry(tile.tag(code), tile.isParent(code), home));
     }
     for (int stored = from, end = 0; stored < to; stored++) {
       end += table.length(tile.ids[listed[stored]]);

@@ -12,8 +12,12 @@ import java.util.List;
 final class Outlines {
   private final LabelCodes seen = new LabelCodes();
 
-  /** The hole is a row of the buffer, or -1. */
-  Outline ofRows(Rows rows, int from, int to, int hole, LabelTable table) {
+  Outline ofRows(Forest tile) {
+    Rows rows = tile.rows();
+    LabelTable table = tile.table();
+    int from = tile.from();
+    int to = tile.to();
+    int hole = tile.hole();
     int[] depths = rows.depths;
     int top = depths[from];
     seen.clear();

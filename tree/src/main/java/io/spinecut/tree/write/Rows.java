@@ -114,6 +114,13 @@ sealed class Rows permits RowCursor {
     weight -= ROW_WEIGHT;
   }
 
+  /** Writes into the spare room a row above all others, and a cell of no row, which end loops. */
+  void markEnd() {
+    reserve(count, cellCount);
+    depths[count] = Integer.MIN_VALUE / 2;
+    cellRows[cellCount] = -1;
+  }
+
   int weight(int from, int to) {
     return weightBefore(to) - weightBefore(from);
   }

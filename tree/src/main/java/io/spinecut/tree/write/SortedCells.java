@@ -19,13 +19,15 @@ final class SortedCells {
   private long[] spareValues = {};
   private int[] spareStarts = {};
 
-  /**
-   * Takes over some cells.
-   *
-   * @param codes each one's label, whose column {@code columnOf} gives
-   * @param starts where each column starts here, and where the last ends
-   */
-  void fill(Rows source, int firstCell, int count, int[] codes, int[] columnOf, int[] starts) {
+  /** Takes over the cells of a tile, given where each column starts here and the last ends. */
+  void fill(CodedRows tile, int[] starts) {
+    Rows source = tile.source.rows();
+    int firstCell = tile.firstValue;
+    int count = tile.cells;
+    int[] owners = tile.shape.rows().cellRows;
+    int firstOwner = tile.firstCell;
+    int[] codes = tile.cellCodes;
+    int[] columnOf = tile.columnOf;
     if (values.length < count) {
       values = new long[count + count / 4];
       rows = new int[values.length];
@@ -35,7 +37,7 @@ final class SortedCells {
     int textStart = source.textBefore(firstCell);
     if (starts.length == 2 && textStart == source.textBefore(firstCell + count)) {
       System.arraycopy(source.cellValues, firstCell, values, 0, count);
-      System.arraycopy(source.cellRows, firstCell, rows, 0, count);
+      System.arraycopy(owners, firstOwner, rows, 0, count);
       return;
     }
     int[] next = starts.clone();
@@ -43,7 +45,7 @@ final class SortedCells {
       int slot = next[columnOf[codes[i]]]++;
       long value = source.cellValues[firstCell + i];
       values[slot] = value;
-      rows[slot] = source.cellRows[firstCell + i];
+      rows[slot] = owners[firstOwner + i];
       textStarts[slot] = textStart;
       textStart += Cells.textBytes(value);
     }

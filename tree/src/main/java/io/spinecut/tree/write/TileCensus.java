@@ -23,12 +23,16 @@ final class TileCensus {
     Arrays.fill(talliesById, null);
   }
 
-  /** Counts the rows and the attributes, before any is folded. */
+  /** Counts the nodes, but for the texts in the values of elements. */
   void addNodes() {
+    // A census lists the first names that it sees, and fields are what queries name most.
+    for (int code = tile.rowLabels; code < tile.firstAttribute; code++) {
+      var _ = tallyOf(tile.ids[code]);
+    }
     for (int code = 0; code < tile.labels; code++) {
       Tally tally = tallyOf(tile.ids[code]);
-      tally.count += code < tile.rowLabels ? tile.rowCount(code) : tile.cellCounts[code];
-      tally.hasChildRows |= tile.parentCount(code) > 0;
+      tally.count += code < tile.firstAttribute ? tile.rowCount(code) : tile.cellCounts[code];
+      tally.hasChildRows |= tile.isParent(code);
     }
   }
 

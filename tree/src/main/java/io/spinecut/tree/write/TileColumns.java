@@ -17,7 +17,7 @@ final class TileColumns {
   final TileCensus census;
 
   private final CodedRows tile;
-  private final Folder folder;
+  private final Lanes lanes;
   private final SortedCells sorted = new SortedCells();
   private final ColumnEncoder encoder = new ColumnEncoder(sorted);
   private final Marks marks = new Marks();
@@ -30,29 +30,28 @@ final class TileColumns {
   private int[] starts = {};
   private int[] lastCodes = {};
 
-  TileColumns(CodedRows tile, Folder folder) {
+  TileColumns(CodedRows tile, Lanes lanes) {
     this.tile = tile;
-    this.folder = folder;
+    this.lanes = lanes;
     census = new TileCensus(tile, encoder);
   }
 
   /** Gives each label its column or -1, and says so in the header. */
   void assign(TileHeader header) {
     int valueColumns = assign(0, tile.rowLabels, MAX_VALUE_COLUMNS, 0);
-    rowColumns = assign(tile.rowLabels, tile.attributesEnd, MAX_ATTRIBUTE_COLUMNS, valueColumns);
+    rowColumns = assign(tile.firstAttribute, tile.labels, MAX_ATTRIBUTE_COLUMNS, valueColumns);
     columns = rowColumns;
-    for (int lane = 0; lane < folder.lanes; lane++) {
+    for (int lane = 0; lane < lanes.count(); lane++) {
       assignOne(
-          tile.attributesEnd + folder.firstField(lane),
-          tile.attributesEnd + folder.firstField(lane + 1));
+          tile.rowLabels + lanes.firstPlaces[lane], tile.rowLabels + lanes.firstPlaces[lane + 1]);
     }
     laneColumnsEnd = columns;
-    if (folder.blanks > 0) {
-      tile.columnOf[tile.labels - 2] = columns++;
-      tile.columnOf[tile.labels - 1] = columns;
+    if (lanes.blanks > 0) {
+      tile.columnOf[tile.firstAttribute - 2] = columns++;
+      tile.columnOf[tile.firstAttribute - 1] = columns;
     }
     sortCells();
-    boolean hasPool = tile.attributesEnd - tile.rowLabels > MAX_ATTRIBUTE_COLUMNS;
+    boolean hasPool = tile.labels - tile.firstAttribute > MAX_ATTRIBUTE_COLUMNS;
     header.set(Count.VALUE_COLUMNS, valueColumns);
     header.set(Count.ROW_COLUMNS, rowColumns);
     header.set(Count.POOLED, hasPool ? count(rowColumns - 1) : 0);
@@ -65,7 +64,7 @@ final class TileColumns {
       findRows(column, rows);
       int code = lastCodes[column];
       boolean isLane = column >= rowColumns && column < laneColumnsEnd;
-      if (isLane && !folder.isInDocumentOrder(folder.laneOf(code - tile.attributesEnd))) {
+      if (isLane && !lanes.isInDocumentOrder(lanes.laneAt[code - tile.rowLabels])) {
         sorted.sortByRow(starts[column], count(column), present, rows);
       }
       encoder.load(starts[column], count(column));
@@ -78,7 +77,7 @@ final class TileColumns {
       encoder.write(present, rows, alphabets, out);
       out.endColumn();
     }
-    if (folder.blanks > 0) {
+    if (lanes.blanks > 0) {
       census.addRepeatedBlanks(count(columns));
     }
   }
@@ -126,7 +125,7 @@ final class TileColumns {
   }
 
   private void sortCells() {
-    int groups = columns + (folder.blanks > 0 ? 1 : 0);
+    int groups = columns + (lanes.blanks > 0 ? 1 : 0);
     starts = new int[groups + 1];
     lastCodes = new int[groups];
     for (int code = 0; code < tile.labels; code++) {
@@ -138,12 +137,10 @@ final class TileColumns {
     for (int column = 0; column < groups; column++) {
       starts[column + 1] += starts[column];
     }
-    sorted.fill(tile.source, tile.firstCell, tile.cells, tile.cellCodes, tile.columnOf, starts);
+    sorted.fill(tile, starts);
   }
 
-  /**
-   * Makes the mask of a column's rows. In a folded tile, it also gives each cell its stored row.
-   */
+  /** Makes the mask of a column's rows. */
   private void findRows(int column, int rows) {
     if (present.length < Bits.words(rows) + PlaneWriter.SPARE) {
       present = new long[2 * Bits.words(rows) + PlaneWriter.SPARE];
@@ -151,14 +148,7 @@ final class TileColumns {
     int[] owners = sorted.rows;
     int from = starts[column];
     int to = starts[column + 1];
-    int first = tile.firstRow;
-    if (folder.isFolded()) {
-      int[] stored = folder.storedRows;
-      for (int cell = from; cell < to; cell++) {
-        owners[cell] = stored[owners[cell] - first];
-      }
-      first = 0;
-    }
+    int first = tile.shape.from();
     if (to - from == rows) {
       Bits.fill(present, rows);
     } else if (SPARSE * (to - from) < rows) {

@@ -23,8 +23,9 @@ final class TileEncoder {
   private final Rows withoutNamespaces = new Rows();
   private final CodedRows tile = new CodedRows();
   private final Folder folder = new Folder(tile);
-  private final LabelEncoder labels = new LabelEncoder(tile, folder);
-  private final TileColumns columns = new TileColumns(tile, folder);
+  private final Lanes lanes = folder.lanes;
+  private final LabelEncoder labels = new LabelEncoder(tile, lanes);
+  private final TileColumns columns = new TileColumns(tile, lanes);
   private final PackedColumns depthColumn = new PackedColumns();
   private final Outlines outlines = new Outlines();
   private Function<ByteWriter, Blob> file = _ -> new Blob(0, 0, 0);
@@ -34,6 +35,7 @@ final class TileEncoder {
   void begin(BlobWriter target, Census counts, TileLimits limits) {
     alphabets = limits.alphabets();
     file = target::append;
+    folder.begin();
     columns.census.begin(counts);
   }
 
@@ -42,7 +44,7 @@ final class TileEncoder {
     load(source, from, to, hole, table);
     columns.census.addNodes();
     out.clear();
-    fold();
+    writeCounts();
     columns.assign(header);
     labels.arrange(header);
     writeStructure();
@@ -55,13 +57,12 @@ final class TileEncoder {
         tile.extent,
         source.weight(from, to),
         DepthProfile.pack(tile.elementsAtDepth, tile.depths, depthColumn),
-        outlines.ofRows(source, from, to, hole, table));
+        outlines.ofRows(tile.shape));
   }
 
   /** Folds some rows only to see what is left of them, and writes nothing. */
-  CodedRows tryFolding(Rows source, int from, int to, int hole, LabelTable table) {
-    load(source, from, to, hole, table);
-    folder.fold();
+  CodedRows tryFolding(Rows source, LabelTable table) {
+    load(source, 0, source.count, -1, table);
     return tile;
   }
 
@@ -74,22 +75,21 @@ final class TileEncoder {
     namespaces.clear();
     if (NamespaceEncoder.occurIn(source, from, to, table)) {
       NamespaceEncoder.separate(source, from, to, table, withoutNamespaces, namespaces);
-      tile.load(withoutNamespaces, 0, to - from, hole < 0 ? -1 : hole - from, table);
+      folder.fold(new Forest(withoutNamespaces, 0, to - from, hole < 0 ? -1 : hole - from, table));
     } else {
-      tile.load(source, from, to, hole, table);
+      folder.fold(new Forest(source, from, to, hole, table));
     }
   }
 
-  private void fold() {
+  private void writeCounts() {
     header.set(Count.EXPANDED_ROWS, tile.expandedRows);
     header.set(Count.EXPANDED_HOLE, tile.expandedHole);
-    header.set(Count.UNFOLDED_ROWS, tile.rows);
-    header.set(Count.UNFOLDED_HOLE, tile.hole);
-    folder.fold();
+    header.set(Count.UNFOLDED_ROWS, tile.source.size());
+    header.set(Count.UNFOLDED_HOLE, tile.source.ownHole());
     header.set(Count.ROWS, tile.rows);
     header.set(Count.HOLE, tile.hole);
     header.set(Count.ROOTS, tile.roots);
-    header.set(Count.BLANKS, folder.blanks);
+    header.set(Count.BLANKS, lanes.blanks);
   }
 
   private void writeStructure() {
@@ -99,7 +99,7 @@ final class TileEncoder {
     }
     labels.writeRowCodes(out);
     if (folder.isFolded()) {
-      folder.runs.write(tile.rows, out.body());
+      folder.runs.write(tile.rows, lanes::storedMember, out.body());
       out.end(Section.RUNS);
     }
     if (header.get(Count.POOLED) > 0 || !attributesAscend()) {
@@ -112,27 +112,27 @@ final class TileEncoder {
   }
 
   private void writeLanes() {
-    header.set(Count.HOLDERS, folder.isFolded() ? out.addSet(folder.holders()) : -1);
-    for (int lane = 0; lane < folder.lanes; lane++) {
-      int set = out.addSet(folder.rowsInLane(lane));
-      int first = folder.firstField(lane);
-      int end = folder.firstField(lane + 1);
-      for (int field = first; field < end; field++) {
-        out.fieldSets.writeShort(end - first == 1 ? set : out.addSet(folder.rowsWith(field)));
+    header.set(Count.HOLDERS, folder.isFolded() ? out.addSet(lanes.holders()) : -1);
+    for (int lane = 0; lane < lanes.count(); lane++) {
+      int set = out.addSet(lanes.rowsInLane(lane));
+      int first = lanes.firstPlaces[lane];
+      int end = lanes.firstPlaces[lane + 1];
+      for (int place = first; place < end; place++) {
+        out.fieldSets.writeShort(end - first == 1 ? set : out.addSet(lanes.rowsWith(place)));
       }
-      int code = tile.attributesEnd + first;
+      int code = tile.rowLabels + first;
       out.addLane(
-          labels.storedCodes[code], set, tile.columnOf[code], folder.isInDocumentOrder(lane));
+          labels.storedCodes[code], set, tile.columnOf[code], lanes.isInDocumentOrder(lane));
     }
   }
 
   /** Whether every element has its attributes in the order of their columns. */
   private boolean attributesAscend() {
-    int firstAttribute = tile.rowLabels;
-    if (tile.attributesEnd - firstAttribute < 2) {
+    int firstAttribute = tile.firstAttribute;
+    if (tile.labels - firstAttribute < 2) {
       return true;
     }
-    int[] owners = tile.source.cellRows;
+    int[] owners = tile.shape.rows().cellRows;
     int[] codes = tile.cellCodes;
     int descents = 0;
     for (int i = 1; i < tile.cells; i++) {
@@ -148,9 +148,8 @@ final class TileEncoder {
     int count = 0;
     for (int i = 0; i < tile.cells; i++) {
       int code = tile.cellCodes[i];
-      if (code >= tile.rowLabels && code < tile.attributesEnd) {
-        int row = tile.source.cellRows[tile.firstCell + i] - tile.firstRow;
-        row = folder.isFolded() ? folder.storedRows[row] : row;
+      if (code >= tile.firstAttribute) {
+        int row = tile.shape.rows().cellRows[tile.firstCell + i] - tile.shape.from();
         order.writeVarint(row - lastRow);
         order.writeVarint(labels.storedCodes[code]);
         lastRow = row;

@@ -31,15 +31,13 @@ final class TileSizer {
 
   /** Takes note of a tile that has been folded, given its weight before that. */
   void learn(CodedRows tile, int weight) {
-    if (weight >= base / 2) {
-      // Each of these would reach the base in a tile that is full in that respect.
-      long byRows = (long) tile.rows * (Rows.ROW_WEIGHT + Rows.CELL_WEIGHT);
-      long byNodes = (long) tile.expandedRows * Rows.ROW_WEIGHT / TileLimits.NODES_PER_ROW;
-      long byText = (long) tile.textBytes() * Rows.ROW_WEIGHT / TileLimits.TEXT_BYTES_PER_ROW;
-      long full = (long) base * weight / Math.max(byRows, Math.max(byNodes, byText));
-      limit = Math.clamp(full, base, TileLimits.MOST_GROWTH * base);
-      hasLearnt = true;
-    }
+    // Each of these would reach the base in a tile that is full in that respect.
+    long byRows = (long) tile.rows * (Rows.ROW_WEIGHT + Rows.CELL_WEIGHT);
+    long byNodes = (long) tile.expandedRows * Rows.ROW_WEIGHT / TileLimits.NODES_PER_ROW;
+    long byText = (long) tile.textBytes() * Rows.ROW_WEIGHT / TileLimits.TEXT_BYTES_PER_ROW;
+    long full = (long) base * weight / Math.max(byRows, Math.max(byNodes, byText));
+    limit = Math.clamp(full, base, TileLimits.MOST_GROWTH * base);
+    hasLearnt = true;
   }
 
   /** Goes back to the base if attributes, which weigh little, have come to fill the buffer. */

@@ -40,6 +40,8 @@ final class Tiler {
   /** The most leaves at each end of a forest that a cut leaves with their parent. */
   private static final int MOST_KEPT_LEAVES = 512;
 
+  private static final int SAMPLE_ROWS = 4096;
+
   /** The most weight that is added between two reviews. */
   private static final int STRIDE = 1 << 17;
 
@@ -318,17 +320,25 @@ final class Tiler {
   private void settle(int joined) {
     if (joined < rows.count && !fits(rows.top, sizer.limit())) {
       int forest = rows.openRows[rows.top] + 1;
-      if (!sizer.hasLearnt() && rows.secondLastHole < forest) {
-        int hole = rows.holeIn(forest, rows.count);
-        sizer.learn(
-            workspace.encoder.tryFolding(rows, forest, rows.count, hole, labels),
-            rows.weight(forest, rows.count));
+      if (!sizer.hasLearnt()) {
+        sample(forest);
       }
       if (!fits(rows.top, sizer.limit())) {
         cut(forest, joined);
       }
     }
     review();
+  }
+
+  /** Folds the start of a forest only to size the first tile, since a slice has only a few. */
+  private void sample(int forest) {
+    int end = Math.min(forest + SAMPLE_ROWS, rows.count);
+    if (rows.holeIn(forest, end) < 0) {
+      // Any start of a forest is one too, if its last row is taken for a leaf.
+      spare.append(rows, forest, end, 0);
+      sizer.learn(workspace.encoder.tryFolding(spare, labels), spare.weight);
+      spare.truncate(0);
+    }
   }
 
   private int spillWeight() {
@@ -440,7 +450,9 @@ final class Tiler {
       return inHole;
     }
     TileForest.Entry entry = workspace.encoder.encode(rows, from, to, hole, labels);
-    sizer.learn(workspace.encoder.last(), entry.weight());
+    if (entry.weight() >= sizer.base / 2) {
+      sizer.learn(workspace.encoder.last(), entry.weight());
+    }
     return TileForest.of(entry, inHole);
   }
 
