@@ -13,6 +13,7 @@ import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
 import io.spinecut.tree.spine.SpinePlan;
 import io.spinecut.tree.write.Draft;
+import io.spinecut.tree.write.TokenSink;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,8 +30,8 @@ import java.util.List;
  * io.spinecut.tree.SpinecutException} with the first error in the file.
  */
 public final class LocalIngest {
-  /** A thread's share of the heap: two waiting slices, and the tokenizer's own buffers. */
-  private static final int HEAP_SLICES_PER_THREAD = 6;
+  /** A thread's share of the heap beside its sink: two waiting slices, and room to spare. */
+  private static final long HEAP_SLICES_PER_THREAD = 4;
 
   private final IngestOptions options;
   private final int threads;
@@ -41,7 +42,8 @@ public final class LocalIngest {
   private LocalIngest(IngestOptions options) {
     this.options = options;
     long affordable =
-        Runtime.getRuntime().maxMemory() / HEAP_SLICES_PER_THREAD / options.chunkBytes();
+        Runtime.getRuntime().maxMemory()
+            / (HEAP_SLICES_PER_THREAD * options.chunkBytes() + TokenSink.HEAP_BYTES);
     threads = Math.clamp(affordable, 1, Math.max(1, options.threads()));
     chain = new SliceChain(options.format());
   }

@@ -38,6 +38,9 @@ public interface Tile {
   /** Writes the {@code 2 * rows()} parentheses as a mask: 1 opens a row and 0 closes one. */
   void parentheses(long[] into);
 
+  /** Writes the mask of the rows that have no parent here, which the hole may be one of. */
+  void roots(long[] into);
+
   /** Writes the mask of the rows whose label passes. */
   void select(LabelTest test, long[] into);
 
@@ -104,8 +107,8 @@ public interface Tile {
   /**
    * A lane: a view with the same rows and hole, in which a row stands for its field of one name.
    * There {@link #select} gives only rows that have the field, and for any other row {@link
-   * #labels} and {@link #ranks} give any valid code or any number. It has no attributes,
-   * parentheses or views.
+   * #labels} and {@link #ranks} give any valid code or any number. It has no attributes, shape or
+   * views.
    */
   default Tile field(int index) {
     throw new IndexOutOfBoundsException(index);

@@ -42,6 +42,9 @@ final class TileChecks {
     int[] opens = new int[rows + 128];
     Bits.list(parentheses, 2 * rows, opens);
     depths = IntStream.range(0, rows).map(row -> 2 * row - opens[row]).toArray();
+    long[] roots = dirtyMask(rows);
+    tile.roots(roots);
+    assertMask(roots, rows, row -> depths[row] == 0);
     holders = dirtyMask(rows);
     tile.holders(holders);
     ranks = ranksOf(tile, random.ints(4, 0, rows).toArray());

@@ -19,6 +19,7 @@ import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.write.TokenSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -50,14 +51,17 @@ public final class WorkerStorage implements AutoCloseable {
             store,
             address -> new RemoteStorage(peers.apply(address), settings.callTimeout()),
             Concurrency.system());
+    Runtime runtime = Runtime.getRuntime();
+    int threads =
+        Math.clamp(
+            runtime.maxMemory() * 2 / 5 / TokenSink.HEAP_BYTES, 1, runtime.availableProcessors());
     var ingest =
         new IngestWorker(
             store,
             files,
             address -> new RemoteIngest(peers.apply(address), settings.callTimeout()),
-            new BackgroundThreads(Runtime.getRuntime().availableProcessors(), rightOfWay::giveWay),
+            new BackgroundThreads(threads, rightOfWay::giveWay),
             TileLimits.DEFAULT);
-    Runtime runtime = Runtime.getRuntime();
     long memoryBytes =
         Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);

@@ -55,6 +55,12 @@ record LineageTile(List<Label> ancestors) implements Tile {
   }
 
   @Override
+  public void roots(long[] into) {
+    Bits.clearAll(into, rows());
+    Bits.set(into, 0);
+  }
+
+  @Override
   public void select(LabelTest test, long[] into) {
     Bits.clearAll(into, rows());
     for (int row = 0; row < ancestors.size(); row++) {

@@ -136,7 +136,8 @@ public final class Shape {
   /** The rows at the top, the hole included if it is there. */
   public long[] roots() {
     if (roots == null) {
-      roots = Roots.of(parentheses(), rows, scratch);
+      roots = scratch.mask();
+      tile.roots(roots);
     }
     return roots;
   }

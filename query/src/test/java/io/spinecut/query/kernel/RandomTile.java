@@ -86,6 +86,14 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
   }
 
   @Override
+  public void roots(long[] into) {
+    Bits.clearAll(into, rows());
+    for (int row = 0; row < rows(); row++) {
+      into[row >>> 6] |= (depths[row] == 0 ? 1L : 0) << row;
+    }
+  }
+
+  @Override
   public void select(LabelTest test, long[] into) {
     throw new UnsupportedOperationException();
   }

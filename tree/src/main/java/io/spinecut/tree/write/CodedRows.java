@@ -46,6 +46,7 @@ final class CodedRows {
   Extent extent = new Extent(0, 0, 0);
 
   // By row, by cell or by depth.
+  long[] rootRows = {};
   int[] rowCodes = {};
   int[] cellCodes = {};
   int[] elementsAtDepth = {};
@@ -105,6 +106,7 @@ final class CodedRows {
     codes.encode(buffer.cellLabels, firstCell, cells, cellCodes, 0);
     classifyLabels(foldedLabels);
     count(split, resume);
+    findRoots();
   }
 
   int tag(int code) {
@@ -153,6 +155,7 @@ final class CodedRows {
     if (rowCodes.length < rows + PlaneWriter.SPARE) {
       rowCodes = new int[rows + rows / 4 + PlaneWriter.SPARE];
       parentheses = new long[Bits.words(2 * rowCodes.length)];
+      rootRows = new long[Bits.words(rowCodes.length)];
       elementsAtDepth = new int[rowCodes.length];
     }
     if (cellCodes.length < cells) {
@@ -198,7 +201,6 @@ final class CodedRows {
   private void count(int split, int resume) {
     Arrays.fill(elementsAtDepth, 0, rows + 1, 0);
     depths = 0;
-    roots = 0;
     opens = marks.begin(2 * rows);
     int folded = source.size() - rows;
     int foldedBefore = hole < 0 ? folded : source.ownHole() - hole;
@@ -213,7 +215,6 @@ final class CodedRows {
     int levels = hole < 0 ? 0 : depth(hole);
     if (hole >= 0) {
       opens[2 * hole - levels] = 1;
-      roots += levels == 0 ? 1 : 0;
     }
     extent = new Extent(before, folded + rowNodes() + cellNodes() - before, levels);
   }
@@ -230,7 +231,6 @@ final class CodedRows {
     int top = rowDepths[first];
     int next = rowDepths[first + Math.min(to, rows - 1)] - top;
     int deepest = 0;
-    int atTop = 0;
     for (int row = to - 1; row >= from; row--) {
       int code = codeOfRow[row];
       int depth = rowDepths[first + row] - top;
@@ -238,11 +238,21 @@ final class CodedRows {
       elementsAtDepth[depth] += flags[code] >>> 2;
       marked[2 * row - depth] = 1;
       deepest = Math.max(deepest, depth);
-      atTop += (depth - 1) >>> 31;
       next = depth;
     }
     depths = Math.max(depths, deepest + 1);
-    roots += atTop;
+  }
+
+  private void findRoots() {
+    int[] rowDepths = shape.rows().depths;
+    int first = shape.from();
+    Bits.clearAll(rootRows, rows);
+    for (int row = first, top = rowDepths[first], end = first + rows; row < end; row++) {
+      if (rowDepths[row] == top) {
+        Bits.set(rootRows, row - first);
+      }
+    }
+    roots = Bits.count(rootRows, rows);
   }
 
   private void countCells(int from, int to) {

@@ -4,6 +4,7 @@ import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelSet;
 import io.spinecut.tree.Lineage;
 import io.spinecut.tree.Rim;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.spine.Outline;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +13,17 @@ import java.util.List;
 final class Outlines {
   private final LabelCodes seen = new LabelCodes();
 
-  Outline ofRows(Forest tile) {
+  Outline ofRows(Forest tile, long[] rootRows) {
     Rows rows = tile.rows();
     LabelTable table = tile.table();
     int from = tile.from();
-    int to = tile.to();
     int hole = tile.hole();
     int[] depths = rows.depths;
     int top = depths[from];
     seen.clear();
-    for (int row = from; row < to; row++) {
-      if (depths[row] == top && row != hole) {
-        seen.codeOf(rows.labels[row]);
+    for (int root = 0; root >= 0; root = Bits.next(rootRows, root + 1, tile.size())) {
+      if (from + root != hole) {
+        seen.codeOf(rows.labels[from + root]);
       }
     }
     LabelSet roots = seenLabels(table);

@@ -9,6 +9,7 @@ import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobWriter;
 import io.spinecut.tree.file.Packing;
+import io.spinecut.tree.format.v3.RowSets;
 import io.spinecut.tree.format.v3.TileHeader;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
@@ -57,7 +58,7 @@ final class TileEncoder {
         tile.extent,
         source.weight(from, to),
         DepthProfile.pack(tile.elementsAtDepth, tile.depths, depthColumn),
-        outlines.ofRows(tile.shape));
+        outlines.ofRows(tile.shape, tile.rootRows));
   }
 
   /** Folds some rows only to see what is left of them, and writes nothing. */
@@ -96,6 +97,8 @@ final class TileEncoder {
     if (tile.roots < tile.rows) {
       out.body().writeLongs(tile.parentheses(), Bits.words(2 * tile.rows));
       out.end(Section.PARENTHESES);
+      RowSets.write(tile.rootRows, tile.roots, tile.rows, out.body());
+      out.end(Section.ROOTS);
     }
     labels.writeRowCodes(out);
     if (folder.isFolded()) {

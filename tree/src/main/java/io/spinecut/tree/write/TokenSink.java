@@ -38,6 +38,9 @@ public final class TokenSink implements AutoCloseable {
   /** The most attributes on one element. */
   public static final int MAX_ATTRIBUTES = 1 << 16;
 
+  /** About the most heap that the buffers of a sink, or of a seal, take on ordinary documents. */
+  public static final int HEAP_BYTES = 40 << 20;
+
   private final Arena arena = Arena.ofConfined();
   private final Census census = new Census();
   private final Workspace workspace = Workspace.take();

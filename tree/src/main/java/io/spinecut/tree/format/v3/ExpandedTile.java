@@ -3,6 +3,7 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.file.Tags;
@@ -12,6 +13,7 @@ import io.spinecut.tree.format.v3.TileHeader.Count;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A view of a stored tile with a row for every node. */
@@ -22,6 +24,7 @@ final class ExpandedTile extends TileView {
   private int @Nullable [] sizes;
 
   private int @Nullable [] attributePlaces;
+  private @Nullable RankedMask attributeRows;
 
   ExpandedTile(StoredTile stored) {
     super(stored, stored.header.get(Count.EXPANDED_ROWS), stored.header.get(Count.EXPANDED_HOLE));
@@ -48,6 +51,36 @@ final class ExpandedTile extends TileView {
   }
 
   @Override
+  int ownSize(int storedRow) {
+    return sizes()[storedRow];
+  }
+
+  @Override
+  void markValues(long[] owners, long[] columns, long[] into) {
+    Bits.clearAll(into, rows);
+    addValues(owners, into);
+    int firstColumn = stored.header.get(Count.VALUE_COLUMNS);
+    if (Bits.next(columns, firstColumn, stored.header.get(Count.ROW_COLUMNS)) >= 0) {
+      addAttributes(code -> Bits.get(columns, labels.column(code)), into);
+    }
+  }
+
+  @Override
+  boolean readAttribute(int storedRow, int row, Slice into) {
+    if (row == valuePlace(storedRow)
+        && (ownSize(storedRow) == 1 || Bits.get(stored.textOwners(), storedRow))) {
+      return false;
+    }
+    TileAttributes attributes = stored.attributes();
+    if (attributeRows == null) {
+      attributeRows = RankedMask.of(attributePlaces(), attributes.count, rows, scratch.kept);
+    }
+    int number = attributeRows.before(row);
+    stored.column(labels.column(attributes.labels[number])).read(attributes.sources[number], into);
+    return true;
+  }
+
+  @Override
   public boolean mayHave(LabelTest test) {
     return super.mayHave(test)
         || (stored.header.get(Count.COLUMNS) > 0 && test.matches(TileLabels.TEXT))
@@ -64,21 +97,12 @@ final class ExpandedTile extends TileView {
   public void select(LabelTest test, long[] into) {
     super.select(test, into);
     if (test.matches(TileLabels.TEXT)) {
-      long[] owners = stored.textOwners();
-      for (int row = Bits.next(owners, 0, stored.rows());
-          row >= 0;
-          row = Bits.next(owners, row + 1, stored.rows())) {
-        Bits.set(into, valuePlace(row));
-      }
+      addValues(stored.textOwners(), into);
     }
     if (admitsAttributes(test) && mayHave(test)) {
       int mark = scratch.temporary.mark();
       long[] passing = labels.passing(test, scratch.temporary);
-      int[] codes = stored.attributes().labels;
-      int[] places = attributePlaces();
-      for (int i = 0, count = stored.attributes().count; i < count; i++) {
-        into[places[i] >>> 6] |= (passing[codes[i] >>> 6] >>> codes[i] & 1) << places[i];
-      }
+      addAttributes(code -> Bits.get(passing, code), into);
       scratch.temporary.release(mark);
     }
   }
@@ -156,6 +180,24 @@ final class ExpandedTile extends TileView {
     long[] mask = scratch.temporary.mask(rows);
     select(TileRanks.NOT_NODES, mask);
     return mask;
+  }
+
+  /** Adds to a mask the rows that hold the own values of some stored rows. */
+  private void addValues(long[] owners, long[] into) {
+    for (int word = 0; word < Bits.words(stored.rows()); word++) {
+      for (long bits = owners[word]; bits != 0; bits &= bits - 1) {
+        Bits.set(into, valuePlace(word << 6 | Long.numberOfTrailingZeros(bits)));
+      }
+    }
+  }
+
+  /** The same for the attributes whose code passes. */
+  private void addAttributes(IntPredicate passes, long[] into) {
+    int[] codes = stored.attributes().labels;
+    int[] places = attributePlaces();
+    for (int i = 0, count = stored.attributes().count; i < count; i++) {
+      into[places[i] >>> 6] |= (passes.test(codes[i]) ? 1L : 0) << places[i];
+    }
   }
 
   private int[] sizes() {

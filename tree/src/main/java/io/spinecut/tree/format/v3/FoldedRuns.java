@@ -112,16 +112,10 @@ final class FoldedRuns {
     if (lastRows == null) {
       int[] rows = scratch.kept.ints(gaps);
       int[] at = positions();
-      long[] parentheses = tile.parentheses();
       int mark = scratch.temporary.mark();
-      int[] lastBeforeWord = scratch.temporary.ints(Bits.words(2 * tile.rows()));
-      for (int word = 0, last = -1; word < Bits.words(2 * tile.rows()); word++) {
-        lastBeforeWord[word] = last;
-        last += Long.bitCount(parentheses[word]);
-      }
+      RankedMask opens = new RankedMask(tile.parentheses(), 2 * tile.rows(), scratch.temporary);
       for (int gap = 0; gap < gaps; gap++) {
-        int word = at[gap] >>> 6;
-        rows[gap] = lastBeforeWord[word] + Long.bitCount(parentheses[word] & ((1L << at[gap]) - 1));
+        rows[gap] = opens.before(at[gap]) - 1;
       }
       scratch.temporary.release(mark);
       lastRows = rows;

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Values of one or more stored columns, moved to other rows: a union of columns, an attribute out
  * of the pool, or any column of a view. It costs about a step for each value.
  */
-final class GatheredColumn implements ValueColumn {
+class GatheredColumn implements ValueColumn {
+  /** With fewer than one value in this many chosen, testing each beats moving the mask. */
+  private static final int SPARSE = 16;
+
   private final int rows;
   private final List<Part> parts;
   private final Scratch.Pool kept;
@@ -115,6 +118,11 @@ final class GatheredColumn implements ValueColumn {
     this.parts = parts;
     kept = scratch.kept;
     temporary = scratch.temporary;
+  }
+
+  /** Whether {@link #present} and {@link #read} do without placing every value. */
+  boolean readsDirectly() {
+    return false;
   }
 
   @Override
@@ -237,6 +245,10 @@ final class GatheredColumn implements ValueColumn {
 
   /** Visits the columns that are in place whole, and the chosen values of the rest one by one. */
   private void forEach(long[] chosen, Consumer<StoredColumn> whole, ObjIntConsumer<Slice> single) {
+    if (readsDirectly()) {
+      readEach(chosen, single);
+      return;
+    }
     Slice value = new Slice();
     for (Part part : parts) {
       if (part instanceof InPlace) {
@@ -252,17 +264,37 @@ final class GatheredColumn implements ValueColumn {
     }
   }
 
+  private void readEach(long[] chosen, ObjIntConsumer<Slice> reader) {
+    int mark = temporary.mark();
+    long[] valued = temporary.mask(rows);
+    present(valued);
+    Slice value = new Slice();
+    for (int word = 0; word < Bits.words(rows); word++) {
+      for (long bits = valued[word] & chosen[word]; bits != 0; bits &= bits - 1) {
+        int row = word << 6 | Long.numberOfTrailingZeros(bits);
+        read(row, value);
+        reader.accept(value, row);
+      }
+    }
+    temporary.release(mark);
+  }
+
   @Override
   public void retain(Predicate<Slice> test, long[] chosen) {
     int mark = temporary.mark();
     long[] passing = temporary.mask(rows);
     Bits.clearAll(passing, rows);
-    for (Part part : parts) {
-      int partMark = temporary.mark();
-      long[] source = atSource(part, chosen);
-      part.column().retain(test, source);
-      fromSource(part, source, passing, rows);
-      temporary.release(partMark);
+    int values = parts.stream().mapToInt(Part::count).sum();
+    if (readsDirectly() && SPARSE * Bits.count(chosen, rows) < values) {
+      readEach(chosen, (value, row) -> passing[row >>> 6] |= (test.test(value) ? 1L : 0) << row);
+    } else {
+      for (Part part : parts) {
+        int partMark = temporary.mark();
+        long[] source = atSource(part, chosen);
+        part.column().retain(test, source);
+        fromSource(part, source, passing, rows);
+        temporary.release(partMark);
+      }
     }
     Bits.and(passing, chosen, rows);
     temporary.release(mark);

@@ -145,6 +145,11 @@ final class Lane implements Tile {
   }
 
   @Override
+  public void roots(long[] into) {
+    throw hasNoShape();
+  }
+
+  @Override
   public Tile unfolded() {
     throw hasNoShape();
   }

@@ -3,6 +3,7 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the nodes of a stored tile in document order: as the rows of a view, or as ranks. Only
@@ -18,7 +19,9 @@ final class Placement {
 
   private final FoldedRuns runs;
   private final boolean withTexts;
+  private final Scratch.Pool kept;
   private final Scratch.Pool temporary;
+  private int @Nullable [] membersByPlace;
 
   /**
    * Takes over an array.
@@ -30,8 +33,9 @@ final class Placement {
     this.withTexts = withTexts;
     runs = tile.runs();
     temporary = tile.sections.scratch.temporary;
+    kept = tile.sections.scratch.kept;
     ofRow = sizes;
-    ofGap = tile.sections.scratch.kept.ints(runs.gaps);
+    ofGap = kept.ints(runs.gaps);
     int[] lastRows = runs.lastRows();
     for (int gap = 0; gap < runs.gaps; gap++) {
       ofGap[gap] = sizes[lastRows[gap]];
@@ -84,24 +88,40 @@ final class Placement {
     temporary.release(mark);
   }
 
+  /** The member that takes a place in a gap. */
+  int memberAt(int gap, int place) {
+    int run = runs.runOf[gap];
+    if (!withTexts) {
+      return runs.members[runs.starts[run] + place - ofGap[gap]];
+    }
+    if (membersByPlace == null) {
+      membersByPlace = tabulate(member -> member, member -> member, kept);
+    }
+    return membersByPlace[2 * runs.starts[run] + place - ofGap[gap]];
+  }
+
   /** Writes a number at each folded node's place: its member's, or the one for a field's text. */
   void spread(IntUnaryOperator numbers, int ofText, int[] into) {
     int mark = temporary.mark();
-    int[] firsts = temporary.ints(runs.runs);
-    int[] table = temporary.ints(2 * runs.starts[runs.runs]);
-    for (int run = 0, at = 0; run < runs.runs; run++) {
-      firsts[run] = at;
-      for (int i = runs.starts[run]; i < runs.starts[run + 1]; i++) {
+    int[] table = tabulate(numbers, _ -> ofText, temporary);
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      int run = runs.runOf[gap];
+      System.arraycopy(table, 2 * runs.starts[run], into, ofGap[gap], size(run));
+    }
+    temporary.release(mark);
+  }
+
+  /** A number for each place of each run, whose first stands at twice the run's start. */
+  private int[] tabulate(IntUnaryOperator numbers, IntUnaryOperator ofTexts, Scratch.Pool pool) {
+    int[] table = pool.ints(2 * runs.starts[runs.runs]);
+    for (int run = 0; run < runs.runs; run++) {
+      for (int i = runs.starts[run], at = 2 * i; i < runs.starts[run + 1]; i++) {
         table[at] = numbers.applyAsInt(runs.members[i]);
-        table[at + 1] = ofText;
+        table[at + 1] = ofTexts.applyAsInt(runs.members[i]);
         at += width(runs.members[i]);
       }
     }
-    for (int gap = 0; gap < runs.gaps; gap++) {
-      int run = runs.runOf[gap];
-      System.arraycopy(table, firsts[run], into, ofGap[gap], size(run));
-    }
-    temporary.release(mark);
+    return table;
   }
 
   /**

@@ -14,7 +14,7 @@ final class Slots {
   final long[] present;
 
   private final Scratch scratch;
-  private int @Nullable [] slotsBeforeWord;
+  private @Nullable RankedMask ranked;
   private int @Nullable [] valueRows;
 
   Slots(int rows, int count, int values, long[] present, Scratch scratch) {
@@ -38,14 +38,10 @@ final class Slots {
     if (count == rows) {
       return row;
     }
-    if (slotsBeforeWord == null) {
-      slotsBeforeWord = scratch.kept.ints(Bits.words(rows));
-      for (int word = 0, before = 0; word < Bits.words(rows); word++) {
-        slotsBeforeWord[word] = before;
-        before += Long.bitCount(present[word]);
-      }
+    if (ranked == null) {
+      ranked = new RankedMask(present, rows, scratch.kept);
     }
-    return slotsBeforeWord[row >>> 6] + Long.bitCount(present[row >>> 6] & ((1L << row) - 1));
+    return ranked.before(row);
   }
 
   /** Writes the mask of the slots of the given rows that have a value. */

@@ -1,5 +1,7 @@
 package io.spinecut.tree.format.v3;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -74,7 +76,12 @@ final class StoredTile implements Tile {
     }
   }
 
-  /** The same, not to be changed. */
+  @Override
+  public void roots(long[] into) {
+    RowSets.read(sections.read(Section.ROOTS), 0, header.get(Count.ROOTS), rows, into);
+  }
+
+  /** The parentheses, not to be changed. */
   long[] parentheses() {
     if (parentheses == null) {
       long[] mask = sections.scratch.kept.mask(2 * rows);
@@ -313,6 +320,11 @@ final class StoredTile implements Tile {
       columns[number] = column;
     }
     return column;
+  }
+
+  /** The number of a column that this has opened. */
+  int numberOf(StoredColumn column) {
+    return Arrays.asList(requireNonNull(columns)).indexOf(column);
   }
 
   private RowCodes codes() {

@@ -65,6 +65,7 @@ public final class TileHeader {
   /** The sections that any tile may have. */
   public enum Section {
     PARENTHESES,
+    ROOTS,
     CODES,
     ESCAPES,
     ATTRIBUTE_ORDER,

@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
@@ -29,7 +30,8 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   final int rows;
   private final int hole;
   private @Nullable Placement placement;
-  private long @Nullable [] storedRows;
+  private @Nullable RankedMask storedRows;
+  private @Nullable ViewValues values;
   private long @Nullable [] parentheses;
 
   TileView(StoredTile stored, int rows, int hole) {
@@ -44,6 +46,17 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
 
   /** Sets the opening parentheses of the stored rows, and of their attributes and own texts. */
   abstract void openRows(int[] storedOpens, long[] into);
+
+  /** How many rows a stored row takes here, with its attributes and its own text. */
+  abstract int ownSize(int storedRow);
+
+  /**
+   * Writes the mask of the own values of some stored rows, and of any attributes in some columns.
+   */
+  abstract void markValues(long[] owners, long[] columns, long[] into);
+
+  /** If a row is an attribute of a stored row, reads its value and returns true. */
+  abstract boolean readAttribute(int storedRow, int row, Slice into);
 
   final Placement placement() {
     if (placement == null) {
@@ -78,6 +91,15 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   }
 
   @Override
+  public final void roots(long[] into) {
+    int mark = scratch.temporary.mark();
+    long[] roots = scratch.temporary.mask(stored.rows());
+    stored.roots(roots);
+    Bits.deposit(roots, storedRows().mask, rows, into);
+    scratch.temporary.release(mark);
+  }
+
+  @Override
   public void select(LabelTest test, long[] into) {
     if (!mayHave(test) && !test.matches(TileLabels.HOLE)) {
       Bits.clearAll(into, rows);
@@ -86,7 +108,7 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
     int mark = scratch.temporary.mark();
     long[] chosen = scratch.temporary.mask(stored.rows());
     stored.select(test, chosen);
-    Bits.deposit(chosen, storedRows(), rows, into);
+    Bits.deposit(chosen, storedRows().mask, rows, into);
     int text = test.matches(TileLabels.TEXT) ? 1 : 0;
     long[] fields = passingFields(test);
     if (stored.isFolded() && (text != 0 || !Bits.isEmpty(fields, labels.endOfFields))) {
@@ -145,7 +167,7 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
         stored.header.isPool(column)
             ? stored.attributes().withLabel(code)
             : stored.column(column).asPart();
-    return gathered(List.of(onOwnRows(part)));
+    return new GatheredColumn(rows, List.of(onOwnRows(part)), scratch);
   }
 
   @Override
@@ -158,8 +180,33 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
     return stored.expanded();
   }
 
+  /** The own values in some whole columns, or null if there are none. */
   final @Nullable ValueColumn gathered(List<Part> parts) {
-    return parts.isEmpty() ? null : new GatheredColumn(rows, parts, scratch);
+    if (parts.isEmpty()) {
+      return null;
+    }
+    if (values == null) {
+      values = new ViewValues(this);
+    }
+    ViewValues all = values;
+    long[] columns = new long[Bits.words(stored.header.get(Count.COLUMNS))];
+    parts.forEach(part -> Bits.set(columns, stored.numberOf(part.column())));
+    return new GatheredColumn(rows, parts, scratch) {
+      @Override
+      public void present(long[] into) {
+        all.present(columns, into);
+      }
+
+      @Override
+      public void read(int row, Slice into) {
+        all.read(row, into);
+      }
+
+      @Override
+      boolean readsDirectly() {
+        return true;
+      }
+    };
   }
 
   /** Values of stored rows, on the same rows here. */
@@ -223,7 +270,7 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
     }
   }
 
-  private int labelOf(int member) {
+  final int labelOf(int member) {
     return labels.firstField + (member >>> 1);
   }
 
@@ -240,15 +287,9 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   }
 
   /** The mask of the rows here that the stored tile has too. */
-  private long[] storedRows() {
+  final RankedMask storedRows() {
     if (storedRows == null) {
-      int[] places = placement().ofRow;
-      long[] mask = scratch.kept.mask(rows);
-      Bits.clearAll(mask, rows);
-      for (int row = 0, count = stored.rows(); row < count; row++) {
-        Bits.set(mask, places[row]);
-      }
-      storedRows = mask;
+      storedRows = RankedMask.of(placement().ofRow, stored.rows(), rows, scratch.kept);
     }
     return storedRows;
   }

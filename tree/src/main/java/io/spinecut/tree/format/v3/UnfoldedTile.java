@@ -1,6 +1,7 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.format.v3.TileHeader.Count;
@@ -27,6 +28,21 @@ final class UnfoldedTile extends TileView {
     for (int row = 0, count = stored.rows(); row < count; row++) {
       Bits.set(into, storedOpens[row] + 2 * (places[row] - row));
     }
+  }
+
+  @Override
+  int ownSize(int storedRow) {
+    return 1;
+  }
+
+  @Override
+  void markValues(long[] owners, long[] columns, long[] into) {
+    Bits.deposit(owners, storedRows().mask, rows, into);
+  }
+
+  @Override
+  boolean readAttribute(int storedRow, int row, Slice into) {
+    return false;
   }
 
   @Override
