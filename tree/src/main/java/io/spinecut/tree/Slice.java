@@ -58,9 +58,12 @@ public final class Slice {
   public int codePoints() {
     int continuations = 0;
     int at = start;
-    for (; at < end && at + BYTES.length() <= bytes.length; at += BYTES.length()) {
+    for (int whole = end - BYTES.length(); at <= whole; at += BYTES.length()) {
+      continuations += ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).trueCount();
+    }
+    if (at < end && at + BYTES.length() <= bytes.length) {
       long found = ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).toLong();
-      continuations += Long.bitCount(found << Math.max(0, Long.SIZE - (end - at)));
+      return length() - continuations - Long.bitCount(found << Long.SIZE - (end - at));
     }
     for (; at < end; at++) {
       continuations += bytes[at] < FIRST_LEAD ? 1 : 0;

@@ -32,7 +32,7 @@ public final class ListWriter {
   private static final int SAMPLE_STRINGS = 8;
 
   /** LZ4 repays its time if it brings the sample down to this share of an alphabet's size. */
-  private static final double WORTHWHILE = 0.8;
+  private static final double WORTHWHILE = 0.7;
 
   private final GridWriter grid = new GridWriter();
   private final ByteWriter directory = new ByteWriter();
@@ -177,7 +177,7 @@ public final class ListWriter {
       escaped = new long[2 * words + 2];
     }
     Planes codes = GridWriter.slice(text, from, length, alphabet.codeOf(), alphabet.bits(), planes);
-    codes.between(alphabet.escape(), alphabet.escape(), escaped);
+    alphabet.findEscapes(codes, escaped);
     for (int bit = SlicedStrings.LOWER_PLANES; bit < alphabet.bits(); bit++) {
       int at = codes.offset() + 8 * words * bit;
       out.writePart(codes.bytes(), at, at + 8 * words);

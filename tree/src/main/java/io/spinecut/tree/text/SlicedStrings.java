@@ -192,7 +192,7 @@ final class SlicedStrings extends BlockedStrings {
         }
         codes = new Planes(joined, 0, length, alphabet.bits());
         escaped = scratch.temporary.mask(length);
-        codes.between(alphabet.escape(), alphabet.escape(), escaped);
+        alphabet.findEscapes(codes, escaped);
         if (Bits.count(escaped, length) != partBytes(block) - Packing.end(part(), 0)) {
           throw StoredFormat.CHUNK.corrupt("its text doesn't decode");
         }
