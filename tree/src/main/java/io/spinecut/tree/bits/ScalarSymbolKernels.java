@@ -52,6 +52,22 @@ class ScalarSymbolKernels implements SymbolKernels {
   }
 
   @Override
+  public int hashGrams(byte[] text, int from, int to, int[] into) {
+    return hashGrams(text, from, to, into, 0);
+  }
+
+  /** The same, after so many hashes. */
+  static int hashGrams(byte[] text, int from, int to, int[] into, int listed) {
+    int count = listed;
+    for (int at = from; at <= to - Grams.BYTES; at++) {
+      int hash = Grams.hash(Bytes.getInt(text, at));
+      into[count] = hash;
+      count += ~hash >>> 31;
+    }
+    return count;
+  }
+
+  @Override
   public int list(byte[] text, int from, long[] chosen, int words, byte[] into, int at) {
     int end = at;
     for (int word = 0; word < words; word++) {

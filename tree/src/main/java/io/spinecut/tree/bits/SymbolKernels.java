@@ -25,6 +25,12 @@ public interface SymbolKernels {
    */
   boolean match(byte[] plane, int from, int words, BitPattern pattern, long[] places);
 
+  /**
+   * Lists the hashes of the {@link Grams} that lie wholly in a range, in any order, and returns how
+   * many they are. It may write 16 more.
+   */
+  int hashGrams(byte[] text, int from, int to, int[] into);
+
   /** Copies the chosen bytes side by side, and returns where they end. It may write 64 more. */
   int list(byte[] text, int from, long[] chosen, int words, byte[] into, int at);
 

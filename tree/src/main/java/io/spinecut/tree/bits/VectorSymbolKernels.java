@@ -77,6 +77,28 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
     return any.compare(NE, 0).anyTrue();
   }
 
+  /** Each pass takes every fourth gram. */
+  @Override
+  public int hashGrams(byte[] text, int from, int to, int[] into) {
+    int end = from + BYTES.loopBound(Math.max(0, to - from - (Grams.BYTES - 1)));
+    int count = 0;
+    for (int pass = 0; pass < Grams.BYTES; pass++) {
+      for (int at = from; at < end; at += BYTES.length()) {
+        IntVector folded =
+            ByteVector.fromArray(BYTES, text, at + pass).reinterpretAsInts().and(~Grams.SPACES);
+        VectorMask<Integer> solid =
+            folded.sub(Grams.ONES).and(folded.not()).and(Grams.ONES << 7).eq(0);
+        folded
+            .mul(Grams.MULTIPLIER)
+            .lanewise(LSHR, Integer.SIZE - Grams.HASH_BITS)
+            .compress(solid)
+            .intoArray(into, count);
+        count += solid.trueCount();
+      }
+    }
+    return hashGrams(text, end, to, into, count);
+  }
+
   @Override
   public int list(byte[] text, int from, long[] chosen, int words, byte[] into, int at) {
     if (!Processor.COMPRESSES_SHORTS) {

@@ -1,10 +1,10 @@
 package io.spinecut.tree.text;
 
-import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.bits.BitPattern;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Planes;
 import java.util.Arrays;
 
 /**

@@ -1,97 +1,98 @@
 package io.spinecut.tree.text;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
-import io.spinecut.tree.file.Packing;
-import java.util.Arrays;
 
 /**
- * Strings of any lengths, joined into blocks of about equal size. The directory starts with the
- * number of blocks, and then lists their numbers of strings, their bytes of text, and their stored
- * bytes.
+ * Strings of any lengths, joined into blocks of about equal size, each a part. If there are
+ * several, the next part has every string's number of code points, as planes.
  *
- * <p>Those come first, and end for each block with its own part. That starts with the block's
- * <i>measures</i>, packed: the length of each string, then for each that isn't ASCII the bytes that
- * continue a character and how many strings on it lies, and last a zero.
+ * <p>The directory starts with the number of blocks and of those planes. Then it has two ints for
+ * each block, and for their end: the first string, and where the part starts.
  */
 abstract sealed class BlockedStrings extends StringList permits PackedStrings, SlicedStrings {
   final int blocks;
-  private final int[] firsts;
-  private final int[] textBefore;
-  private final int[] storedBefore;
+  private final int lengthBits;
+  private final byte[] directory;
+  private final int entries;
 
-  BlockedStrings(PartReader parts, int size, ByteReader directory, Scratch scratch) {
+  BlockedStrings(PartReader parts, int size, ByteReader in, Scratch scratch) {
     super(parts, size, scratch);
-    blocks = directory.readCount();
-    firsts = readSums(directory);
-    textBefore = readSums(directory);
-    storedBefore = readSums(directory);
-  }
-
-  private int[] readSums(ByteReader directory) {
-    int[] sums = scratch.kept.ints(blocks + 1);
-    directory.readSums(blocks, sums);
-    return sums;
+    blocks = in.readCount();
+    lengthBits = in.readCount();
+    directory = in.array();
+    entries = in.skip(Long.BYTES * (blocks + 1));
   }
 
   @Override
   final int first(int block) {
-    return firsts[block];
+    return Bytes.getInt(directory, entries + Long.BYTES * block);
+  }
+
+  private int partAt(int block) {
+    return Bytes.getInt(directory, entries + Long.BYTES * block + Integer.BYTES);
   }
 
   @Override
   final int blockOf(int index) {
-    int found = Arrays.binarySearch(firsts, 0, blocks, index);
-    return found >= 0 ? found : -found - 2;
+    int block = 0;
+    for (int left = blocks; left > 1; left -= left >>> 1) {
+      int probe = block + (left >>> 1);
+      block = first(probe) <= index ? probe : block;
+    }
+    return block;
   }
 
   final int count(int block) {
-    return firsts[block + 1] - firsts[block];
-  }
-
-  final int textBytes(int block) {
-    return textBefore[block + 1] - textBefore[block];
-  }
-
-  /** Where a block's stored bytes start, and after the last block where they end. */
-  final int blockAt(int block) {
-    return storedBefore[block];
-  }
-
-  /** How many of a block's stored bytes are other parts than its own. */
-  int bytesBeforePart(int block) {
-    return 0;
+    return first(block + 1) - first(block);
   }
 
   final int partBytes(int block) {
-    return blockAt(block + 1) - blockAt(block) - bytesBeforePart(block) - PartReader.CHECKSUM_BYTES;
+    return partAt(block + 1) - partAt(block) - PartReader.CHECKSUM_BYTES;
   }
 
   final byte[] readPart(int block, Scratch.Pool pool) {
-    return parts.read(blockAt(block) + bytesBeforePart(block), partBytes(block), pool);
+    return parts.read(partAt(block), partBytes(block), pool);
+  }
+
+  private int lengthBytes() {
+    return 8 * Bits.words(size) * lengthBits;
+  }
+
+  /** Where the parts end that this class knows of. */
+  final int partsEnd() {
+    return partAt(blocks) + (blocks > 1 ? lengthBytes() + PartReader.CHECKSUM_BYTES : 0);
   }
 
   /**
-   * Writes where each string starts in the block's text, and where the last ends. Returns the rest
-   * of the measures, which may be in the temporary pool.
+   * Reads how many bytes a length takes, and each string's length. Writes where each starts in the
+   * block's text, and where the last ends.
    */
-  final ByteReader readStarts(int block, byte[] part, int[] into) {
-    ByteReader measures = Packing.unpack(part, 0, scratch.temporary::bytes);
-    measures.readSums(count(block), into);
-    return measures;
+  final void readStarts(int block, ByteReader in, int[] into) {
+    int count = count(block);
+    int width = in.readCount();
+    byte[] lengths = in.array();
+    int at = in.skip(width * count);
+    int mask = -1 >>> Integer.SIZE - Byte.SIZE * width;
+    into[0] = 0;
+    for (int string = 0, sum = 0; string < count; string++) {
+      sum += Bytes.getInt(lengths, at + width * string) & mask;
+      into[string + 1] = sum;
+    }
   }
 
   @Override
-  final void measure(int block, boolean codePoints, int[] into) {
-    int[] starts = scratch.temporary.ints(count(block) + 1);
-    ByteReader measures = readStarts(block, readPart(block, scratch.temporary), starts);
-    int index = firsts[block];
-    for (int string = 0; string < count(block); string++) {
-      into[index + string] = starts[string + 1] - starts[string];
+  public final void measure(long[] chosen, boolean codePoints, int[] into) {
+    if (!codePoints || blocks == 1) {
+      super.measure(chosen, codePoints, into);
+      return;
     }
-    for (int extra = measures.readCount(); codePoints && extra > 0; extra = measures.readCount()) {
-      index += measures.readCount();
-      into[index] -= extra;
-    }
+    int mark = scratch.temporary.mark();
+    byte[] part = parts.read(partAt(blocks), lengthBytes(), scratch.temporary);
+    new Planes(part, 0, size, lengthBits).unpack(into, scratch.temporary);
+    scratch.temporary.release(mark);
   }
 }

@@ -4,6 +4,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.PlaneWriter;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.SymbolKernels;
 import io.spinecut.tree.file.Packing;
@@ -12,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the form of a {@link StringList}, and writes it. */
 public final class ListWriter {
-  /** A plane of such a block is 1 KiB, which is worth a read and a checksum. */
-  private static final int SLICED_BLOCK_BYTES = 8 << 10;
+  /**
+   * The filter's 256 bytes are a tenth of such a block, and about a third of their bits are set.
+   */
+  private static final int SLICED_BLOCK_BYTES = 2_400;
 
   /** As far as LZ4 looks back. */
   private static final int LZ4_BLOCK_BYTES = 64 << 10;
@@ -36,9 +39,11 @@ public final class ListWriter {
 
   private final GridWriter grid = new GridWriter();
   private final ByteWriter directory = new ByteWriter();
-  private final ByteWriter measures = new ByteWriter();
-  private final ByteWriter planes = new ByteWriter();
-  private long[] escaped = {};
+  private final ByteWriter unpacked = new ByteWriter();
+  private final PlaneWriter planes = new PlaneWriter();
+  private final GramFilter.Builder grams = new GramFilter.Builder();
+  private long[] escapes = {};
+  private int[] codePoints = {};
 
   /** The first string of each block, and then the number of strings. */
   private int[] firsts = new int[16];
@@ -69,34 +74,54 @@ public final class ListWriter {
     cut(
         strings,
         alphabet != null ? SLICED_BLOCK_BYTES : areShort ? LZ4_BLOCK_BYTES : ZSTD_BLOCK_BYTES);
-    planes.clear();
-    ByteWriter body = out.body();
-    for (int block = 0; block < blocks; block++) {
-      int blockStart = body.size();
-      int from = strings.starts()[firsts[block]];
-      int length = textBytes(strings, block);
-      measure(strings, block);
-      if (alphabet == null) {
-        Packing.packQuickly(measures, body);
-        Packing.pack(strings.bytes(), from, length, /* quickly= */ areShort, body);
-        out.endPart(blockStart);
-      } else {
-        slice(strings.bytes(), from, length, alphabet, out);
-      }
-      directory.writeVarint(body.size() - blockStart);
+    int longest = countCodePoints(strings);
+    directory.writeVarint(blocks);
+    directory.writeVarint(Planes.bitsFor(longest));
+    writeEachBlock(strings, alphabet, areShort, out);
+    if (blocks > 1) {
+      int start = out.body().size();
+      planes.write(
+          codePoints, strings.size(), 0, PlaneWriter.lowest(Planes.bitsFor(longest)), out.body());
+      out.endPart(start);
     }
     if (alphabet == null) {
       return StringList.Form.PACKED;
     }
     alphabet.write(directory);
-    for (int bit = 0; bit < SlicedStrings.LOWER_PLANES; bit++) {
-      for (int block = 0, at = 0; block < blocks; block++) {
-        int planeBytes = 8 * Bits.words(textBytes(strings, block));
-        out.writePart(planes.array(), at + bit * planeBytes, at + (bit + 1) * planeBytes);
-        at += SlicedStrings.LOWER_PLANES * planeBytes;
-      }
-    }
+    grams.write(out);
     return StringList.Form.SLICED;
+  }
+
+  private void writeEachBlock(
+      StringPile strings, @Nullable Alphabet alphabet, boolean areShort, PartWriter out) {
+    ByteWriter body = out.body();
+    byte[] text = strings.bytes();
+    int base = body.size();
+    grams.begin(blocks);
+    directory.writeLong(0);
+    for (int block = 0; block < blocks; block++) {
+      int start = body.size();
+      int from = strings.starts()[firsts[block]];
+      int length = strings.starts()[firsts[block + 1]] - from;
+      if (alphabet == null) {
+        unpacked.clear();
+        writeLengths(strings, block, unpacked);
+        Packing.packQuickly(unpacked, body);
+        Packing.pack(text, from, length, /* quickly= */ areShort, body);
+      } else {
+        body.writeInt(length);
+        long[] escaped = slice(text, from, length, alphabet, body);
+        writeLengths(strings, block, body);
+        body.reserve(length + 64);
+        body.resize(
+            SymbolKernels.BEST.list(
+                text, from, escaped, Bits.words(length), body.array(), body.size()));
+        grams.add(text, from, from + length);
+      }
+      out.endPart(start);
+      directory.writeInt(firsts[block + 1]);
+      directory.writeInt(body.size() - base);
+    }
   }
 
   /** Null if the text is small, or repeats itself enough for LZ4. */
@@ -110,14 +135,21 @@ public final class ListWriter {
       return null;
     }
     Alphabet.Choice choice = Alphabet.of(strings.bytes(), length);
-    planes.clear();
-    Packing.pack(strings.bytes(), (length - sample) / 2, sample, /* quickly= */ true, planes);
-    return choice.share() < 1 && planes.size() >= WORTHWHILE * choice.share() * sample
-        ? choice.alphabet()
-        : null;
+    if (choice.share() >= 1) {
+      return null;
+    }
+    // One sample may have met a quotation, so a second has to agree.
+    for (int third = 1; third <= 2; third++) {
+      unpacked.clear();
+      Packing.pack(strings.bytes(), length / 3 * third, sample, /* quickly= */ true, unpacked);
+      if (unpacked.size() >= WORTHWHILE * choice.share() * sample) {
+        return choice.alphabet();
+      }
+    }
+    return null;
   }
 
-  /** Ends each block with the string that fills it, and starts the directory. */
+  /** Ends each block with the string that fills it. */
   private void cut(StringPile strings, int blockBytes) {
     int[] starts = strings.starts();
     if (firsts.length < strings.totalBytes() / blockBytes + 2) {
@@ -130,64 +162,56 @@ public final class ListWriter {
         index++;
       } while (index < strings.size() && starts[index] < full);
     }
-    directory.writeVarint(blocks);
-    for (int block = 0; block < blocks; block++) {
-      directory.writeVarint(firsts[block + 1] - firsts[block]);
-    }
-    for (int block = 0; block < blocks; block++) {
-      directory.writeVarint(textBytes(strings, block));
-    }
   }
 
-  private int textBytes(StringPile strings, int block) {
-    return strings.starts()[firsts[block + 1]] - strings.starts()[firsts[block]];
-  }
-
-  private void measure(StringPile strings, int block) {
+  /** Returns a number with as many bits as the greatest count. */
+  private int countCodePoints(StringPile strings) {
+    int size = strings.size();
+    if (codePoints.length < size + PlaneWriter.SPARE) {
+      codePoints = new int[size + size / 2 + PlaneWriter.SPARE];
+    }
     int[] starts = strings.starts();
-    byte[] text = strings.bytes();
-    measures.clear();
-    for (int index = firsts[block]; index < firsts[block + 1]; index++) {
-      measures.writeVarint(starts[index + 1] - starts[index]);
+    int any = 0;
+    for (int index = 0; index < size; index++) {
+      codePoints[index] = starts[index + 1] - starts[index];
+      any |= codePoints[index];
     }
     Slice value = new Slice();
-    int end = starts[firsts[block + 1]];
-    int index = firsts[block];
-    int listed = index;
-    for (int at = Bytes.pastAscii(text, starts[index], end);
-        at < end;
+    byte[] text = strings.bytes();
+    int end = starts[size];
+    int index = 0;
+    for (int at = Bytes.pastAscii(text, 0, end);
+        at < end && blocks > 1;
         at = Bytes.pastAscii(text, starts[index + 1], end)) {
       while (starts[index + 1] <= at) {
         index++;
       }
-      int extra = strings.read(index, value).length() - value.codePoints();
-      if (extra > 0) {
-        measures.writeVarint(extra);
-        measures.writeVarint(index - listed);
-        listed = index;
-      }
+      codePoints[index] = at - starts[index] + value.set(text, at, starts[index + 1]).codePoints();
     }
-    measures.writeVarint(0);
+    return any;
   }
 
-  /** Writes a block's upper planes and its own part, and keeps the lower planes for later. */
-  private void slice(byte[] text, int from, int length, Alphabet alphabet, PartWriter out) {
-    int words = Bits.words(length);
-    if (escaped.length < words + 2) {
-      escaped = new long[2 * words + 2];
+  private void writeLengths(StringPile strings, int block, ByteWriter out) {
+    int[] starts = strings.starts();
+    int any = 1;
+    for (int index = firsts[block]; index < firsts[block + 1]; index++) {
+      any |= starts[index + 1] - starts[index];
     }
-    Planes codes = GridWriter.slice(text, from, length, alphabet.codeOf(), alphabet.bits(), planes);
-    alphabet.findEscapes(codes, escaped);
-    for (int bit = SlicedStrings.LOWER_PLANES; bit < alphabet.bits(); bit++) {
-      int at = codes.offset() + 8 * words * bit;
-      out.writePart(codes.bytes(), at, at + 8 * words);
+    int width = Math.ceilDiv(Planes.bitsFor(any), Byte.SIZE);
+    out.writeVarint(width);
+    for (int index = firsts[block]; index < firsts[block + 1]; index++) {
+      out.writeInt(starts[index + 1] - starts[index]);
+      out.resize(out.size() - Integer.BYTES + width);
     }
-    planes.resize(codes.offset() + 8 * words * SlicedStrings.LOWER_PLANES);
-    ByteWriter body = out.body();
-    int start = body.size();
-    Packing.store(measures.array(), 0, measures.size(), body);
-    body.reserve(length + 64);
-    body.resize(SymbolKernels.BEST.list(text, from, escaped, words, body.array(), body.size()));
-    out.endPart(start);
+  }
+
+  /** Appends the planes of some bytes' codes, and returns the mask of the exceptions. */
+  private long[] slice(byte[] text, int from, int length, Alphabet alphabet, ByteWriter out) {
+    if (escapes.length < Bits.words(length) + 2) {
+      escapes = new long[2 * Bits.words(length) + 2];
+    }
+    alphabet.findEscapes(
+        GridWriter.slice(text, from, length, alphabet.codeOf(), alphabet.bits(), out), escapes);
+    return escapes;
   }
 }

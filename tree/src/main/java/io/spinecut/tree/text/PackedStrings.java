@@ -4,7 +4,7 @@ import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.file.Packing;
 
-/** Strings that are few, or repeat themselves. A block's part ends with its text, packed. */
+/** Strings that are few, or repeat themselves. A block is its lengths and its text, each packed. */
 final class PackedStrings extends BlockedStrings {
   PackedStrings(PartReader parts, int size, ByteReader directory, Scratch scratch) {
     super(parts, size, directory, scratch);
@@ -14,9 +14,7 @@ final class PackedStrings extends BlockedStrings {
   Block decode(int block, Scratch.Pool pool) {
     byte[] part = readPart(block, pool);
     int[] starts = pool.ints(count(block) + 1);
-    int mark = scratch.temporary.mark();
-    var _ = readStarts(block, part, starts);
-    scratch.temporary.release(mark);
+    readStarts(block, Packing.unpack(part, 0, pool::bytes), starts);
     ByteReader text = Packing.unpack(part, Packing.end(part, 0), pool::bytes);
     for (int string = 0; string <= count(block); string++) {
       starts[string] += text.position();

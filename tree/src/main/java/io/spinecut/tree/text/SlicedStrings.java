@@ -7,66 +7,68 @@ import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.BitPattern;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.bits.SymbolKernels;
-import io.spinecut.tree.file.Packing;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Prose as the planes of each byte's code in an {@link Alphabet}, which ends the directory. Each
- * plane of a block is a part. A block's own part ends with its exceptions, and its upper planes
- * come just before it. After all those come the lowest plane of every block, then the next, and so
- * on.
+ * Prose as the codes of an {@link Alphabet}, which ends the directory. A block is the length of its
+ * text as an int, the planes of its bytes' codes, its strings' lengths, and its exceptions. A
+ * {@link GramFilter} of the blocks follows the other parts.
  *
- * <p>A search compares a word's bits with one plane at a time. Each plane leaves one place in two
- * for each byte of the word, so the first two or three rule most blocks out.
+ * <p>A search reads the blocks that the filter lets through, and compares the word's bits with
+ * their planes. It spells out a string only if that leaves a doubt.
  */
 final class SlicedStrings extends BlockedStrings {
-  /** A part that doesn't follow the last one read costs three that do, so these are kept apart. */
-  static final int LOWER_PLANES = 3;
-
-  private static final long[] NO_WORDS = {};
-
   private final Alphabet alphabet;
-
-  /** Where each block's share of a lower plane starts, and where the plane ends. */
-  private final int[] planeBefore;
 
   SlicedStrings(PartReader parts, int size, ByteReader directory, Scratch scratch) {
     super(parts, size, directory, scratch);
     alphabet = Alphabet.read(directory);
-    planeBefore = scratch.kept.ints(blocks + 1);
-    planeBefore[0] = 0;
-    for (int block = 0; block < blocks; block++) {
-      planeBefore[block + 1] =
-          planeBefore[block] + 8 * Bits.words(textBytes(block)) + PartReader.CHECKSUM_BYTES;
-    }
   }
 
-  private int planeBytes(int block) {
-    return planeBefore[block + 1] - planeBefore[block];
+  private Planes readCodes(int block) {
+    byte[] part = readPart(block, scratch.temporary);
+    return new Planes(part, Integer.BYTES, Bytes.getInt(part, 0), alphabet.bits());
   }
 
-  @Override
-  int bytesBeforePart(int block) {
-    return (alphabet.bits() - LOWER_PLANES) * planeBytes(block);
+  /** Writes where the strings start, and returns where the exceptions do. */
+  private int readStarts(int block, Planes codes, int[] into) {
+    ByteReader in = new ByteReader(codes.bytes(), codes.end());
+    readStarts(block, in, into);
+    return in.position();
   }
 
   @Override
   Block decode(int block, Scratch.Pool pool) {
-    byte[] text = pool.bytes(textBytes(block));
+    Planes codes = readCodes(block);
     int[] starts = pool.ints(count(block) + 1);
-    int mark = scratch.temporary.mark();
-    OpenBlock open = new OpenBlock(block);
-    open.spell(0, open.words, text);
-    var _ = readStarts(block, open.part(), starts);
-    scratch.temporary.release(mark);
+    byte[] text = pool.bytes(codes.count());
+    int exceptions = readStarts(block, codes, starts);
+    spell(codes, findEscapes(block, codes, exceptions), exceptions, 0, codes.count(), text);
     return new Block(first(block), count(block), text, starts);
+  }
+
+  private long[] findEscapes(int block, Planes codes, int exceptions) {
+    long[] escaped = scratch.temporary.mask(codes.count());
+    alphabet.findEscapes(codes, escaped);
+    if (Bits.count(escaped, codes.count()) != partBytes(block) - exceptions) {
+      throw StoredFormat.CHUNK.corrupt("its text doesn't decode");
+    }
+    return escaped;
+  }
+
+  /** Writes a range of a block's text in its place, with the rest of its first and last word. */
+  private void spell(Planes codes, long[] escaped, int exceptions, int from, int to, byte[] text) {
+    int first = from >>> 6;
+    int end = Bits.words(to);
+    SymbolKernels.BEST.spell(codes, first, end - first, alphabet.byteOf(), text, 64 * first);
+    int exception = exceptions + Bits.count(escaped, 64 * first);
+    SymbolKernels.BEST.patch(codes.bytes(), exception, escaped, first, end, text);
   }
 
   @Override
@@ -76,64 +78,84 @@ final class SlicedStrings extends BlockedStrings {
       return;
     }
     Bits.clearAll(into, size);
-    List<Needle> words = sought.words();
-    Alphabet.Pattern[] patterns = new Alphabet.Pattern[words.size()];
-    Arrays.setAll(patterns, word -> alphabet.pattern(words.get(word)));
-    forEachBlock(
-        chosen,
-        block -> {
-          OpenBlock open = new OpenBlock(block);
-          long[] places = scratch.temporary.mask(open.length);
-          for (Alphabet.Pattern pattern : patterns) {
-            if (open.find(pattern, places)) {
-              open.confirm(sought, pattern, places, chosen, into);
-            }
-          }
-        });
+    Scratch.Pool pool = scratch.temporary;
+    int start = pool.mark();
+    long[] likely = pool.mask(blocks);
+    int mark = pool.mark();
+    for (Needle word : sought.words()) {
+      new GramFilter(blocks).find(word, parts, partsEnd(), pool, likely);
+      if (Bits.isEmpty(likely, blocks)) {
+        continue;
+      }
+      Search search = new Search(sought, alphabet.pattern(word), chosen, into);
+      for (int block = Bits.next(likely, 0, blocks);
+          block >= 0;
+          block = Bits.next(likely, block + 1, blocks)) {
+        int index = Bits.next(chosen, first(block), first(block + 1));
+        if (index >= 0 && index < first(block + 1)) {
+          search.in(block);
+          pool.release(mark);
+        }
+      }
+    }
+    pool.release(start);
   }
 
-  /** A block whose parts are read into the temporary pool as they are needed. */
-  private final class OpenBlock {
-    final int length;
-    final int words;
-    private final int block;
-    private final byte[] @Nullable [] planes = new byte[Alphabet.MOST_BITS][];
-    private byte @Nullable [] part;
-    private @Nullable Planes codes;
-    private long[] escaped = NO_WORDS;
+  /** Adds to a mask the chosen strings that have one word, and pass a test. */
+  private final class Search {
+    private final WordTest test;
+    private final Alphabet.Pattern pattern;
+    private final long[] chosen;
+    private final long[] passing;
+    private final Slice value = new Slice();
 
-    OpenBlock(int block) {
-      this.block = block;
-      length = textBytes(block);
-      words = Bits.words(length);
+    Search(WordTest test, Alphabet.Pattern pattern, long[] chosen, long[] passing) {
+      this.test = test;
+      this.pattern = pattern;
+      this.chosen = chosen;
+      this.passing = passing;
     }
 
-    private byte[] plane(int bit) {
-      if (planes[bit] == null) {
-        int offset =
-            bit < LOWER_PLANES
-                ? blockAt(blocks) + bit * planeBefore[blocks] + planeBefore[block]
-                : blockAt(block) + (bit - LOWER_PLANES) * planeBytes(block);
-        planes[bit] = parts.read(offset, 8 * words, scratch.temporary);
+    void in(int block) {
+      Planes codes = readCodes(block);
+      long[] places = scratch.temporary.mask(codes.count());
+      if (!findPlaces(codes, places)) {
+        return;
       }
-      return planes[bit];
-    }
-
-    byte[] part() {
-      if (part == null) {
-        part = readPart(block, scratch.temporary);
+      int[] starts = scratch.temporary.ints(count(block) + 1);
+      int exceptions = readStarts(block, codes, starts);
+      int[] found = scratch.temporary.ints(count(block));
+      int count = findStrings(places, starts, count(block), found);
+      int first = first(block);
+      if (pattern.isExact() && test.isOnlyWords()) {
+        for (int i = 0; i < count; i++) {
+          int index = first + found[i];
+          passing[index >>> 6] |= chosen[index >>> 6] & 1L << index;
+        }
+      } else if (count > 0) {
+        long[] escaped = findEscapes(block, codes, exceptions);
+        byte[] text = scratch.temporary.bytes(codes.count());
+        for (int i = 0; i < count; i++) {
+          int index = first + found[i];
+          if (Bits.get(chosen, index) && !Bits.get(passing, index)) {
+            value.set(text, starts[found[i]], starts[found[i] + 1]);
+            spell(codes, escaped, exceptions, value.start(), value.end(), text);
+            boolean passes = (pattern.isExact() || pattern.word().test(value)) && test.test(value);
+            passing[index >>> 6] |= passes ? 1L << index : 0;
+          }
+        }
       }
-      return part;
     }
 
-    /** Writes the mask of the places where a word may start, and returns whether there are any. */
-    boolean find(Alphabet.Pattern pattern, long[] places) {
+    /** Writes the mask of the places where the word may start, and says whether there are any. */
+    private boolean findPlaces(Planes codes, long[] places) {
+      int words = Bits.words(codes.count());
       Arrays.fill(places, words, words + SymbolKernels.MATCH_WORDS, 0);
-      Bits.fill(places, length);
-      for (int bit = 0; bit < alphabet.bits(); bit++) {
-        BitPattern[] eighths = pattern.planes()[bit];
-        for (int from = 0; from < eighths.length; from++) {
-          if (!SymbolKernels.BEST.match(plane(bit), from, words, eighths[from], places)) {
+      Bits.fill(places, codes.count());
+      for (int bit = 0; bit < codes.bits(); bit++) {
+        int at = codes.offset() + 8 * words * bit;
+        for (BitPattern eight : pattern.planes()[bit]) {
+          if (!SymbolKernels.BEST.match(codes.bytes(), at++, words, eight, places)) {
             return false;
           }
         }
@@ -141,63 +163,32 @@ final class SlicedStrings extends BlockedStrings {
       return true;
     }
 
-    /** Adds to a mask the chosen strings that have one of the places and pass the test. */
-    void confirm(
-        WordTest test, Alphabet.Pattern pattern, long[] places, long[] chosen, long[] into) {
-      int[] starts = scratch.temporary.ints(count(block) + 1);
-      var _ = readStarts(block, part(), starts);
-      boolean certain = pattern.isExact() && test.isOnlyWords();
-      boolean isPrefix = test instanceof TextRange;
-      byte[] text = scratch.temporary.bytes(length);
-      Slice value = new Slice();
-      int bytes = pattern.word().bytes().length;
-      int first = first(block);
-      int string = 0;
-      for (int at = Bits.next(places, 0, length);
-          at >= 0;
-          at = Bits.next(places, starts[string + 1], length)) {
-        while (starts[string + 1] <= at) {
-          string++;
-        }
-        int end = starts[string + 1];
-        if (at + bytes > end
-            || (isPrefix && at > starts[string])
-            || !Bits.get(chosen, first + string)) {
-          continue;
-        }
-        if (!certain) {
-          spell(starts[string] >>> 6, Bits.words(end), text);
-          value.set(text, starts[string], end);
-        }
-        if (certain || ((pattern.isExact() || pattern.word().test(value)) && test.test(value))) {
-          Bits.set(into, first + string);
-        }
+    /**
+     * Lists the strings that have a place with room for the word, and returns how many they are.
+     * Whether a string has a common word is a toss-up, so nothing branches on it.
+     */
+    private int findStrings(long[] places, int[] starts, int strings, int[] into) {
+      int words = Bits.words(starts[strings]);
+      int[] before = scratch.temporary.ints(words + 1);
+      before[0] = 0;
+      for (int word = 0, sum = 0; word < words; word++) {
+        sum += Long.bitCount(places[word]);
+        before[word + 1] = sum;
       }
+      int overhang = pattern.word().bytes().length - 1;
+      int reach = test instanceof TextRange ? 1 : Integer.MAX_VALUE;
+      int count = 0;
+      for (int string = 0; string < strings; string++) {
+        int start = starts[string];
+        int end = start + Math.max(0, Math.min(reach, starts[string + 1] - start - overhang));
+        into[count] = string;
+        count += rank(places, before, start) - rank(places, before, end) >>> 31;
+      }
+      return count;
     }
 
-    /** Writes some words of the text in their place. */
-    void spell(int firstWord, int endWord, byte[] text) {
-      Planes all = codes();
-      SymbolKernels.BEST.spell(
-          all, firstWord, endWord - firstWord, alphabet.byteOf(), text, 64 * firstWord);
-      int exception = Packing.end(part(), 0) + Bits.count(escaped, 64 * firstWord);
-      SymbolKernels.BEST.patch(part(), exception, escaped, firstWord, endWord, text);
-    }
-
-    private Planes codes() {
-      if (codes == null) {
-        byte[] joined = scratch.temporary.bytes(8 * words * alphabet.bits());
-        for (int bit = 0; bit < alphabet.bits(); bit++) {
-          System.arraycopy(plane(bit), 0, joined, 8 * words * bit, 8 * words);
-        }
-        codes = new Planes(joined, 0, length, alphabet.bits());
-        escaped = scratch.temporary.mask(length);
-        alphabet.findEscapes(codes, escaped);
-        if (Bits.count(escaped, length) != partBytes(block) - Packing.end(part(), 0)) {
-          throw StoredFormat.CHUNK.corrupt("its text doesn't decode");
-        }
-      }
-      return codes;
+    private static int rank(long[] places, int[] beforeWord, int at) {
+      return beforeWord[at >>> 6] + Long.bitCount(places[at >>> 6] & (1L << at) - 1);
     }
   }
 }

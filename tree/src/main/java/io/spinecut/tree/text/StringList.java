@@ -61,6 +61,7 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
 
   abstract int blockOf(int index);
 
+  /** It may leave arrays in the temporary pool as well. */
   abstract Block decode(int block, Scratch.Pool pool);
 
   /** The bytes stay valid while the tile is in use. */
@@ -77,24 +78,29 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     }
     Block decoded = kept[block];
     if (decoded == null) {
+      int mark = scratch.temporary.mark();
       decoded = decode(block, scratch.kept);
+      scratch.temporary.release(mark);
       kept[block] = decoded;
     }
     return decoded;
   }
 
   /** A block that lasts until the temporary pool is released. */
-  final Block borrow(int block) {
+  private Block borrow(int block) {
     Block decoded = kept == null ? null : kept[block];
     return decoded != null ? decoded : decode(block, scratch.temporary);
   }
 
-  /** Writes the length of each chosen string, and perhaps of others, in bytes or in code points. */
-  public final void measure(long[] chosen, boolean codePoints, int[] into) {
+  /**
+   * Writes the length of each chosen string, in bytes or in code points. It may write those of
+   * others, and 64 past the last.
+   */
+  public void measure(long[] chosen, boolean codePoints, int[] into) {
     forEachBlock(chosen, block -> measure(block, codePoints, into));
   }
 
-  void measure(int block, boolean codePoints, int[] into) {
+  private void measure(int block, boolean codePoints, int[] into) {
     Block decoded = borrow(block);
     Slice value = new Slice();
     for (int index = decoded.first; index < decoded.first + decoded.count; index++) {
@@ -122,18 +128,18 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
   }
 
   /** Visits each block that has a chosen string, and then releases the temporary pool. */
-  final void forEachBlock(long[] chosen, IntConsumer action) {
-    int block = 0;
-    for (int index = Bits.next(chosen, 0, size);
-        index >= 0;
-        index = Bits.next(chosen, first(++block), size)) {
-      if (index >= first(block + 1)) {
-        block = blockOf(index);
-      }
+  private void forEachBlock(long[] chosen, IntConsumer action) {
+    for (int block = nextBlock(chosen, 0); block >= 0; block = nextBlock(chosen, block + 1)) {
       int mark = scratch.temporary.mark();
       action.accept(block);
       scratch.temporary.release(mark);
     }
+  }
+
+  /** The first block from a given one on that has a chosen string, or -1. */
+  private int nextBlock(long[] chosen, int from) {
+    int index = Bits.next(chosen, first(from), size);
+    return index < 0 ? -1 : index < first(from + 1) ? from : blockOf(index);
   }
 
   private static boolean isSparse(long[] chosen, Block block) {

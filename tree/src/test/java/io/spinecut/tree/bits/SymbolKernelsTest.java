@@ -1,10 +1,14 @@
 package io.spinecut.tree.bits;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -83,6 +87,28 @@ class SymbolKernelsTest {
     kernels.patch(listed, 2, chosen, 0, 9, patched);
     for (int at = 0; at < patched.length; at++) {
       assertThat(patched[at]).isEqualTo(Bits.get(chosen, at) ? text[7 + at] : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kernels")
+  void everyGramWithoutASpaceIsHashedInAnyCase(SymbolKernels kernels) {
+    for (int length = 0; length < 300; length += 1 + length / 70) {
+      String text =
+          random
+              .ints(length, 0, 7)
+              .mapToObj(at -> "ab é9Z!".substring(at, at + 1))
+              .collect(joining());
+      byte[] bytes = ("x" + text).getBytes(ISO_8859_1);
+      byte[] lower = text.toLowerCase(Locale.ROOT).getBytes(ISO_8859_1);
+      int[] hashes = new int[length + 16];
+      int count = kernels.hashGrams(bytes, 1, bytes.length, hashes);
+      assertThat(Arrays.copyOf(hashes, count))
+          .containsExactlyInAnyOrder(
+              IntStream.range(0, length - 3)
+                  .filter(at -> !text.substring(at, at + 4).contains(" "))
+                  .map(at -> Grams.hash(Bytes.getInt(lower, at)))
+                  .toArray());
     }
   }
 

@@ -90,12 +90,12 @@ class StringListTest {
       list.read(index, read.getLast());
     }
     assertThat(read.reversed().stream().map(Slice::toString)).isEqualTo(strings);
-    int[] lengths = new int[strings.size()];
+    int[] lengths = new int[strings.size() + 128];
     list.measure(mask(strings.size(), _ -> true), /* codePoints= */ false, lengths);
-    assertThat(lengths).isEqualTo(strings.stream().mapToInt(it -> utf8(it).length).toArray());
+    assertThat(lengths).startsWith(strings.stream().mapToInt(it -> utf8(it).length).toArray());
     list.measure(mask(strings.size(), _ -> true), /* codePoints= */ true, lengths);
     assertThat(lengths)
-        .isEqualTo(strings.stream().mapToInt(it -> it.codePointCount(0, it.length())).toArray());
+        .startsWith(strings.stream().mapToInt(it -> it.codePointCount(0, it.length())).toArray());
   }
 
   @ParameterizedTest
@@ -170,7 +170,7 @@ class StringListTest {
     assertThat(new Stored(Kind.UUIDS.strings(6)).body.size()).isLessThan(17 * Kind.UUIDS.count);
     assertThat(new Stored(Kind.REVISIONS.strings(6)).body.size()).isLessThan(200_000);
     Stored prose = new Stored(Kind.FIVE_BITS.strings(6));
-    assertThat(prose.body.size()).isLessThan(prose.pile.totalBytes() * 7 / 10);
+    assertThat(prose.body.size()).isLessThan(prose.pile.totalBytes() * 8 / 10);
   }
 
   @Test
@@ -178,9 +178,9 @@ class StringListTest {
     Stored stored = new Stored(Kind.FIVE_BITS.strings(7));
     int size = stored.pile.size();
     stored.open().select(new Needle(Slice.of("rareword")), mask(size, _ -> true), dirtyMask(size));
-    assertThat(stored.bytesRead).isLessThan(stored.body.size() / 2);
+    assertThat(stored.bytesRead).isLessThan(stored.body.size() / 4);
     stored.open().read(size / 2, new Slice());
-    assertThat(stored.bytesRead).isLessThan(stored.body.size() / 5);
+    assertThat(stored.bytesRead).isLessThan(stored.body.size() / 20);
   }
 
   @Test
