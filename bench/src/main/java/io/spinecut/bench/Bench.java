@@ -4,6 +4,7 @@ import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.engine.HuntCommand;
 import io.spinecut.bench.engine.MatrixCommand;
+import io.spinecut.bench.engine.NumbersCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FloodCommand;
@@ -37,6 +38,7 @@ public final class Bench {
             .addSubcommand("forms", new FormsCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("hunt", new HuntCommand(terminal))
+            .addSubcommand("numbers", new NumbersCommand(terminal))
             .addSubcommand("full-size", new FullSizeCommand(terminal))
             .addSubcommand("healer", new HealerCommand(terminal))
             .addSubcommand("calls", new CallsCommand(terminal))

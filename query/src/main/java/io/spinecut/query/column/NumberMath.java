@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -302,6 +303,32 @@ public final class NumberMath {
     return first >= 0 && numbers.isConstant()
         ? Numbers.constant(numbers.scratch, body.apply(numbers.get(first))).where(numbers.valid)
         : compute(numbers.scratch, numbers.valid, row -> body.apply(numbers.get(row)));
+  }
+
+  /** The same for whole numbers that fit in longs, given a bound on the results' magnitudes. */
+  public static Numbers mapWhole(Numbers numbers, long bound, LongUnaryOperator body) {
+    if (numbers.isConstant() || !(numbers.narrow() instanceof Narrow narrow)) {
+      return map(numbers, value -> BigDecimal.valueOf(body.applyAsLong(value.longValueExact())));
+    }
+    Narrow whole = narrow.floor(0);
+    Scratch scratch = numbers.scratch;
+    Store store =
+        Store.deferred(
+            scratch,
+            scratch::none,
+            rows -> {
+              long[] values = whole.values(rows).longs();
+              long[] places = rows.pack(whole.valid);
+              long[] results = scratch.longs();
+              for (int word = 0; word < Bits.words(rows.count()); word++) {
+                for (long bits = places[word]; bits != 0; bits &= bits - 1) {
+                  int place = word << 6 | Long.numberOfTrailingZeros(bits);
+                  results[place] = body.applyAsLong(values[place]);
+                }
+              }
+              return Integers.of(scratch, results, rows.count());
+            });
+    return new Narrow(scratch, whole.valid, 0, bound, store);
   }
 
   /** Computes a number, or null for none, on each row of the mask, and narrows them if they fit. */

@@ -3,6 +3,7 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,16 @@ public abstract sealed class Numbers permits Narrow, Limbs, Wide {
   }
 
   public static Numbers constant(Scratch scratch, BigDecimal value) {
+    return constant(value).apply(scratch);
+  }
+
+  /** The same for many tiles, with the number scaled once. */
+  public static Function<Scratch, Numbers> constant(BigDecimal value) {
     int scale = Math.max(value.scale(), 0);
     long unscaled = Narrow.unscale(value, scale);
     return unscaled == Narrow.TOO_LARGE
-        ? new Wide(scratch, scratch.all(), value)
-        : Narrow.constant(scratch, scratch.all(), unscaled, scale);
+        ? scratch -> new Wide(scratch, scratch.all(), value)
+        : scratch -> Narrow.constant(scratch, scratch.all(), unscaled, scale);
   }
 
   /** A column with no valid row. */

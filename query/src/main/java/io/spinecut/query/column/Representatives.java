@@ -55,11 +55,20 @@ public final class Representatives {
 
   /** As {@link NumberMath#compute}. */
   Numbers compute(IntFunction<@Nullable BigDecimal> body) {
-    Numbers few = NumberMath.compute(scratch, mask, body);
+    return spread(NumberMath.compute(scratch, mask, body));
+  }
+
+  /** Gives each row its representative's number. */
+  Numbers spread(Numbers few) {
     long[] valid = spread(few.valid(), scratch.mask());
-    if (!(few instanceof Narrow narrow)) {
-      return new Wide(scratch, valid, row -> few.get(of(row)));
-    }
+    return switch (few) {
+      case Narrow narrow -> spread(narrow, valid);
+      case Limbs limbs -> Limbs.of(scratch, valid, limbs.map(term -> spread(term, valid)));
+      case Wide _ -> new Wide(scratch, valid, row -> few.get(of(row)));
+    };
+  }
+
+  private Narrow spread(Narrow narrow, long[] valid) {
     long[] own = narrow.values();
     long[] values = scratch.longs();
     for (int at = 0; at < count; at++) {

@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
@@ -85,6 +86,21 @@ public final class StoredTexts extends Texts {
       column.characters(rows, lengths);
     }
     return NumberMath.counts(scratch, rows, row -> lengths[row]);
+  }
+
+  @Override
+  public void retainBlank(long[] rows) {
+    if (column != null && !column.mayHaveBlanks()) {
+      Bits.andNot(rows, present(), rows, scratch.rows());
+    } else if (column != null) {
+      long[] numeric = scratch.mask();
+      column.numeric(numeric);
+      super.retainBlank(Bits.andNot(rows, numeric, rows, scratch.rows()));
+    }
+  }
+
+  @Nullable Timestamps timestamps() {
+    return column == null ? null : column.timestamps();
   }
 
   @Override

@@ -191,6 +191,11 @@ public abstract class Texts {
         rows);
   }
 
+  /** Clears from the mask the rows whose string has more than whitespace. */
+  public void retainBlank(long[] rows) {
+    retain(Utf8::isBlank, rows);
+  }
+
   private void retainRows(IntPredicate test, long[] rows) {
     Representatives few = representatives(rows);
     if (few == null) {
@@ -231,7 +236,7 @@ public abstract class Texts {
   }
 
   /** A pure function's number, or none, for each of the rows. Equal strings may be read once. */
-  public final Numbers parse(Function<Slice, @Nullable BigDecimal> parser, long[] rows) {
+  final Numbers parse(Function<Slice, @Nullable BigDecimal> parser, long[] rows) {
     Slice slice = new Slice();
     IntFunction<@Nullable BigDecimal> ofRow =
         row -> {

@@ -7,8 +7,10 @@ import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,12 @@ record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal lite
             List.of(operator),
             row -> row.number(0) instanceof BigDecimal value ? body.apply(value) : null);
     return new Amounts(result, valid, null);
+  }
+
+  /** The same for each number rounded down, given a bound on the results' magnitudes. */
+  Amounts ofFloor(String name, long bound, LongUnaryOperator body) {
+    var whole = Arithmetic.round(operator, 0, RoundingMode.FLOOR);
+    return new Amounts(Arithmetic.ofWhole(name, whole, bound, body), valid, null);
   }
 
   Amounts plus(Amounts other) {

@@ -73,6 +73,7 @@ final class Coercions {
     Context present = context.where(value.present());
     return value
         .present()
+        .and(value.text().suspectedNonNumeric(present))
         .and(value.text().number(present).valid().not())
         .and(value.text().blank(present).not());
   }

@@ -3,20 +3,19 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Unit;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.kernel.ZonedDate;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.Instant;
-import java.time.LocalDateTime;
+import java.time.LocalDate;
 import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
-import java.util.function.UnaryOperator;
 
 /** Makes dates, and takes them apart in the zone that they were written in. */
 final class DateFunctions {
   private static final Amounts FIRST = seconds("0000-01-01T00:00:00Z");
   private static final Amounts AFTER_LAST = seconds("+10000-01-01T00:00:00Z");
-  private static final BigDecimal MINUTE = BigDecimal.valueOf(60);
+  private static final long LARGEST_PART = 10_000;
+  private static final long LARGEST_SECOND = LARGEST_PART * 366 * Dates.DAY;
 
   private DateFunctions() {}
 
@@ -24,22 +23,14 @@ final class DateFunctions {
     add(library, "xs:date", (context, atom) -> Dates.cast(context, atom, Unit.DATE));
     add(library, "xs:dateTime", (context, atom) -> Dates.cast(context, atom, Unit.DATE_TIME));
     for (Unit unit : new Unit[] {Unit.DATE, Unit.DATE_TIME}) {
-      addPart(library, "year", unit, field(LocalDateTime::getYear));
-      addPart(library, "month", unit, field(LocalDateTime::getMonthValue));
-      addPart(library, "day", unit, field(LocalDateTime::getDayOfMonth));
+      addPart(library, "year", unit, ofDay(LocalDate::getYear));
+      addPart(library, "month", unit, ofDay(LocalDate::getMonthValue));
+      addPart(library, "day", unit, ofDay(LocalDate::getDayOfMonth));
     }
-    addPart(library, "hours", Unit.DATE_TIME, field(LocalDateTime::getHour));
-    addPart(library, "minutes", Unit.DATE_TIME, field(LocalDateTime::getMinute));
-    addPart(
-        library,
-        "seconds",
-        Unit.DATE_TIME,
-        seconds ->
-            seconds.subtract(seconds.divide(MINUTE, 0, RoundingMode.FLOOR).multiply(MINUTE)));
-    add(
-        library,
-        "to-unix-time",
-        (context, atom) -> Numeric.of(Dates.map(context, atom, "instant", ZonedDate::instant)));
+    addPart(library, "hours", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, Dates.DAY) / 3600);
+    addPart(library, "minutes", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, 3600) / 60);
+    add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
+    add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.instant(context, atom)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
   }
 
@@ -48,16 +39,22 @@ final class DateFunctions {
   }
 
   private static void addPart(
-      Library library, String part, Unit unit, UnaryOperator<BigDecimal> ofSeconds) {
+      Library library, String part, Unit unit, LongUnaryOperator ofSeconds) {
     add(
         library,
         part + (unit == Unit.DATE ? "-from-date" : "-from-dateTime"),
         (context, atom) ->
-            Numeric.of(Dates.map(context, atom, part, date -> ofSeconds.apply(date.local()))));
+            Numeric.of(Dates.local(context, atom).ofFloor(part, LARGEST_PART, ofSeconds)));
   }
 
-  private static UnaryOperator<BigDecimal> field(ToIntFunction<LocalDateTime> field) {
-    return seconds -> BigDecimal.valueOf(field.applyAsInt(ZonedDate.clock(seconds)));
+  private static LongUnaryOperator ofDay(ToIntFunction<LocalDate> field) {
+    return seconds -> field.applyAsInt(LocalDate.ofEpochDay(Math.floorDiv(seconds, Dates.DAY)));
+  }
+
+  private static Atom secondsOfMinute(Context context, Atom atom) {
+    Amounts local = Dates.local(context, atom);
+    return Numeric.of(
+        local.minus(local.ofFloor("minute", LARGEST_SECOND, it -> it - Math.floorMod(it, 60))));
   }
 
   private static Atom fromUnixTime(Context context, Atom atom) {

@@ -1,21 +1,21 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.DateReading;
+import io.spinecut.query.column.DateReading.Kind;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Remote;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Unit;
-import io.spinecut.query.kernel.IsoDates;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.ZonedDate;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Conversions;
 import io.spinecut.query.operator.scalar.Instants;
 import io.spinecut.query.operator.scalar.RowFunctions;
-import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.syntax.Expr;
+import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
  * and no error.
  */
 final class Dates {
+  static final long DAY = 86_400;
+
   private static final Pattern UNQUOTED = Pattern.compile("[0-9]{4}-[01][0-9]-[0-3][0-9]\\b");
 
   private Dates() {}
@@ -33,31 +35,34 @@ final class Dates {
     if (atom instanceof Numeric date && date.unit() == unit) {
       return date;
     }
-    boolean dropsTime = unit == Unit.DATE && atom instanceof Numeric;
     Amounts stamps =
-        map(
-            context,
-            atom,
-            EnumSet.of(unit),
-            "stamp of " + unit,
-            date -> (dropsTime ? date.midnight() : date).stamp(places(unit)));
+        isDate(atom)
+            ? changeUnit(context, (Numeric) atom, unit)
+            : read(context, atom, reading(Kind.STAMP, unit));
     return new Numeric(stamps, Mask.NONE, unit);
+  }
+
+  private static Amounts changeUnit(Context context, Numeric date, Unit unit) {
+    return date.amounts()
+        .map(
+            context,
+            "stamp of " + unit + " of " + date.unit(),
+            stamp -> {
+              ZonedDate zoned = ZonedDate.ofStamp(stamp, places(date.unit()));
+              return (unit == Unit.DATE ? zoned.midnight() : zoned).stamp(places(unit));
+            });
   }
 
   /** A text as a date that is only going to be compared, and so needs no zone. */
   static Numeric beside(Context context, Textual text, Unit unit) {
-    return new Numeric(
-        map(context, text, EnumSet.of(unit), "instant", ZonedDate::instant), Mask.NONE, unit);
+    return new Numeric(read(context, text, reading(Kind.INSTANT, unit)), Mask.NONE, unit);
   }
 
   /** An atom for comparing, sorting or grouping: a date without its zone, or any other as it is. */
   static Atom comparable(Atom atom) {
     return switch (atom) {
       case Numeric(Amounts stamps, Mask nan, Unit unit) when unit != Unit.NUMBER ->
-          new Numeric(
-              new Amounts(Instants.of(stamps.operator(), places(unit)), stamps.valid(), null),
-              nan,
-              unit);
+          new Numeric(instants(stamps, unit), nan, unit);
       case Remote(Value.Nodes node, Atom there, Atom otherwise) ->
           new Remote(node, comparable(there), comparable(otherwise));
       default -> atom;
@@ -123,61 +128,60 @@ final class Dates {
     }
   }
 
-  /** A function of a date, or of a text that spells one with or without a time of day. */
-  static Amounts map(
-      Context context, Atom atom, String name, Function<ZonedDate, BigDecimal> body) {
-    return map(context, atom, EnumSet.of(Unit.DATE, Unit.DATE_TIME), name, body);
+  /** The instant of a date, or of a text that spells one with or without a time of day. */
+  static Amounts instant(Context context, Atom atom) {
+    return atom instanceof Numeric date && isDate(date)
+        ? instants(date.amounts(), date.unit())
+        : read(context, atom, new DateReading(Kind.INSTANT, true, true));
   }
 
-  private static Amounts map(
-      Context context,
-      Atom atom,
-      Set<Unit> forms,
-      String name,
-      Function<ZonedDate, BigDecimal> body) {
-    return switch (atom) {
-      case Numeric(Amounts stamps, _, Unit unit) when unit != Unit.NUMBER ->
-          stamps.map(
-              context,
-              name + " of " + unit,
-              stamp -> body.apply(ZonedDate.ofStamp(stamp, places(unit))));
-      case Textual text -> read(context, Coercions.scalar(context, text), forms, name, body);
-      default ->
-          throw Refusal.type("a date is made from a string or a node, not from " + atom.type());
-    };
+  /** The same, as the seconds since 1970 on the clocks of its own zone. */
+  static Amounts local(Context context, Atom atom) {
+    if (!(atom instanceof Numeric(Amounts stamps, _, Unit unit) && isDate(atom))) {
+      return read(context, atom, new DateReading(Kind.LOCAL, true, true));
+    }
+    Amounts instants = instants(stamps, unit);
+    BigDecimal shift = BigDecimal.ONE.movePointRight(places(unit) + ZonedDate.ZONE_PLACES);
+    Amounts codes = stamps.minus(instants).both(Arithmetic::multiply, Amounts.of(shift));
+    return instants.plus(codes.ofFloor("offset", DAY, code -> 60 * ZonedDate.offsetOf(code)));
   }
 
-  private static Amounts read(
-      Context context,
-      Textual text,
-      Set<Unit> forms,
-      String name,
-      Function<ZonedDate, BigDecimal> body) {
+  private static Amounts instants(Amounts stamps, Unit unit) {
+    return stamps.literal() instanceof BigDecimal stamp
+        ? Amounts.of(ZonedDate.instantOf(stamp, places(unit))).where(stamps.valid())
+        : new Amounts(Instants.of(stamps.operator(), places(unit)), stamps.valid(), null);
+  }
+
+  private static DateReading reading(Kind kind, Unit unit) {
+    return new DateReading(kind, unit == Unit.DATE, unit == Unit.DATE_TIME);
+  }
+
+  private static Amounts read(Context context, Atom atom, DateReading reading) {
+    if (!(atom instanceof Textual given)) {
+      throw Refusal.type("a date is made from a string or a node, not from " + atom.type());
+    }
+    Textual text = Coercions.scalar(context, given);
+    if (text.text().literal() instanceof String literal
+        && reading.read(Slice.of(literal)) instanceof BigDecimal number) {
+      return Amounts.of(number).where(text.present());
+    }
     Context present = context.where(text.present());
     Mask rows = context.candidates(text.isConstant());
-    boolean withoutTime = forms.contains(Unit.DATE);
-    boolean withTime = forms.contains(Unit.DATE_TIME);
     var whole = text.text().whole(present);
     Amounts amounts =
-        Amounts.of(
-            Strings.parse(
-                name + " of a text as " + forms,
-                rows.and(text.present()).operator(),
-                whole,
-                value ->
-                    IsoDates.read(value, withoutTime, withTime) instanceof ZonedDate date
-                        ? body.apply(date)
-                        : null));
+        Amounts.of(Conversions.toDate(reading, rows.and(text.present()).operator(), whole));
     String form =
-        !withTime
+        !reading.withTime()
             ? "2015-01-31 (with a time of day, use xs:dateTime)"
-            : withoutTime
+            : reading.withoutTime()
                 ? "2015-01-31 or 2015-01-31T18:30:00"
                 : "2015-01-31T18:30:00 (without a time of day, use xs:date)";
     Atoms.refuseValue(
         present,
         text.text(),
-        amounts.valid().not().and(Text.of(whole).blank(present).not()),
+        Mask.of(Conversions.mayBeNoDate(reading, whole))
+            .and(amounts.valid().not())
+            .and(Text.of(whole).blank(present).not()),
         "NOT_A_DATE",
         "expected the form " + form);
     return amounts;

@@ -11,6 +11,7 @@ import io.spinecut.query.operator.text.Abridgement;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Parser;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Numeral;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -108,7 +109,10 @@ final class NumberFunctions {
   private static Numeric number(Context context, Atom atom) {
     Numeric number = Atoms.number(context, atom);
     if (atom instanceof Textual text && text.text().mayBeNonNumeric()) {
-      refuseUnheld(context, Coercions.withoutContainers(text), number.nan());
+      refuseUnheld(
+          context,
+          Coercions.ofType(text, JsonType.NONE, JsonType.STRING, JsonType.NUMBER),
+          number.nan());
     }
     return new Numeric(number.amounts(), number.amounts().valid().not(), Unit.NUMBER);
   }
@@ -123,7 +127,10 @@ final class NumberFunctions {
     Atoms.refuseValue(
         present,
         text.text(),
-        unread.and(Mask.of(Strings.test("spells a number", start, SPELLED_NUMBER))),
+        text.text()
+            .suspectedNonNumeric(present)
+            .and(unread)
+            .and(Mask.of(Strings.test("spells a number", start, SPELLED_NUMBER))),
         "NOT_A_NUMBER",
         "this number is infinite, or too long to be exact: leave it out first, as in [. != 'INF']");
   }

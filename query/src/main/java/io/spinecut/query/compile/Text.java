@@ -3,7 +3,7 @@ package io.spinecut.query.compile;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
-import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.operator.scalar.Conversions;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
@@ -112,7 +112,7 @@ sealed interface Text {
     }
     Mask rows = context.candidates(isConstant());
     return Amounts.of(
-        Strings.toNumber(
+        Conversions.toNumber(
             rows.operator(), abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));
   }
 
@@ -121,10 +121,16 @@ sealed interface Text {
     return true;
   }
 
+  /** At least the rows whose string is neither a number nor blank, and none on a clean tile. */
+  default Mask suspectedNonNumeric(Context context) {
+    return Mask.of(
+        Conversions.mayBeNonNumeric(
+            abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));
+  }
+
   /** The rows whose string is empty or all whitespace. */
   default Mask blank(Context context) {
-    return Mask.of(
-        Strings.test("blank", abridged(context, new Abridgement.Squeezed(2)), Utf8::isBlank));
+    return Mask.of(Conversions.blank(abridged(context, new Abridgement.Squeezed(2))));
   }
 
   /** The string on the target of a route that has at most one. */
@@ -188,7 +194,8 @@ sealed interface Text {
     @Override
     public Amounts number(Context context) {
       return Amounts.within(
-          Mask.hasAttribute(name), Strings.toNumber(Mask.ALL.operator(), Nodes.attribute(name)));
+          Mask.hasAttribute(name),
+          Conversions.toNumber(Mask.ALL.operator(), Nodes.attribute(name)));
     }
   }
 
@@ -274,7 +281,7 @@ sealed interface Text {
     public Amounts number(Context context) {
       Abridgement head = new Abridgement.Head(Numeral.MAX_BYTES + 1);
       return Amounts.of(
-          Strings.toNumber((isStored() ? Mask.ALL : wanted).operator(), abridged(head)));
+          Conversions.toNumber((isStored() ? Mask.ALL : wanted).operator(), abridged(head)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -16,57 +17,89 @@ import org.jspecify.annotations.Nullable;
 public final class IsoDates {
   private static final int MAX_OFFSET_MINUTES = 18 * 60;
 
-  private final byte[] bytes;
+  private final boolean withoutTime;
+  private final boolean withTime;
+  private final Slice trimmed = new Slice();
+  private byte[] bytes = {};
   private int at;
-  private final int end;
+  private int end;
   private boolean malformed;
+  private long seconds;
+  private int nanos;
+  private int offset;
+  private boolean hasZone;
 
-  private IsoDates(Slice text) {
-    bytes = text.bytes();
-    at = text.start();
-    end = text.end();
+  /** A reader of dates that may lack a time of day, or may have one, or either. */
+  public IsoDates(boolean withoutTime, boolean withTime) {
+    this.withoutTime = withoutTime;
+    this.withTime = withTime;
   }
 
   /** Null unless the text is a date in a form that is allowed. */
   public static @Nullable ZonedDate read(Slice text, boolean withoutTime, boolean withTime) {
-    return new IsoDates(Utf8.trim(text, new Slice())).read(withoutTime, withTime);
+    IsoDates date = new IsoDates(withoutTime, withTime);
+    if (!date.scan(text)) {
+      return null;
+    }
+    BigDecimal whole = BigDecimal.valueOf(date.seconds - 60L * date.offset);
+    BigDecimal fraction = BigDecimal.valueOf(date.nanos, ZonedDate.TIME_PLACES);
+    return new ZonedDate(whole.add(fraction.stripTrailingZeros()), date.offset, date.hasZone);
   }
 
-  private @Nullable ZonedDate read(boolean withoutTime, boolean withTime) {
+  /** Whether the text is a date in a form that is allowed. It stays here until the next call. */
+  public boolean scan(Slice text) {
+    var _ = Utf8.trim(text, trimmed);
+    bytes = trimmed.bytes();
+    at = trimmed.start();
+    end = trimmed.end();
+    malformed = false;
     int year = 100 * twoDigits(99) + twoDigits(99);
     int month = twoDigitsAfter('-', 12);
     int day = twoDigitsAfter('-', 31);
     if (malformed || month == 0 || day == 0 || day > Month.of(month).length(Year.isLeap(year))) {
-      return null;
+      return false;
     }
-    long seconds = LocalDate.of(year, month, day).toEpochDay() * 86_400;
-    BigDecimal fraction = BigDecimal.ZERO;
+    seconds = LocalDate.of(year, month, day).toEpochDay() * 86_400;
+    nanos = 0;
     boolean hasTime = skip('T') || skip(' ');
     if (hasTime) {
       seconds += 3600L * twoDigits(23) + 60L * twoDigitsAfter(':', 59);
       if (skip(':')) {
         seconds += twoDigits(59);
-        fraction = skip('.') ? fraction() : fraction;
+        nanos = skip('.') ? fraction() : 0;
       }
     }
-    boolean hasZone = at < end;
-    int offset = hasZone ? offsetMinutes(hasTime) : 0;
-    if (malformed || at < end || !(hasTime ? withTime : withoutTime)) {
-      return null;
-    }
-    BigDecimal whole = BigDecimal.valueOf(seconds - 60L * offset);
-    return new ZonedDate(
-        fraction.signum() == 0 ? whole : whole.add(fraction.stripTrailingZeros()), offset, hasZone);
+    hasZone = at < end;
+    offset = hasZone ? offsetMinutes(hasTime) : 0;
+    return !malformed && at == end && (hasTime ? withTime : withoutTime);
   }
 
-  private BigDecimal fraction() {
+  /** The whole seconds since 1970 on the zone's own clocks. */
+  public long localSeconds() {
+    return seconds;
+  }
+
+  public int nanos() {
+    return nanos;
+  }
+
+  /** In minutes east of UTC. */
+  public int offset() {
+    return offset;
+  }
+
+  public boolean hasZone() {
+    return hasZone;
+  }
+
+  private int fraction() {
     long digits = 0;
     int decimals = 0;
     for (; decimals < ZonedDate.TIME_PLACES && isDigit(at); decimals++) {
       digits = 10 * digits + (bytes[at++] - '0');
     }
     malformed |= decimals == 0;
-    return BigDecimal.valueOf(digits, decimals);
+    return (int) (digits * Numeral.powerOfTen(ZonedDate.TIME_PLACES - decimals));
   }
 
   private int offsetMinutes(boolean afterTime) {

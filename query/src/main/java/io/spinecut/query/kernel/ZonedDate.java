@@ -20,7 +20,9 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
   /** The most decimals of an instant with a time of day. One without has none. */
   public static final int TIME_PLACES = 9;
 
-  private static final int ZONE_PLACES = 4;
+  /** How many decimals the code of a zone has. */
+  public static final int ZONE_PLACES = 4;
+
   private static final int NO_ZONE = 1;
 
   /** Added to an offset, it gives a code above the other two. */
@@ -31,7 +33,7 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
   public static ZonedDate ofStamp(BigDecimal stamp, int places) {
     BigDecimal instant = instantOf(stamp, places);
     int code = stamp.subtract(instant).movePointRight(places + ZONE_PLACES).intValue();
-    return new ZonedDate(instant, code > NO_ZONE ? code - OFFSET_BIAS : 0, code != NO_ZONE);
+    return new ZonedDate(instant, (int) offsetOf(code), code != NO_ZONE);
   }
 
   public static BigDecimal instantOf(BigDecimal stamp, int places) {
@@ -40,8 +42,17 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
         : stamp.setScale(places, RoundingMode.FLOOR).stripTrailingZeros();
   }
 
+  public static int code(int offset, boolean hasZone) {
+    return !hasZone ? NO_ZONE : offset == 0 ? 0 : offset + OFFSET_BIAS;
+  }
+
+  /** The minutes east of UTC that a code stands for. */
+  public static long offsetOf(long code) {
+    return code > NO_ZONE ? code - OFFSET_BIAS : 0;
+  }
+
   public BigDecimal stamp(int places) {
-    int code = !hasZone ? NO_ZONE : offset == 0 ? 0 : offset + OFFSET_BIAS;
+    int code = code(offset, hasZone);
     return code == 0 ? instant : instant.add(BigDecimal.valueOf(code, places + ZONE_PLACES));
   }
 
@@ -57,7 +68,7 @@ public record ZonedDate(BigDecimal instant, int offset, boolean hasZone) {
   }
 
   /** What a clock shows at so many seconds since 1970. */
-  public static LocalDateTime clock(BigDecimal seconds) {
+  private static LocalDateTime clock(BigDecimal seconds) {
     BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
     int nanos = seconds.subtract(whole).movePointRight(TIME_PLACES).intValue();
     return LocalDateTime.ofEpochSecond(whole.longValue(), nanos, ZoneOffset.UTC);

@@ -4,6 +4,7 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Rounding;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -12,6 +13,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exact arithmetic. A result is valid where its operands are, and a comparison is false elsewhere.
@@ -34,8 +39,30 @@ public final class Arithmetic {
   private Arithmetic() {}
 
   public static Operator<Numbers> constant(BigDecimal value) {
-    return Operator.local(
-        "number", List.of(value), List.of(), frame -> Numbers.constant(frame.scratch(), value));
+    return new Literal(value);
+  }
+
+  private static final class Literal extends Operator<Numbers> {
+    private final BigDecimal value;
+    private final Function<Scratch, Numbers> column;
+
+    Literal(BigDecimal value) {
+      super(Scope.CONSTANT, "number", List.of(value), List.of());
+      this.value = value;
+      column = Numbers.constant(value);
+    }
+
+    @Override
+    public Numbers evaluate(Frame frame) {
+      return column.apply(frame.scratch());
+    }
+  }
+
+  /** The number on every valid row, if it stands in the query. */
+  static @Nullable BigDecimal literal(Operator<Numbers> numbers) {
+    return numbers instanceof Where where
+        ? literal(where.numbers)
+        : numbers instanceof Literal literal ? literal.value : null;
   }
 
   /** The numbers, valid only within the mask. {@code where(mask, ONE)} is what a count adds up. */
@@ -57,12 +84,12 @@ public final class Arithmetic {
         : among(frame, kept, where.numbers);
   }
 
-  private static final class Where extends Operator<Numbers> {
+  private static final class Where extends SummarizedNumbers {
     private final Operator<long[]> mask;
     private final Operator<Numbers> numbers;
 
     Where(Operator<long[]> mask, Operator<Numbers> numbers) {
-      super(Scope.CONSTANT, "where", List.of(), List.of(mask, numbers));
+      super("where", List.of(), List.of(mask, numbers));
       this.mask = mask;
       this.numbers = numbers;
     }
@@ -80,6 +107,11 @@ public final class Arithmetic {
     @Override
     public boolean shiftsWith(int input) {
       return input == 1;
+    }
+
+    @Override
+    boolean mayCompare(Frame frame, Relation relation, BigDecimal mark) {
+      return mayCompare(frame, numbers, relation, mark);
     }
   }
 
@@ -185,6 +217,20 @@ public final class Arithmetic {
         frame -> Rounding.round(frame.get(numbers), places, mode));
   }
 
+  /**
+   * A pure function of whole numbers below 2^62, which the name tells from all others. Its results
+   * have magnitudes of at most the bound.
+   */
+  public static Operator<Numbers> ofWhole(
+      String name, Operator<Numbers> numbers, long bound, LongUnaryOperator body) {
+    return Operator.local(
+        name,
+        List.of("of whole numbers"),
+        List.of(numbers),
+        Support.within(0),
+        frame -> NumberMath.mapWhole(frame.get(numbers), bound, body));
+  }
+
   private static Operator<Numbers> binary(
       String name, Operator<Numbers> left, Operator<Numbers> right, BinaryOperator<Numbers> body) {
     return Operator.local(
@@ -205,7 +251,15 @@ public final class Arithmetic {
         List.of(relation),
         List.of(left, right),
         BOTH,
-        _ -> false,
+        ruledOut(left, relation, right),
         (frame, rows) -> NumberMath.retain(frame.get(left), relation, frame.get(right), rows));
+  }
+
+  private static Predicate<Frame> ruledOut(
+      Operator<Numbers> left, Relation relation, Operator<Numbers> right) {
+    if (literal(right) instanceof BigDecimal mark) {
+      return frame -> !SummarizedNumbers.mayCompare(frame, left, relation, mark);
+    }
+    return literal(left) == null ? _ -> false : ruledOut(right, relation.swapped(), left);
   }
 }

@@ -12,15 +12,13 @@ import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.WordTest;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * String operators on UTF-8 bytes. A test against a constant runs once for each entry of a
@@ -56,9 +54,9 @@ public final class Strings {
       }
 
       @Override
-      boolean mayPass(Frame frame, Predicate<Slice> test) {
-        return mayPass(frame, others, test)
-            || (!frame.isRuledOut(condition) && mayPass(frame, chosen, test));
+      boolean mayHave(Frame frame, Predicate<ValueColumn> test) {
+        return mayHave(frame, others, test)
+            || (!frame.isRuledOut(condition) && mayHave(frame, chosen, test));
       }
     };
   }
@@ -127,23 +125,6 @@ public final class Strings {
   public static Operator<Numbers> count(
       String name, Operator<long[]> guard, Operator<Texts> text, ToIntFunction<Slice> body) {
     return toNumbers("count " + name, guard, text, (texts, rows) -> texts.count(body, rows));
-  }
-
-  /**
-   * The numbers that the strings spell, valid within the guard. For an attribute or an own value
-   * this reads the numbers parsed at ingest, and the guard may as well be true.
-   */
-  public static Operator<Numbers> toNumber(Operator<long[]> guard, Operator<Texts> text) {
-    return toNumbers("to number", guard, text, Texts::numbers);
-  }
-
-  /** Any pure function from one string to a number or none, on the rows of the guard. */
-  public static Operator<Numbers> parse(
-      String name,
-      Operator<long[]> guard,
-      Operator<Texts> text,
-      Function<Slice, @Nullable BigDecimal> parser) {
-    return toNumbers(name, guard, text, (texts, rows) -> texts.parse(parser, rows));
   }
 
   private static Operator<Numbers> toNumbers(

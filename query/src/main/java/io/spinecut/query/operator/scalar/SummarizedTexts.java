@@ -19,12 +19,18 @@ abstract class SummarizedTexts extends Operator<Texts> {
     super(scope, name, parameters, inputs);
   }
 
-  /** False only if no row's string passes a test, which the empty string is known to fail. */
-  abstract boolean mayPass(Frame frame, Predicate<Slice> test);
+  /** False only if each row's string is empty or comes from a stored column that fails. */
+  abstract boolean mayHave(Frame frame, Predicate<ValueColumn> test);
 
   /** The same for any strings. */
+  static boolean mayHave(Frame frame, Operator<Texts> texts, Predicate<ValueColumn> test) {
+    return !(texts instanceof SummarizedTexts summarized) || summarized.mayHave(frame, test);
+  }
+
+  /** False only if no row's string passes a test, which the empty string is known to fail. */
   static boolean mayPass(Frame frame, Operator<Texts> texts, Predicate<Slice> test) {
-    return !(texts instanceof SummarizedTexts summarized) || summarized.mayPass(frame, test);
+    return mayHave(
+        frame, texts, column -> !(test instanceof TextRange range) || column.mayHave(range));
   }
 
   /** The values of a tile's column, and "" on other rows. */
@@ -37,9 +43,9 @@ abstract class SummarizedTexts extends Operator<Texts> {
       }
 
       @Override
-      boolean mayPass(Frame frame, Predicate<Slice> test) {
+      boolean mayHave(Frame frame, Predicate<ValueColumn> test) {
         ValueColumn column = find.apply(frame.tile());
-        return column != null && (!(test instanceof TextRange range) || column.mayHave(range));
+        return column != null && test.test(column);
       }
     };
   }

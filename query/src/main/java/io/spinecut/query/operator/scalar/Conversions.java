@@ -1,0 +1,137 @@
+package io.spinecut.query.operator.scalar;
+
+import io.spinecut.query.column.DateReading;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Filter;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
+import io.spinecut.tree.Timestamps;
+import io.spinecut.tree.ValueColumn;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Strings as numbers and dates. Those of a stored column were parsed at ingest, and its synopsis
+ * has their range and tells whether any value is at fault.
+ */
+public final class Conversions {
+  private Conversions() {}
+
+  /** The numbers that the strings spell, valid within the guard. */
+  public static Operator<Numbers> toNumber(Operator<long[]> guard, Operator<Texts> text) {
+    return new Conversion("to number", List.of(), guard, text) {
+      @Override
+      Numbers convert(Texts texts, long[] rows) {
+        return texts.numbers(rows);
+      }
+
+      @Override
+      public boolean isRuledOut(Frame frame) {
+        return !SummarizedTexts.mayHave(frame, text, ValueColumn::mayHaveNumbers);
+      }
+
+      @Override
+      boolean mayCompare(ValueColumn column, Relation relation, BigDecimal mark) {
+        return relation == Relation.EQUAL
+            ? column.mayHaveNumber(mark)
+            : column.mayHaveNumbers()
+                && mayCompare(column.minimum(), column.maximum(), relation, mark);
+      }
+    };
+  }
+
+  /** The dates that the strings spell, valid within the guard. */
+  public static Operator<Numbers> toDate(
+      DateReading reading, Operator<long[]> guard, Operator<Texts> text) {
+    return new Conversion("to date", List.of(reading), guard, text) {
+      @Override
+      Numbers convert(Texts texts, long[] rows) {
+        return reading.read(texts, rows);
+      }
+
+      @Override
+      boolean mayCompare(ValueColumn column, Relation relation, BigDecimal mark) {
+        return !(column.timestamps() instanceof Timestamps stored
+                && reading.read(stored.earliest()) instanceof BigDecimal earliest)
+            || mayCompare(earliest, DateReading.latest(stored, earliest), relation, mark);
+      }
+    };
+  }
+
+  /** For a conjunction that finds strings that are neither numbers nor blank, to spare the rest. */
+  public static Operator<long[]> mayBeNonNumeric(Operator<Texts> text) {
+    return suspected("may be no number", List.of(), text, ValueColumn::mayHaveOtherText);
+  }
+
+  /** The same for strings that are neither dates nor blank. */
+  public static Operator<long[]> mayBeNoDate(DateReading reading, Operator<Texts> text) {
+    return suspected(
+        "may be no date", List.of(reading), text, column -> earliest(reading, column) == null);
+  }
+
+  private static @Nullable BigDecimal earliest(DateReading reading, ValueColumn column) {
+    return column.timestamps() instanceof Timestamps stored
+        ? reading.read(stored.earliest())
+        : null;
+  }
+
+  /** Every row, unless the strings are stored in columns that are above suspicion. */
+  private static Operator<long[]> suspected(
+      String name, List<?> parameters, Operator<Texts> text, Predicate<ValueColumn> isSuspect) {
+    return text instanceof SummarizedTexts
+        ? Filter.of(
+            name,
+            parameters,
+            List.of(text),
+            Support.ANYWHERE,
+            frame -> !SummarizedTexts.mayHave(frame, text, isSuspect),
+            (_, _) -> {})
+        : Logic.TRUE;
+  }
+
+  /** The rows whose string is empty or all whitespace. */
+  public static Operator<long[]> blank(Operator<Texts> text) {
+    return Filter.of(
+        "blank", List.of(), List.of(text), (frame, rows) -> frame.get(text).retainBlank(rows));
+  }
+
+  private abstract static class Conversion extends SummarizedNumbers {
+    private static final Support GUARD = Support.within(0);
+
+    private final Operator<long[]> guard;
+    private final Operator<Texts> text;
+
+    Conversion(String name, List<?> parameters, Operator<long[]> guard, Operator<Texts> text) {
+      super(name, parameters, List.of(guard, text));
+      this.guard = guard;
+      this.text = text;
+    }
+
+    abstract Numbers convert(Texts texts, long[] rows);
+
+    abstract boolean mayCompare(ValueColumn column, Relation relation, BigDecimal mark);
+
+    @Override
+    public final Numbers evaluate(Frame frame) {
+      long[] rows = frame.get(guard);
+      return frame.scratch().isEmpty(rows)
+          ? Numbers.none(frame.scratch())
+          : convert(frame.get(text), rows);
+    }
+
+    @Override
+    public final Support support() {
+      return GUARD;
+    }
+
+    @Override
+    final boolean mayCompare(Frame frame, Relation relation, BigDecimal mark) {
+      return SummarizedTexts.mayHave(frame, text, column -> mayCompare(column, relation, mark));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.spinecut.query.operator.scalar;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** Numbers of which a tile's synopsis can tell that none compares in some way with a constant. */
+abstract class SummarizedNumbers extends Operator<Numbers> {
+  SummarizedNumbers(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+    super(Scope.CONSTANT, name, parameters, inputs);
+  }
+
+  /** False only if no valid number stands in the relation to the mark. */
+  abstract boolean mayCompare(Frame frame, Relation relation, BigDecimal mark);
+
+  /** The same for any numbers. */
+  static boolean mayCompare(
+      Frame frame, Operator<Numbers> numbers, Relation relation, BigDecimal mark) {
+    return !(numbers instanceof SummarizedNumbers summarized)
+        || summarized.mayCompare(frame, relation, mark);
+  }
+
+  /** Whether some number of a closed range stands in the relation to the mark. */
+  static boolean mayCompare(BigDecimal low, BigDecimal high, Relation relation, BigDecimal mark) {
+    int lowSign = low.compareTo(mark);
+    int highSign = high.compareTo(mark);
+    return relation.holds(lowSign)
+        || relation.holds(highSign)
+        || (lowSign < 0 && highSign > 0 && relation.holds(0));
+  }
+}
