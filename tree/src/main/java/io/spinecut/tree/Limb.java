@@ -27,6 +27,9 @@ public interface Limb {
   /** No holder's unscaled number is larger. */
   long maximum();
 
+  /** About how many holders there are. */
+  int count();
+
   /** Writes the mask of the holders. */
   void holders(long[] into);
 

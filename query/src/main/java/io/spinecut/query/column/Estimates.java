@@ -1,7 +1,7 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.DoubleLanes;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -49,13 +49,8 @@ final class Estimates {
     Arrays.fill(values, 0, rows, 0);
     Arrays.fill(errors, 0, rows, 0);
     for (Narrow term : terms) {
-      long[] unscaled = term.values();
-      double unit = Math.pow(10, -term.scale());
-      for (int row = 0; row < rows; row++) {
-        double value = (double) unscaled[row] * unit;
-        values[row] += value;
-        errors[row] += Math.abs(value) * TERM_ERROR;
-      }
+      DoubleLanes.addTerm(
+          term.values(), Math.pow(10, -term.scale()), TERM_ERROR, values, errors, rows);
     }
     return sum;
   }
@@ -78,29 +73,12 @@ final class Estimates {
   /** The rows whose number is surely above a mark for a sign of 1, or below it for -1. */
   long[] beyond(BigDecimal mark, int sign) {
     double limit = Math.nextUp(sign * mark.doubleValue());
-    long[] beyond = scratch.mask();
-    for (int word = 0; word < Bits.words(scratch.rows()); word++) {
-      long bits = 0;
-      for (int lane = 0, row = 64 * word; lane < 64; lane++, row++) {
-        bits |= (sign * values[row] - errors[row] > limit ? 1L : 0) << lane;
-      }
-      beyond[word] = bits;
-    }
-    return beyond;
+    return DoubleLanes.above(values, sign, errors, limit, scratch.mask(), scratch.rows());
   }
 
   /** Those of some rows that may have the largest number for a sign of 1, or the smallest. */
   long[] contenders(long[] rows, int sign) {
-    double assured = Double.NEGATIVE_INFINITY;
-    for (int word = 0; word < Bits.words(scratch.rows()); word++) {
-      for (long bits = rows[word]; bits != 0; bits &= bits - 1) {
-        int row = word << 6 | Long.numberOfTrailingZeros(bits);
-        double least = sign * values[row] - errors[row];
-        if (least > assured) {
-          assured = least;
-        }
-      }
-    }
+    double assured = DoubleLanes.greatestLowerBound(values, sign, errors, rows, scratch.rows());
     return Double.isFinite(assured)
         ? scratch.andNot(rows, beyond(new BigDecimal(sign * assured), -sign))
         : rows;

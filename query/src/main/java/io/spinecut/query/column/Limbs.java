@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class Limbs extends Numbers {
   /** Sums and products of terms are kept below this. */
   static final long TERM_LIMIT = 1L << 60;
 
+  /** A limb in front that no more than one number in so many holds is the outliers'. */
+  private static final int FEW = 16;
+
   private static final int DIGITS = 9;
   private static final BigInteger BASE = BigInteger.TEN.pow(DIGITS);
   private static final Comparator<Narrow> BY_SCALE = Comparator.comparingInt(Narrow::scale);
@@ -35,18 +39,26 @@ public final class Limbs extends Numbers {
   /** By ascending scale. Each is valid on at least the rows that the sum is. */
   private final List<Narrow> terms;
 
+  /** Some of the terms, which few rows hold. */
+  private final List<Narrow> outlying;
+
   private Limbs(
-      Scratch scratch, long[] valid, List<Narrow> terms, @Nullable Supplier<Estimates> estimates) {
+      Scratch scratch,
+      long[] valid,
+      List<Narrow> terms,
+      List<Narrow> outlying,
+      @Nullable Supplier<Estimates> estimates) {
     super(scratch, valid, estimates);
+    this.outlying = outlying;
     this.terms = terms;
   }
 
   /** The sum of some terms as they are. */
-  static Limbs of(Scratch scratch, long[] valid, List<Narrow> terms) {
+  public static Limbs of(Scratch scratch, long[] valid, List<Narrow> terms) {
     List<Narrow> sorted = new ArrayList<>(terms);
     sorted.removeIf(term -> term.bound() == 0);
     sorted.sort(BY_SCALE);
-    return new Limbs(scratch, valid, sorted, null);
+    return new Limbs(scratch, valid, sorted, List.of(), null);
   }
 
   /** The same with those of one scale added up, and as a narrow column if one is left. */
@@ -92,7 +104,31 @@ public final class Limbs extends Numbers {
                 return holders;
               }));
     }
-    return of(scratch, numeric, terms);
+    int count = scratch.count(numeric);
+    int outlying = 0;
+    while (outlying < limbs.size() && limbs.get(outlying).count() < count / FEW) {
+      outlying++;
+    }
+    return new Limbs(
+        scratch,
+        numeric,
+        of(scratch, numeric, terms).terms,
+        terms.subList(0, outlying % limbs.size()),
+        null);
+  }
+
+  /** The outliers and the other rows, which lack the outliers' terms, unless there are none. */
+  List<Limbs> apart() {
+    long[] odd = scratch.none();
+    for (Narrow term : outlying) {
+      odd = scratch.or(odd, term.nonZero());
+    }
+    List<Narrow> others = terms.stream().filter(term -> !outlying.contains(term)).toList();
+    return (outlying.isEmpty()
+            ? Stream.of(this)
+            : Stream.of(where(odd), of(scratch, scratch.andNot(valid, odd), others)))
+        .filter(some -> !scratch.isEmpty(some.valid))
+        .toList();
   }
 
   /** Any column as limbs, or null if that takes an object a row. */
@@ -165,6 +201,11 @@ public final class Limbs extends Numbers {
     return restricted;
   }
 
+  /** The most places that a term has, and at least 0. */
+  public int scale() {
+    return terms.isEmpty() ? 0 : Math.max(0, terms.getLast().scale());
+  }
+
   int size() {
     return terms.size();
   }
@@ -191,12 +232,12 @@ public final class Limbs extends Numbers {
   }
 
   Limbs estimatedBy(Supplier<Estimates> given) {
-    return new Limbs(scratch, valid, terms, given);
+    return new Limbs(scratch, valid, terms, outlying, given);
   }
 
   @Override
   public @Nullable Narrow narrow() {
-    int scale = terms.isEmpty() ? 0 : Math.max(0, terms.getLast().scale());
+    int scale = scale();
     long bound = 0;
     for (Narrow term : terms) {
       int gap = scale - term.scale();
@@ -246,6 +287,6 @@ public final class Limbs extends Numbers {
 
   @Override
   public Limbs where(long[] rows) {
-    return new Limbs(scratch, scratch.and(valid, rows), terms, estimates);
+    return new Limbs(scratch, scratch.and(valid, rows), terms, outlying, estimates);
   }
 }

@@ -79,13 +79,9 @@ public final class Narrow extends Numbers {
 
   /** The same, for some rows that include the valid ones. */
   Narrow orZeroOn(long[] rows) {
-    return scratch.isWithin(rows, valid) || (isStored() && isZeroWhereInvalid())
+    return scratch.isWithin(rows, valid) || (store.column != null && isZeroWhereInvalid())
         ? validOn(rows)
         : orZero().validOn(rows);
-  }
-
-  boolean isStored() {
-    return store.column != null;
   }
 
   boolean isZeroWhereInvalid() {
@@ -271,9 +267,10 @@ public final class Narrow extends Numbers {
     return unscaled.bitLength() < 62 ? unscaled.longValue() : TOO_LARGE;
   }
 
-  /** A number rounded to a whole one, or the nearer limit. */
+  /** A number rounded up or down to a whole one, or the nearer limit. */
   static long clamp(BigDecimal value, RoundingMode mode) {
-    return value
+    // Any fraction rounds as a half does, which spares dividing by a long power of ten.
+    return (value.precision() <= value.scale() ? BigDecimal.valueOf(5L * value.signum(), 1) : value)
         .min(BigDecimal.valueOf(LIMIT))
         .max(BigDecimal.valueOf(-LIMIT))
         .setScale(0, mode)

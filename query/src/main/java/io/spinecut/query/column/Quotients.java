@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Lazy;
+import io.spinecut.query.kernel.LimbLanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Numeral;
@@ -128,7 +129,7 @@ final class Quotients {
       // The guess is off by one at most, so the remainder fits even though its terms don't.
       last = (long) ((double) rest * ((double) unit * reciprocal));
       rest = rest * unit - last * divisor;
-      long error = (rest >> 63) - (divisor - 1 - rest >> 63);
+      long error = LimbLanes.correction(rest, divisor);
       last += error;
       rest -= error * divisor;
     }

@@ -52,12 +52,19 @@ final class Sieve {
   }
 
   static Sides compare(Limbs numbers, BigDecimal mark) {
-    return new Sieve(numbers).compare(mark);
+    Scratch scratch = numbers.scratch;
+    return numbers.apart().stream()
+        .map(some -> new Sieve(some).compare(mark))
+        .reduce((a, b) -> new Sides(scratch.or(a.above, b.above), scratch.or(a.equal, b.equal)))
+        .orElseGet(() -> new Sides(scratch.none(), scratch.none()));
   }
 
   /** The largest number for a sign of 1, and the smallest for -1. Some row is valid. */
   static BigDecimal extreme(Limbs numbers, int sign) {
-    return new Sieve(numbers).extreme(sign);
+    return numbers.apart().stream()
+        .map(some -> new Sieve(some).extreme(sign))
+        .reduce(sign > 0 ? BigDecimal::max : BigDecimal::min)
+        .orElseThrow();
   }
 
   private Sides compare(BigDecimal mark) {
@@ -97,19 +104,7 @@ final class Sieve {
   }
 
   private boolean isWorthSifting() {
-    if (terms.isEmpty() || scratch.count(rows) <= FEW) {
-      return false;
-    }
-    // Once the outliers are settled, their lower limbs mustn't blur the other rows' first one.
-    for (int index = terms.size() - 1; index > 0; index--) {
-      Narrow term = terms.get(index);
-      if (Numeral.digits(term.bound()) > term.scale() - terms.getFirst().scale()
-          && term.isStored()
-          && !scratch.overlap(term.nonZero(), rows)) {
-        terms.remove(index);
-      }
-    }
-    return true;
+    return !terms.isEmpty() && scratch.count(rows) > FEW;
   }
 
   private Narrow head() {

@@ -11,11 +11,13 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Comparisons. A general one asks whether some pair of items compares so, and is linear when one
@@ -265,6 +267,18 @@ final class Comparisons {
           Labels.named(NodeKind.ELEMENT, literal)
               .or(Labels.named(NodeKind.ATTRIBUTE, literal))
               .or(Labels.named(NodeKind.PROCESSING_INSTRUCTION, literal)));
+    }
+    if (left instanceof Text.TypeName) {
+      boolean ifNone = relation.holds(Utf8.compare(Slice.of(""), Slice.of(literal)));
+      Mask differing =
+          Stream.of(JsonType.values())
+              .filter(type ->
+                  ifNone
+                      != relation.holds(
+                          Utf8.compare(Slice.of(Text.TypeName.of(type)), Slice.of(literal))))
+              .map(type -> JsonTypes.labelled(null, type))
+              .reduce(Mask.NONE, Mask::or);
+      return ifNone ? differing.not() : differing;
     }
     var head = new Abridgement.Head(literal.getBytes(StandardCharsets.UTF_8).length + 1);
     return Mask.of(

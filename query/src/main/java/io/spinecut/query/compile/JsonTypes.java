@@ -81,7 +81,7 @@ record JsonTypes(Map<JsonType, Mask> masks) {
     return types;
   }
 
-  private static Mask labelled(@Nullable String name, JsonType type) {
+  static Mask labelled(@Nullable String name, JsonType type) {
     return Mask.of(
         Nodes.labelled(new LabelTest(Set.of(NodeKind.ELEMENT), name, null).ofTypes(type)));
   }

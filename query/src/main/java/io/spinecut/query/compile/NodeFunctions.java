@@ -5,9 +5,6 @@ import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.syntax.Expr.SetOperator;
-import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Label;
-import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -53,15 +50,7 @@ final class NodeFunctions {
   }
 
   private static Text jsonType(Nodes self) {
-    return self.attribute() != null
-        ? Text.of("")
-        : Text.of(
-            io.spinecut.query.operator.scalar.Nodes.labelText(
-                "json-type", NodeFunctions::jsonType));
-  }
-
-  private static String jsonType(Label label) {
-    return label.type() == JsonType.NONE ? "" : label.type().name().toLowerCase(Locale.ROOT);
+    return self.attribute() != null ? Text.of("") : new Text.TypeName();
   }
 
   private static Atom hasChildren(Context context, Nodes self) {

@@ -13,10 +13,12 @@ import io.spinecut.query.operator.text.StringValues;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.regex.Regex;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.TileLimits;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -196,6 +198,18 @@ sealed interface Text {
       return Amounts.within(
           Mask.hasAttribute(name),
           Conversions.toNumber(Mask.ALL.operator(), Nodes.attribute(name)));
+    }
+  }
+
+  /** The JSON type of the row's node, or "" if it has none. */
+  record TypeName() implements Text {
+    static String of(JsonType type) {
+      return type == JsonType.NONE ? "" : type.name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public Column column() {
+      return Text.of(Nodes.labelText("json-type", label -> of(label.type()))).column();
     }
   }
 

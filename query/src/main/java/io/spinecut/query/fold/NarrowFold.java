@@ -98,7 +98,7 @@ final class NarrowFold {
         matrices, shape, scale, bound, inHole, new FoldRows(matrices, shape, scaled, omitted));
   }
 
-  private static int scaleOf(Matrices matrices, int scale, int cell) {
+  static int scaleOf(Matrices matrices, int scale, int cell) {
     return matrices.semiring() == Semiring.MAX_PLUS || cell % matrices.width() == 0 ? scale : 0;
   }
 

@@ -7,6 +7,7 @@ import static io.spinecut.query.kernel.LongVectors.load;
 
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.bits.Planes;
+import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -48,11 +49,24 @@ public final class LimbLanes {
         : Math.floorDiv(value, Numeral.powerOfTen(exponent));
   }
 
+  /** The same for many, whose magnitudes are below 2^62, and an exponent of 1 or more. */
   public static long[] floorQuotients(long[] values, int exponent, long[] into, int rows) {
+    if (exponent > Numeral.MAX_DIGITS) {
+      Arrays.setAll(into, row -> row < rows ? values[row] >> 63 : 0);
+      return into;
+    }
+    long divisor = Numeral.powerOfTen(exponent);
+    long reciprocal = Long.divideUnsigned(-1L, divisor);
     for (int row = 0; row < rows; row++) {
-      into[row] = floorQuotient(values[row], exponent);
+      long guess = Math.multiplyHigh(values[row], reciprocal);
+      into[row] = guess + correction(values[row] - guess * divisor, divisor);
     }
     return into;
+  }
+
+  /** What a quotient lacks that is off by one at most, given its remainder. */
+  public static long correction(long remainder, long divisor) {
+    return (remainder >> 63) - (divisor - 1 - remainder >> 63);
   }
 
   /** The sum of the upper 32 bits of the masked values. */

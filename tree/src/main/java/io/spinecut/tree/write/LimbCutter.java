@@ -70,6 +70,8 @@ final class LimbCutter {
     for (int above = byTop[top]; top > 1 && above <= nonZero / TOO_LARGE; above += byTop[top]) {
       top--;
     }
+    // Numbers that are only a digit longer belong to the bulk.
+    top += top + 1 < span && byTop[top + 1] > 0 ? 1 : 0;
     int low = 0;
     for (int below = byLow[low]; low < top - 1 && below <= nonZero / TOO_FINE; ) {
       below += byLow[++low];

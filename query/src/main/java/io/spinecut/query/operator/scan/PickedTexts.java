@@ -1,10 +1,17 @@
 package io.spinecut.query.operator.scan;
 
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
+import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.plan.Frame;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +84,22 @@ final class PickedTexts extends Texts {
       into[listed[at]] = bound;
     }
     return bound + 1 + known.visitors.length;
+  }
+
+  @Override
+  public Numbers numbers(long[] rows) {
+    long[] valid = scratch.and(rows, picks.valid());
+    Sources known = scratch.isEmpty(valid) ? null : sources();
+    if (known == null || !(known.texts instanceof StoredTexts)) {
+      return super.numbers(rows);
+    }
+    List<@Nullable BigDecimal> visitors = new ArrayList<>();
+    for (long position : known.visitors) {
+      visitors.add(Numeral.parse(picks.lookup().apply(position).text()));
+    }
+    Numbers gathered =
+        NumberMath.gather(known.texts.numbers(scratch.all()), visitors, valid, known.rows);
+    return gathered == null ? super.numbers(rows) : gathered;
   }
 
   /** Null unless the strings are known to be in one column. Some row is valid. */

@@ -85,6 +85,11 @@ final class GatheredLimb implements Limb {
   }
 
   @Override
+  public int count() {
+    return sources.stream().mapToInt(source -> source.limb.count()).sum();
+  }
+
+  @Override
   public void holders(long[] into) {
     gather(Limb::holders, into);
   }

@@ -43,6 +43,11 @@ final class StoredLimb implements Limb {
   }
 
   @Override
+  public int count() {
+    return header.holders();
+  }
+
+  @Override
   public void holders(long[] into) {
     Bits.copy(holders(), into, rows);
   }
