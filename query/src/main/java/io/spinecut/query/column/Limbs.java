@@ -231,6 +231,25 @@ public final class Limbs extends Numbers {
     return of(scratch, valid, small);
   }
 
+  /**
+   * Narrow numbers that differ from these by multiples of a modulus, if these are whole and fit.
+   */
+  @Nullable Narrow congruent(long modulus) {
+    Narrow sum = Narrow.constant(scratch, valid, 0, 0);
+    for (Narrow term : terms()) {
+      if (term.scale() > 0) {
+        return null;
+      }
+      BigInteger exponent = BigInteger.valueOf(-term.scale());
+      long weight = BigInteger.TEN.modPow(exponent, BigInteger.valueOf(modulus)).longValue();
+      if (sum.bound() + Narrow.times(term.bound(), weight) >= Narrow.LIMIT) {
+        return null;
+      }
+      sum = sum.plus(1, term.affine(weight, 0, 0));
+    }
+    return sum;
+  }
+
   Limbs estimatedBy(Supplier<Estimates> given) {
     return new Limbs(scratch, valid, terms, outlying, given);
   }

@@ -113,6 +113,9 @@ public final class NumberMath {
       }
       return Narrow.of(scratch, valid, values, quotient ? 0 : a.scale(), a.bound());
     }
+    if (!quotient && remainderOfLimbs(left.where(valid), right) instanceof Numbers remainders) {
+      return remainders;
+    }
     return new Wide(
         scratch,
         valid,
@@ -120,6 +123,30 @@ public final class NumberMath {
             quotient
                 ? left.get(row).divide(right.get(row), 0, RoundingMode.DOWN)
                 : left.get(row).remainder(right.get(row)));
+  }
+
+  /** Null unless whole numbers are divided by a small constant, as to sample ids. */
+  private static @Nullable Numbers remainderOfLimbs(Numbers left, Numbers right) {
+    if (!(left instanceof Limbs limbs
+        && right instanceof Narrow divisor
+        && divisor.isConstant()
+        && divisor.scale() == 0
+        && divisor.constantValue() > 0
+        && limbs.congruent(divisor.constantValue()) instanceof Narrow congruent)) {
+      return null;
+    }
+    long modulus = divisor.constantValue();
+    return choose(
+        negative(left),
+        mapWhole(congruent, modulus, value -> Math.ceilMod(value, modulus)),
+        mapWhole(congruent, modulus, value -> Math.floorMod(value, modulus)));
+  }
+
+  /** The valid rows whose number is below 0. */
+  static long[] negative(Numbers numbers) {
+    long[] rows = numbers.scratch.copy(numbers.valid);
+    retain(numbers, Relation.LESS, Numbers.constant(numbers.scratch, BigDecimal.ZERO), rows);
+    return rows;
   }
 
   /** The rounded quotient. It isn't valid where the divisor is 0. */

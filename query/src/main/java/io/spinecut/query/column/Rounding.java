@@ -28,11 +28,9 @@ public final class Rounding {
       case FLOOR -> floor(numbers, places);
       case CEILING -> ceiling(numbers, places);
       case HALF_UP -> floor(plusHalf(numbers, places), places);
-      case DOWN -> {
-        long[] negative = scratch.copy(numbers.valid);
-        NumberMath.retain(numbers, Relation.LESS, constant(numbers, BigDecimal.ZERO), negative);
-        yield NumberMath.choose(negative, ceiling(numbers, places), floor(numbers, places));
-      }
+      case DOWN ->
+          NumberMath.choose(
+              NumberMath.negative(numbers), ceiling(numbers, places), floor(numbers, places));
       case HALF_EVEN -> {
         Numbers raised = plusHalf(numbers, places);
         Numbers rounded = floor(raised, places);
