@@ -1,10 +1,12 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.DoubleLanes;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /**
  * A range of doubles for each row that surely holds its number. A quotient costs much more than its
@@ -17,6 +19,9 @@ final class Estimates {
 
   /** More than the rounding of a quotient to 15 digits, and of its estimate. */
   private static final double QUOTIENT_ERROR = 2e-14;
+
+  /** Makes up for the rounding of an error itself. */
+  private static final double MARGIN = 1.01;
 
   private final Scratch scratch;
   private final double[] values;
@@ -35,7 +40,31 @@ final class Estimates {
             && limbs.terms().stream().allMatch(term -> Math.abs(term.scale()) < 200));
   }
 
-  static Estimates of(Numbers numbers) {
+  /**
+   * A result with estimates that are made from its operands', if it is wide and those are cheap.
+   */
+  static Numbers attach(
+      Numbers result, Numbers left, Numbers right, BinaryOperator<Estimates> body) {
+    if (result.isConstant() || !areCheap(left) || !areCheap(right)) {
+      return result;
+    }
+    Lazy<Estimates> estimates = new Lazy<>(() -> body.apply(of(left), of(right)));
+    return switch (result) {
+      case Limbs limbs -> limbs.estimatedBy(estimates::get);
+      case Wide wide -> wide.estimatedBy(estimates::get);
+      case Narrow narrow -> narrow;
+    };
+  }
+
+  /** The same, but only if an operand has estimates of its own. */
+  static Numbers carry(
+      Numbers result, Numbers left, Numbers right, BinaryOperator<Estimates> body) {
+    return left.estimates == null && right.estimates == null
+        ? result
+        : attach(result, left, right, body);
+  }
+
+  private static Estimates of(Numbers numbers) {
     return numbers.estimates != null
         ? numbers.estimates.get()
         : ofTerms(numbers.scratch, Limbs.of(numbers).terms());
@@ -53,6 +82,30 @@ final class Estimates {
           term.values(), Math.pow(10, -term.scale()), TERM_ERROR, values, errors, rows);
     }
     return sum;
+  }
+
+  Estimates plus(int sign, Estimates others) {
+    Estimates sums = new Estimates(scratch);
+    double factor = sign;
+    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+      double value = values[row] + factor * others.values[row];
+      sums.values[row] = value;
+      sums.errors[row] = MARGIN * (errors[row] + others.errors[row]) + Math.abs(value) * TERM_ERROR;
+    }
+    return sums;
+  }
+
+  Estimates times(Estimates others) {
+    Estimates products = new Estimates(scratch);
+    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+      double value = values[row] * others.values[row];
+      double error =
+          errors[row] * (Math.abs(others.values[row]) + others.errors[row])
+              + Math.abs(values[row]) * others.errors[row];
+      products.values[row] = value;
+      products.errors[row] = MARGIN * error + Math.abs(value) * TERM_ERROR + Double.MIN_NORMAL;
+    }
+    return products;
   }
 
   /** The estimates of the rounded quotients. */

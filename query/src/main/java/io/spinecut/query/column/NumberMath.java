@@ -33,6 +33,10 @@ public final class NumberMath {
 
   /** {@code left + sign * right}, for a sign of 1 or -1. */
   public static Numbers add(Numbers left, int sign, Numbers right) {
+    return Estimates.carry(sum(left, sign, right), left, right, (a, b) -> a.plus(sign, b));
+  }
+
+  private static Numbers sum(Numbers left, int sign, Numbers right) {
     Scratch scratch = left.scratch;
     long[] valid = scratch.and(left.valid, right.valid);
     if (scratch.isEmpty(valid)) {
@@ -63,6 +67,10 @@ public final class NumberMath {
   }
 
   public static Numbers multiply(Numbers left, Numbers right) {
+    return Estimates.carry(product(left, right), left, right, Estimates::times);
+  }
+
+  private static Numbers product(Numbers left, Numbers right) {
     Scratch scratch = left.scratch;
     long[] valid = scratch.and(left.valid, right.valid);
     if (scratch.isEmpty(valid)) {
@@ -249,9 +257,10 @@ public final class NumberMath {
         differing = scratch.or(differing, b.less(a));
       }
       keep(scratch, rows, differing, !ifEqual);
-    } else if (both(left, right, rows) instanceof Pair(Limbs a, Limbs b)) {
-      retainAgainstConstant(
-          add(a, -1, b), relation, Numbers.constant(scratch, BigDecimal.ZERO), rows);
+    } else if ((Estimates.areCheap(left) && Estimates.areCheap(right))
+        || both(left, right, rows) != null) {
+      Numbers difference = add(left.where(rows), -1, right.where(rows));
+      retainAgainstConstant(difference, relation, Numbers.constant(scratch, BigDecimal.ZERO), rows);
     } else {
       scratch.retain(rows, row -> relation.holds(left.get(row).compareTo(right.get(row))));
     }
@@ -406,25 +415,21 @@ public final class NumberMath {
       Limbs column, List<@Nullable BigDecimal> others, long[] rows, IntUnaryOperator sources) {
     Scratch scratch = column.scratch;
     long[] own = scratch.emptyMask();
-    List<long[]> visited = others.stream().map(_ -> scratch.emptyMask()).toList();
+    long[] visited = scratch.emptyMask();
     int[] listed = scratch.ints();
     Arrays.fill(listed, 0, scratch.rows(), 0);
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       int source = sources.applyAsInt(row);
       if (source < 0) {
-        Bits.set(visited.get(~source), row);
+        Bits.set(visited, row);
       } else if (Bits.get(column.valid, source)) {
         listed[row] = source;
         Bits.set(own, row);
       }
     }
     Numbers gathered = Limbs.of(scratch, own, column.map(term -> term.gather(own, () -> listed)));
-    for (int at = 0; at < others.size(); at++) {
-      if (others.get(at) instanceof BigDecimal other) {
-        gathered = choose(visited.get(at), Numbers.constant(scratch, other), gathered);
-      }
-    }
-    return gathered;
+    Numbers visitors = compute(scratch, visited, row -> others.get(~sources.applyAsInt(row)));
+    return choose(visited, Limbs.of(visitors), gathered);
   }
 
   private static @Nullable Narrow gatherNarrow(

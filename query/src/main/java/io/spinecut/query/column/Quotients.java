@@ -1,7 +1,6 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Integers;
-import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.LimbLanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
@@ -60,15 +59,7 @@ final class Quotients {
                 && Math.abs(a.scale() - b.scale()) <= PLACES
             ? new Quotients(valid, a, b).column()
             : Wide.of(left, right, valid, (a, b) -> NumberMath.limited(divide(a, b)));
-    if (quotients.isConstant() || !Estimates.areCheap(left) || !Estimates.areCheap(right)) {
-      return quotients;
-    }
-    Lazy<Estimates> estimates = new Lazy<>(() -> Estimates.of(left).over(Estimates.of(right)));
-    return switch (quotients) {
-      case Limbs terms -> terms.estimatedBy(estimates::get);
-      case Wide wide -> wide.estimatedBy(estimates::get);
-      case Narrow narrow -> narrow;
-    };
+    return Estimates.attach(quotients, left, right, Estimates::over);
   }
 
   private static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
