@@ -20,6 +20,9 @@ final class Estimates {
   /** More than the rounding of a quotient to 15 digits, and of its estimate. */
   private static final double QUOTIENT_ERROR = 2e-14;
 
+  /** A term with more places might vanish. One that is too large only leaves its row in doubt. */
+  private static final int MAX_SCALE = 280;
+
   /** Makes up for the rounding of an error itself. */
   private static final double MARGIN = 1.01;
 
@@ -37,7 +40,7 @@ final class Estimates {
   static boolean areCheap(Numbers numbers) {
     return numbers.estimates != null
         || (Limbs.ifCheap(numbers) instanceof Limbs limbs
-            && limbs.terms().stream().allMatch(term -> Math.abs(term.scale()) < 200));
+            && limbs.terms().stream().allMatch(term -> term.scale() < MAX_SCALE));
   }
 
   /**
