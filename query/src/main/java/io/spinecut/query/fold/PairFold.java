@@ -3,13 +3,14 @@ package io.spinecut.query.fold;
 import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
+import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * in {@link Pairs}, as ids and doubles do. Totals lie side by side at a <i>place</i> of an array.
  */
 final class PairFold {
-  /** A cell of the rows' matrices that is valid on some row, and multiplies one total. */
-  private record Coefficient(int via, Pairs values) {}
+  /**
+   * A cell of the rows' matrices that is valid on some row.
+   *
+   * @param column 0 for the constant, or one more than the total that it multiplies
+   * @param rowBits 0 if all rows have the first of the values, and otherwise all ones
+   */
+  private record Cell(int column, long[] valid, Pairs values, int rowBits) {}
 
   private final Matrices matrices;
   private final Shape shape;
@@ -31,11 +37,13 @@ final class PairFold {
   private final long zero;
 
   private final boolean[] adds;
-  private final @Nullable Pairs[] constants;
-  private final Coefficient[][] coefficients;
+  private final Cell[][] cellsOfTotal;
 
   /** At each depth, the totals so far of the children of the row above. */
   private final Pairs stack;
+
+  /** For each row, a bit for each total that it may change. */
+  private final long[] changed;
 
   private final Pairs term = new Pairs(1);
 
@@ -48,17 +56,21 @@ final class PairFold {
     isMaxPlus = matrices.semiring() == Semiring.MAX_PLUS;
     zero = isMaxPlus ? Pairs.MINUS_INFINITY : 0;
     adds = new boolean[totals];
-    constants = new Pairs[totals];
-    coefficients = new Coefficient[totals][];
+    cellsOfTotal = new Cell[totals][];
+    changed = shape.scratch().longs();
+    Arrays.fill(changed, 0, shape.rows(), 0);
     for (int total = 0; total < totals; total++) {
       adds[total] = FoldKernel.adds(matrices, total);
-      List<Limbs> row = cells.subList(total * matrices.width(), (total + 1) * matrices.width());
-      constants[total] = isEmpty(row.getFirst()) ? null : pairs(row.getFirst(), 0);
-      coefficients[total] =
-          IntStream.range(0, totals)
-              .filter(via -> !isEmpty(row.get(via + 1)))
-              .mapToObj(via -> new Coefficient(via, pairs(row.get(via + 1), via + 1)))
-              .toArray(Coefficient[]::new);
+      List<Cell> own = new ArrayList<>();
+      for (int column = 0; column <= totals; column++) {
+        Limbs cell = cells.get(total * matrices.width() + column);
+        if (!shape.scratch().isEmpty(cell.valid())) {
+          long[] rows = column == 0 && adds[total] ? cell.nonZero() : cell.valid();
+          Lanes.orWhere(rows, 1L << total, changed, shape.rows());
+          own.add(convert(cell, column));
+        }
+      }
+      cellsOfTotal[total] = own.toArray(Cell[]::new);
     }
     stack = new Pairs((shape.height() + 1) * totals);
     for (int depth = 0; depth <= shape.height(); depth++) {
@@ -95,12 +107,14 @@ final class PairFold {
         : null;
   }
 
-  private boolean isEmpty(Limbs cell) {
-    return shape.scratch().isEmpty(cell.valid());
-  }
-
-  private Pairs pairs(Limbs cell, int column) {
-    return Pairs.of(shape.scratch(), cell, NarrowFold.scaleOf(matrices, scale, column), zero);
+  private Cell convert(Limbs cell, int column) {
+    int wanted = NarrowFold.scaleOf(matrices, scale, column);
+    if (!cell.isConstant()) {
+      return new Cell(column, cell.valid(), Pairs.of(shape.scratch(), cell, wanted), -1);
+    }
+    Pairs only = new Pairs(1);
+    only.set(0, cell.get(0), wanted);
+    return new Cell(column, cell.valid(), only, 0);
   }
 
   /** Each total on every row. */
@@ -180,7 +194,8 @@ final class PairFold {
 
   /** Adds a row's terms to its parent's totals. */
   private void fold(int row, int place) {
-    for (int total = 0; total < totals; total++) {
+    for (long bits = changed[row]; bits != 0; bits &= bits - 1) {
+      int total = Long.numberOfTrailingZeros(bits);
       evaluate(total, row, true, stack, place + totals);
       include(total, stack, place + total, term, 0);
     }
@@ -205,16 +220,17 @@ final class PairFold {
 
   /** Leaves in {@link #term} what a row gives a total, from its own totals at some place. */
   private void evaluate(int total, int row, boolean withConstant, Pairs own, int place) {
-    Pairs constant = withConstant ? constants[total] : null;
-    term.set(
-        0,
-        constant == null ? zero : constant.high()[row],
-        constant == null ? 0 : constant.low()[row]);
-    for (Coefficient coefficient : coefficients[total]) {
-      long high = coefficient.values.high()[row];
-      long low = coefficient.values.low()[row];
-      int at = place + coefficient.via;
-      if (isMaxPlus) {
+    term.set(0, zero, 0);
+    for (Cell cell : cellsOfTotal[total]) {
+      if (!Bits.get(cell.valid, row) || (cell.column == 0 && !withConstant)) {
+        continue;
+      }
+      long high = cell.values.high()[row & cell.rowBits];
+      long low = cell.values.low()[row & cell.rowBits];
+      int at = place + cell.column - 1;
+      if (cell.column == 0) {
+        term.set(0, high, low);
+      } else if (isMaxPlus) {
         term.raise(0, high, low, own.high()[at], own.low()[at]);
       } else {
         term.addMultiple(0, high < 0 ? -1 : low, own.high()[at], own.low()[at]);

@@ -39,17 +39,28 @@ record Pairs(long[] high, long[] low) {
     return bound;
   }
 
-  /** The numbers by row, with a given high part on the rows that aren't valid. They have to fit. */
-  static Pairs of(Scratch scratch, Limbs numbers, int scale, long filler) {
+  /** The numbers by row, with anything on the rows that aren't valid. They have to fit. */
+  static Pairs of(Scratch scratch, Limbs numbers, int scale) {
     int rows = scratch.rows();
     Pairs pairs = new Pairs(scratch.longs(), scratch.longs());
-    Arrays.fill(pairs.high, 0, rows, 0);
     Arrays.fill(pairs.low, 0, rows, 0);
-    for (Narrow term : numbers.terms()) {
+    // The last terms, as many as add up in a long, share one division.
+    long[] tail = pairs.low;
+    long room = Narrow.LIMIT;
+    List<Narrow> terms = numbers.terms();
+    while (!terms.isEmpty() && scale - terms.getLast().scale() <= LOW_DIGITS) {
+      long factor = Numeral.powerOfTen(scale - terms.getLast().scale());
+      if (terms.getLast().bound() >= room / factor) {
+        break;
+      }
+      room -= terms.getLast().bound() * factor;
+      LimbLanes.multiplyAdd(terms.removeLast().values(), factor, tail, 0, tail, rows);
+    }
+    LimbLanes.floorQuotients(tail, LOW_DIGITS, pairs.high, rows);
+    LimbLanes.multiplyAdd(pairs.high, -BASE, tail, 0, pairs.low, rows);
+    for (Narrow term : terms) {
       pairs.addAll(term.values(), scale - term.scale(), rows, scratch);
     }
-    Lanes.choose(numbers.valid(), pairs.high, filler, pairs.high, rows);
-    Lanes.choose(numbers.valid(), pairs.low, 0, pairs.low, rows);
     return pairs;
   }
 
