@@ -36,6 +36,8 @@ final class FoldedRuns {
 
   final int[] members;
 
+  final int[] lengths;
+
   /** How many nodes each run has, the texts of its fields included. */
   final int[] nodes;
 
@@ -60,6 +62,7 @@ final class FoldedRuns {
     RowSets.read(bytes, 8, gaps, 2 * tile.rows(), filled);
     runOf = scratch.kept.ints(gaps);
     starts = scratch.kept.ints(runs + 1);
+    lengths = scratch.kept.ints(runs);
     nodes = scratch.kept.ints(runs);
     starts[0] = 0;
     members = tile.isFolded() ? readRuns(bytes) : new int[0];
@@ -78,6 +81,7 @@ final class FoldedRuns {
         all[i] = Bytes.getInt(in.array(), in.position() + 2 * i) & 0xFFFF;
         count += nodesIn(all[i]);
       }
+      lengths[run] = starts[run + 1] - starts[run];
       nodes[run] = count;
     }
     return all;

@@ -24,12 +24,13 @@ import org.jspecify.annotations.Nullable;
  * Values of one or more stored columns, moved to other rows: a union of columns, an attribute out
  * of the pool, or any column of a view. It costs about a step for each value.
  */
-class GatheredColumn implements ValueColumn {
-  /** With fewer than one value in this many chosen, testing each beats moving the mask. */
-  private static final int SPARSE = 16;
+final class GatheredColumn implements ValueColumn {
+  /** With fewer than one value in this many chosen, reading each beats placing all. */
+  private static final int SPARSE = 8;
 
   private final int rows;
   private final List<Part> parts;
+  private final @Nullable Shortcut shortcut;
   private final Scratch.Pool kept;
   private final Scratch.Pool temporary;
   private @Nullable List<Limb> limbs;
@@ -113,21 +114,33 @@ class GatheredColumn implements ValueColumn {
     }
   }
 
+  /** A way from rows to their values that doesn't place them all. */
+  interface Shortcut {
+    /** The mask of the rows that have a value, which must not be changed. */
+    long[] present();
+
+    void read(int row, Slice into);
+  }
+
   GatheredColumn(int rows, List<Part> parts, Scratch scratch) {
+    this(rows, parts, scratch, null);
+  }
+
+  GatheredColumn(int rows, List<Part> parts, Scratch scratch, @Nullable Shortcut shortcut) {
     this.rows = rows;
     this.parts = parts;
+    this.shortcut = shortcut;
     kept = scratch.kept;
     temporary = scratch.temporary;
   }
 
-  /** Whether {@link #present} and {@link #read} do without placing every value. */
-  boolean readsDirectly() {
-    return false;
-  }
-
   @Override
   public void present(long[] into) {
-    gather(StoredColumn::present, into);
+    if (shortcut != null) {
+      Bits.copy(shortcut.present(), into, rows);
+    } else {
+      gather(StoredColumn::present, into);
+    }
   }
 
   @Override
@@ -198,6 +211,10 @@ class GatheredColumn implements ValueColumn {
 
   @Override
   public void read(int row, Slice into) {
+    if (shortcut != null) {
+      shortcut.read(row, into);
+      return;
+    }
     if (origins == null) {
       origins = kept.longs(rows);
       for (int number = 0; number < parts.size(); number++) {
@@ -212,16 +229,41 @@ class GatheredColumn implements ValueColumn {
 
   @Override
   public void lengths(long[] chosen, int[] into) {
-    forEach(
-        chosen, column -> column.lengths(chosen, into), (value, row) -> into[row] = value.length());
+    if (!readFew(chosen, (value, row) -> into[row] = value.length())) {
+      measure(StoredColumn::lengths, chosen, into);
+    }
   }
 
   @Override
   public void characters(long[] chosen, int[] into) {
-    forEach(
-        chosen,
-        column -> column.characters(chosen, into),
-        (value, row) -> into[row] = value.codePoints());
+    if (!readFew(chosen, (value, row) -> into[row] = value.codePoints())) {
+      measure(StoredColumn::characters, chosen, into);
+    }
+  }
+
+  private interface Measure {
+    void take(StoredColumn column, long[] chosen, int[] into);
+  }
+
+  private void measure(Measure measure, long[] chosen, int[] into) {
+    for (Part part : parts) {
+      if (part instanceof InPlace) {
+        measure.take(part.column(), chosen, into);
+        continue;
+      }
+      int mark = temporary.mark();
+      long[] source = atSource(part, chosen);
+      if (!Bits.isEmpty(source, part.column().rows())) {
+        int[] bySource = temporary.ints(part.column().rows());
+        measure.take(part.column(), source, bySource);
+        int[] places = part.rows();
+        int[] sources = part.sources();
+        for (int i = 0, count = part.count(); i < count; i++) {
+          into[places[i]] = Bits.get(chosen, places[i]) ? bySource[sources[i]] : into[places[i]];
+        }
+      }
+      temporary.release(mark);
+    }
   }
 
   @Override
@@ -231,52 +273,50 @@ class GatheredColumn implements ValueColumn {
 
   @Override
   public void copy(long[] chosen, int[] starts, byte[] into) {
-    forEach(
-        chosen,
-        column -> column.copy(chosen, starts, into),
+    ObjIntConsumer<Slice> copier =
         (value, row) ->
             System.arraycopy(
                 value.bytes(),
                 value.start(),
                 into,
                 starts[row + 1] - value.length(),
-                value.length()));
-  }
-
-  /** Visits the columns that are in place whole, and the chosen values of the rest one by one. */
-  private void forEach(long[] chosen, Consumer<StoredColumn> whole, ObjIntConsumer<Slice> single) {
-    if (readsDirectly()) {
-      readEach(chosen, single);
+                value.length());
+    if (readFew(chosen, copier)) {
       return;
     }
     Slice value = new Slice();
     for (Part part : parts) {
       if (part instanceof InPlace) {
-        whole.accept(part.column());
+        part.column().copy(chosen, starts, into);
         continue;
       }
-      for (int i = 0; i < part.count(); i++) {
-        if (Bits.get(chosen, part.rows()[i])) {
-          part.column().read(part.sources()[i], value);
-          single.accept(value, part.rows()[i]);
+      int[] places = part.rows();
+      int[] sources = part.sources();
+      for (int i = 0, count = part.count(); i < count; i++) {
+        if (Bits.get(chosen, places[i])) {
+          part.column().read(sources[i], value);
+          copier.accept(value, places[i]);
         }
       }
     }
   }
 
-  private void readEach(long[] chosen, ObjIntConsumer<Slice> reader) {
-    int mark = temporary.mark();
-    long[] valued = temporary.mask(rows);
-    present(valued);
+  /** Visits the chosen values if they are few and there is a shortcut, and says whether it has. */
+  private boolean readFew(long[] chosen, ObjIntConsumer<Slice> reader) {
+    if (shortcut == null
+        || SPARSE * Bits.count(chosen, rows) >= parts.stream().mapToInt(Part::count).sum()) {
+      return false;
+    }
+    long[] present = shortcut.present();
     Slice value = new Slice();
     for (int word = 0; word < Bits.words(rows); word++) {
-      for (long bits = valued[word] & chosen[word]; bits != 0; bits &= bits - 1) {
+      for (long bits = present[word] & chosen[word]; bits != 0; bits &= bits - 1) {
         int row = word << 6 | Long.numberOfTrailingZeros(bits);
-        read(row, value);
+        shortcut.read(row, value);
         reader.accept(value, row);
       }
     }
-    temporary.release(mark);
+    return true;
   }
 
   @Override
@@ -284,10 +324,8 @@ class GatheredColumn implements ValueColumn {
     int mark = temporary.mark();
     long[] passing = temporary.mask(rows);
     Bits.clearAll(passing, rows);
-    int values = parts.stream().mapToInt(Part::count).sum();
-    if (readsDirectly() && SPARSE * Bits.count(chosen, rows) < values) {
-      readEach(chosen, (value, row) -> passing[row >>> 6] |= (test.test(value) ? 1L : 0) << row);
-    } else {
+    if (!readFew(
+        chosen, (value, row) -> passing[row >>> 6] |= (test.test(value) ? 1L : 0) << row)) {
       for (Part part : parts) {
         int partMark = temporary.mark();
         long[] source = atSource(part, chosen);

@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
@@ -19,6 +20,7 @@ final class Placement {
 
   private final FoldedRuns runs;
   private final boolean withTexts;
+  private final int[] runSizes;
   private final Scratch.Pool kept;
   private final Scratch.Pool temporary;
   private int @Nullable [] membersByPlace;
@@ -37,6 +39,7 @@ final class Placement {
     ofRow = sizes;
     ofGap = kept.ints(runs.gaps);
     int[] lastRows = runs.lastRows();
+    runSizes = withTexts ? runs.nodes : runs.lengths;
     for (int gap = 0; gap < runs.gaps; gap++) {
       ofGap[gap] = sizes[lastRows[gap]];
       sizes[lastRows[gap]] += size(runs.runOf[gap]);
@@ -65,27 +68,61 @@ final class Placement {
    */
   void stamp(IntUnaryOperator patterns, int bitsPerPlace, int[] starts, long[] into) {
     int mark = temporary.mark();
+    int[] ofMember = tabulate(patterns);
+    long[] heads = temporary.longs(runs.runs);
+    boolean hasLongRuns = false;
+    for (int run = 0; run < runs.runs; run++) {
+      long bits = 0;
+      int at = 0;
+      for (int i = runs.starts[run]; i < runs.starts[run + 1]; i++) {
+        bits |= (long) ofMember[Math.min(runs.members[i], runs.firstBlank)] << at;
+        at += bitsPerPlace * width(runs.members[i]);
+      }
+      heads[run] = at > Long.SIZE ? 0 : bits;
+      hasLongRuns |= at > Long.SIZE;
+    }
+    int[] runOf = runs.runOf;
+    for (int gap = 0, gaps = runs.gaps; gap < gaps; gap++) {
+      or(heads[runOf[gap]], into, starts[gap]);
+    }
+    if (hasLongRuns) {
+      stampLong(ofMember, bitsPerPlace, starts, into);
+    }
+    temporary.release(mark);
+  }
+
+  /** The rest of {@link #stamp}, for the runs whose bits don't fit a word. */
+  private void stampLong(int[] ofMember, int bitsPerPlace, int[] starts, long[] into) {
     int[] firstWords = temporary.ints(runs.runs + 1);
     firstWords[0] = 0;
     for (int run = 0; run < runs.runs; run++) {
-      firstWords[run + 1] = firstWords[run] + (bitsPerPlace * size(run) + 63) / 64;
+      int count = Bits.words(bitsPerPlace * size(run));
+      firstWords[run + 1] = firstWords[run] + (count > 1 ? count : 0);
     }
     long[] words = temporary.longs(firstWords[runs.runs]);
     Arrays.fill(words, 0, firstWords[runs.runs] + 1, 0);
     for (int run = 0; run < runs.runs; run++) {
-      for (int i = runs.starts[run], at = 64 * firstWords[run]; i < runs.starts[run + 1]; i++) {
-        or(patterns.applyAsInt(runs.members[i]), words, at);
+      int end = firstWords[run + 1] > firstWords[run] ? runs.starts[run + 1] : 0;
+      for (int i = runs.starts[run], at = Long.SIZE * firstWords[run]; i < end; i++) {
+        or(ofMember[Math.min(runs.members[i], runs.firstBlank)], words, at);
         at += bitsPerPlace * width(runs.members[i]);
       }
     }
     for (int gap = 0; gap < runs.gaps; gap++) {
-      int run = runs.runOf[gap];
-      or(words[firstWords[run]], into, starts[gap]);
-      for (int word = 1; word < firstWords[run + 1] - firstWords[run]; word++) {
-        or(words[firstWords[run] + word], into, starts[gap] + 64 * word);
+      int first = firstWords[runs.runOf[gap]];
+      for (int word = first; word < firstWords[runs.runOf[gap] + 1]; word++) {
+        or(words[word], into, starts[gap] + Long.SIZE * (word - first));
       }
     }
-    temporary.release(mark);
+  }
+
+  /** A temporary array of a function of members, in which all whitespace is like the first. */
+  private int[] tabulate(IntUnaryOperator function) {
+    int[] table = temporary.ints(runs.firstBlank + 1);
+    for (int member = 0; member <= runs.firstBlank; member++) {
+      table[member] = function.applyAsInt(member);
+    }
+    return table;
   }
 
   /** The member that takes a place in a gap. */
@@ -95,7 +132,7 @@ final class Placement {
       return runs.members[runs.starts[run] + place - ofGap[gap]];
     }
     if (membersByPlace == null) {
-      membersByPlace = tabulate(member -> member, member -> member, kept);
+      membersByPlace = byPlace(member -> member, member -> member, kept);
     }
     return membersByPlace[2 * runs.starts[run] + place - ofGap[gap]];
   }
@@ -103,7 +140,7 @@ final class Placement {
   /** Writes a number at each folded node's place: its member's, or the one for a field's text. */
   void spread(IntUnaryOperator numbers, int ofText, int[] into) {
     int mark = temporary.mark();
-    int[] table = tabulate(numbers, _ -> ofText, temporary);
+    int[] table = byPlace(numbers, _ -> ofText, temporary);
     for (int gap = 0; gap < runs.gaps; gap++) {
       int run = runs.runOf[gap];
       System.arraycopy(table, 2 * runs.starts[run], into, ofGap[gap], size(run));
@@ -112,7 +149,7 @@ final class Placement {
   }
 
   /** A number for each place of each run, whose first stands at twice the run's start. */
-  private int[] tabulate(IntUnaryOperator numbers, IntUnaryOperator ofTexts, Scratch.Pool pool) {
+  private int[] byPlace(IntUnaryOperator numbers, IntUnaryOperator ofTexts, Scratch.Pool pool) {
     int[] table = pool.ints(2 * runs.starts[runs.runs]);
     for (int run = 0; run < runs.runs; run++) {
       for (int i = runs.starts[run], at = 2 * i; i < runs.starts[run + 1]; i++) {
@@ -136,12 +173,13 @@ final class Placement {
     int mark = temporary.mark();
     int[] firsts = temporary.ints(runs.runs + 1);
     int[] wanted = temporary.ints(3 * runs.starts[runs.runs]);
+    int[] listOf = tabulate(lists);
     int end = 0;
     for (int run = 0; run < runs.runs; run++) {
       firsts[run] = end;
       for (int i = runs.starts[run], offset = 0; i < runs.starts[run + 1]; i++) {
         int member = runs.members[i];
-        wanted[end] = lists.applyAsInt(member);
+        wanted[end] = listOf[Math.min(member, runs.firstBlank)];
         wanted[end + 1] = ofValues ? offset + width(member) - 1 : offset;
         wanted[end + 2] = member - runs.firstBlank;
         end += wanted[end] < 0 ? 0 : 3;
@@ -164,7 +202,7 @@ final class Placement {
   }
 
   private int size(int run) {
-    return withTexts ? runs.nodes[run] : runs.starts[run + 1] - runs.starts[run];
+    return runSizes[run];
   }
 
   private static void or(long bits, long[] into, int at) {

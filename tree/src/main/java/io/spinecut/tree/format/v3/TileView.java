@@ -188,25 +188,9 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
     if (values == null) {
       values = new ViewValues(this);
     }
-    ViewValues all = values;
     long[] columns = new long[Bits.words(stored.header.get(Count.COLUMNS))];
     parts.forEach(part -> Bits.set(columns, stored.numberOf(part.column())));
-    return new GatheredColumn(rows, parts, scratch) {
-      @Override
-      public void present(long[] into) {
-        all.present(columns, into);
-      }
-
-      @Override
-      public void read(int row, Slice into) {
-        all.read(row, into);
-      }
-
-      @Override
-      boolean readsDirectly() {
-        return true;
-      }
-    };
+    return new GatheredColumn(rows, parts, scratch, values.in(columns));
   }
 
   /** Values of stored rows, on the same rows here. */

@@ -34,8 +34,28 @@ final class ViewValues {
         stored.hasFoldedText() ? stored.header.get(Count.COLUMNS) - 1 : -1;
   }
 
-  /** Writes the mask of the rows that have a value in one of a mask of columns. */
-  void present(long[] columns, long[] into) {
+  /** For the values in a mask of columns. */
+  GatheredColumn.Shortcut in(long[] columns) {
+    return new GatheredColumn.Shortcut() {
+      private long @Nullable [] present;
+
+      @Override
+      public long[] present() {
+        if (present == null) {
+          present = rowsWithValuesIn(columns);
+        }
+        return present;
+      }
+
+      @Override
+      public void read(int row, Slice into) {
+        readValue(row, into);
+      }
+    };
+  }
+
+  private long[] rowsWithValuesIn(long[] columns) {
+    long[] into = scratch.kept.mask(view.rows);
     int mark = scratch.temporary.mark();
     long[] owners = scratch.temporary.mask(stored.rows());
     Bits.clearAll(owners, stored.rows());
@@ -58,10 +78,11 @@ final class ViewValues {
           places.ofGap,
           into);
     }
+    return into;
   }
 
   /** Points the slice at the value of a row that has one. */
-  void read(int row, Slice into) {
+  private void readValue(int row, Slice into) {
     Placement places = view.placement();
     int owner = view.storedRows().lastUpTo(row);
     if (row - places.ofRow[owner] >= view.ownSize(owner)) {
