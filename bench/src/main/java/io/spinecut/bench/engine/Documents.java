@@ -18,8 +18,12 @@ public final class Documents {
   }
 
   public static LocalDocument onDisk(SyntheticDocument source) throws IOException {
+    return onDisk(source, IngestOptions.DEFAULT_CHUNK_BYTES);
+  }
+
+  static LocalDocument onDisk(SyntheticDocument source, long chunkBytes) throws IOException {
     try (InputStream bytes = source.open()) {
-      return LocalIngest.onDisk(bytes, IngestOptions.of(format(source)));
+      return LocalIngest.onDisk(bytes, IngestOptions.of(format(source)).withChunkBytes(chunkBytes));
     }
   }
 }

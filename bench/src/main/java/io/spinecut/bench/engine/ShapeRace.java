@@ -1,5 +1,6 @@
 package io.spinecut.bench.engine;
 
+import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.query.model.Answer;
 import io.spinecut.synthetic.Notation;
@@ -22,9 +23,11 @@ final class ShapeRace implements AutoCloseable {
   ShapeRace(List<Shape> shapes, Notation notation, int megabytes, long seed) throws IOException {
 
     this.megabytes = megabytes;
+    // With one chunk no piece would have to be summarized.
+    long chunkBytes = Math.min(IngestOptions.DEFAULT_CHUNK_BYTES, megabytes * 400_000L);
     for (Shape shape : shapes) {
       var source = SyntheticDocument.ofSize(shape, notation, megabytes * 1_000_000L, 0, seed);
-      documents.add(Documents.onDisk(source));
+      documents.add(Documents.onDisk(source, chunkBytes));
       cores.add(new OneCore(documents.getLast()));
     }
   }

@@ -40,6 +40,9 @@ record Carried<V>(Combiner<V> combiner) implements Gather<Operator<Cells<V>>> {
 
   @Override
   public Operator<Cells<V>> picked(Pick pick, Operator<Cells<V>> values) {
+    if (Windows.of(pick) instanceof Route window) {
+      return window.backward(this, values);
+    }
     Ordering order = new Ordering(List.of(new Ordering.Direction(pick.last(), false)));
     Field rank = Field.of(new Field.NumberCase(Logic.TRUE, Amounts.RANK.operator()));
     return carried(

@@ -279,7 +279,9 @@ record Route(List<Link> links) {
    */
   <T> T backward(Gather<T> gather, T values) {
     T total = values;
-    for (Link link : links.reversed()) {
+    // Scans of masks are so cheap that several share a pass.
+    List<Link> fused = values instanceof Mask ? links : Windows.withoutRunsOfParents(links);
+    for (Link link : fused.reversed()) {
       total = backward(link, gather, total);
     }
     return total;

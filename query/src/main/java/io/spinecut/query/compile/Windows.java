@@ -2,10 +2,15 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.operator.order.Window;
 import io.spinecut.query.operator.order.Window.Line;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a bounded range of positions on one axis as a {@link Window}, which takes one scan. */
 final class Windows {
+  /** A window takes one pass where each step takes one, but as much work as several steps. */
+  private static final int FEWEST_PARENTS = 3;
+
   private Windows() {}
 
   /**
@@ -32,6 +37,49 @@ final class Windows {
     boolean orSelf = reach == Reach.ANCESTOR_OR_SELF || reach == Reach.DESCENDANT_OR_SELF;
     Window window = new Window(line, orSelf, range.low(), range.high());
     return Route.SELF.then(new Link.Span(window, counted, false)).keep(counted);
+  }
+
+  /** The same for a pick, or null unless it is of the nearest row or the last descendant. */
+  static @Nullable Route of(Link.Pick pick) {
+    Route among = pick.among();
+    boolean isNearest =
+        among.moves().size() == 1
+            && among.links().getFirst() instanceof Link.Move(Reach reach, _)
+            && (reach.isReverse() == pick.last() || among.staysInside());
+    return isNearest
+        ? of(
+            ((Link.Move) among.links().getFirst()).reach(),
+            among.from(1).forward(Mask.ALL),
+            PositionRange.FIRST,
+            pick.last())
+        : null;
+  }
+
+  /** The same targets, with each long run of steps {@code ..} as one position. */
+  static List<Link> withoutRunsOfParents(List<Link> links) {
+    List<Link> fused = new ArrayList<>();
+    for (int at = 0; at < links.size(); ) {
+      int end = at;
+      int steps = 0;
+      for (int next = at; next < links.size(); next++) {
+        if (links.get(next).is(Reach.PARENT)) {
+          steps++;
+          end = next + 1;
+        } else if (steps == 0 || !keepsEveryParent(links.get(next))) {
+          break;
+        }
+      }
+      fused.add(
+          steps < FEWEST_PARENTS
+              ? links.get(at)
+              : new Link.Span(new Window(Line.ANCESTORS, false, steps, steps), Mask.ALL, false));
+      at = steps < FEWEST_PARENTS ? at + 1 : end;
+    }
+    return fused;
+  }
+
+  private static boolean keepsEveryParent(Link link) {
+    return link instanceof Link.Keep(Mask rows) && Mask.of(Labels.CONTAINERS).implies(rows);
   }
 
   /** The whole axis of a window. */

@@ -11,6 +11,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Rim;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,6 +171,16 @@ final class Relevance {
   /** Tests for the element names that have a class of their own. */
   List<LabelTest> named() {
     return named;
+  }
+
+  /** Tests that pass just the stored rows of some classes, or null unless each class is a name. */
+  @Nullable List<LabelTest> namesOfRows(long classes) {
+    return (classes & ~(ALL << FIRST_NAME)) != 0
+        ? null
+        : IntStream.range(0, named.size())
+            .filter(name -> (classes >>> (FIRST_NAME + name) & 1) != 0)
+            .mapToObj(named::get)
+            .toList();
   }
 
   /** The class of the fields with the name at an index of {@link #named}. */

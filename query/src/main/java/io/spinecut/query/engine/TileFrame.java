@@ -11,6 +11,7 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.Extent;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -128,6 +129,23 @@ final class TileFrame extends MemoFrame {
   @Override
   public boolean isWantedOnFields(Operator<?> operator) {
     return fields.anyIn(relevance.wanted(graph.id(operator)));
+  }
+
+  @Override
+  public long[] wanting(Operator<?> operator) {
+    long classes = relevance.wanted(graph.id(operator));
+    // A node that is a field in the stored tile is a row in the unfolded one.
+    List<LabelTest> names = relevance.namesOfRows(classes | classes >>> Integer.SIZE);
+    if (names == null) {
+      return real();
+    }
+    long[] rows = scratch().none();
+    for (LabelTest name : names) {
+      long[] named = scratch().mask();
+      tile().select(name, named);
+      rows = scratch().or(rows, named);
+    }
+    return rows;
   }
 
   @Override

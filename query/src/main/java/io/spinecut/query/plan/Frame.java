@@ -52,6 +52,11 @@ public interface Frame {
     return false;
   }
 
+  /** The real rows on which the plan may use an operator's value, as far as their names tell. */
+  default long[] wanting(Operator<?> operator) {
+    return real();
+  }
+
   /** Whether a column may be present on white space that is folded into these rows. */
   default boolean mayBeOnFoldedText(Operator<?> operator) {
     return false;

@@ -7,6 +7,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,18 @@ public interface Combiner<V> extends Codec<V> {
   /** A ledger for a tile's cells, and for some values from beyond the tile. */
   default Ledger<V> ledger(Scratch scratch, Cells<V> cells, List<V> visitors) {
     return new Ledger.Listed<>(this, cells);
+  }
+
+  /**
+   * Does some work that only totals a tile's cells and some values from beyond it. If they are too
+   * large for a ledger of integers, it may be done for each of their parts in turn.
+   */
+  default Cells<V> inParts(
+      Scratch scratch,
+      Cells<V> cells,
+      List<V> visitors,
+      BiFunction<Cells<V>, List<V>, Cells<V>> work) {
+    return work.apply(cells, visitors);
   }
 
   /** The total of some valid rows. */

@@ -1,11 +1,18 @@
 package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Limbs;
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.RowOrder;
 import io.spinecut.query.kernel.Lazy;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +33,10 @@ public sealed interface Ledger<V> {
   /** The value of a row that has one. */
   long ofRow(int row);
 
-  /** Writes the entries of the valid rows, and nothing for the others. */
-  default void ofRows(long[] valid, int rows, long[] into) {
-    long nothing = nothing();
-    for (int row = 0; row < rows; row++) {
-      into[row] = Bits.get(valid, row) ? ofRow(row) : nothing;
+  /** Writes the entries of some listed rows, with nothing for those that aren't valid. */
+  default void ofRows(long[] valid, int[] listed, int count, long[] into) {
+    for (int at = 0; at < count; at++) {
+      into[listed[at]] = Bits.get(valid, listed[at]) ? ofRow(listed[at]) : nothing();
     }
   }
 
@@ -111,12 +117,16 @@ public sealed interface Ledger<V> {
   final class Deferred<V> implements Ledger<V> {
     private final Combiner<V> combiner;
     private final Cells<V> rows;
+    private final int count;
+
+    /** An entry is a row, or an index here plus the number of rows. */
     private final List<Supplier<V>> values = new ArrayList<>();
 
     /** Asking recurses as deep as totals were made of totals. */
-    public Deferred(Combiner<V> combiner, Cells<V> rows) {
+    public Deferred(Combiner<V> combiner, Cells<V> rows, int count) {
       this.combiner = combiner;
       this.rows = rows;
+      this.count = count;
     }
 
     @Override
@@ -136,7 +146,7 @@ public sealed interface Ledger<V> {
 
     @Override
     public long ofRow(int row) {
-      return defer(() -> rows.values().apply(row));
+      return row;
     }
 
     @Override
@@ -147,7 +157,7 @@ public sealed interface Ledger<V> {
     private long defer(Supplier<V> value) {
       Heap.expect(Datum.OVERHEAD_BYTES);
       values.add(new Lazy<>(value));
-      return values.size() - 1L;
+      return count + values.size() - 1L;
     }
 
     @Override
@@ -159,12 +169,88 @@ public sealed interface Ledger<V> {
 
     @Override
     public V value(long entry) {
-      return values.get((int) entry).get();
+      return entry < count
+          ? rows.values().apply((int) entry)
+          : values.get((int) entry - count).get();
     }
 
     @Override
     public Cells<V> cells(long[] valid, long[] entries) {
       return new Cells<>(valid, row -> value(entries[row]));
+    }
+  }
+
+  /** Serves maxima or minima of numbers of any width, each of which is one of those given. */
+  final class Extremes implements Ledger<BigDecimal> {
+    private static final long NOTHING = Integer.MIN_VALUE;
+
+    private final Scratch scratch;
+    private final int sign;
+    private final Numbers numbers;
+    private final RowOrder order;
+
+    /** An entry is a row, or the complement of an index here. */
+    private final List<BigDecimal> visitors = new ArrayList<>();
+
+    Extremes(Scratch scratch, int sign, Numbers numbers) {
+      this.scratch = scratch;
+      this.sign = sign;
+      this.numbers = Limbs.of(numbers);
+      this.order = new RowOrder(this.numbers);
+    }
+
+    @Override
+    public long nothing() {
+      return NOTHING;
+    }
+
+    @Override
+    public boolean isValue(long entry) {
+      return entry != NOTHING;
+    }
+
+    @Override
+    public boolean isUniform() {
+      return false;
+    }
+
+    @Override
+    public long ofRow(int row) {
+      return row;
+    }
+
+    @Override
+    public long enter(BigDecimal value) {
+      visitors.add(value);
+      return -visitors.size();
+    }
+
+    @Override
+    public long combine(long left, long right) {
+      if (left == NOTHING || right == NOTHING) {
+        return Math.max(left, right);
+      }
+      int comparison =
+          (left | right) < 0
+              ? value(left).compareTo(value(right))
+              : order.applyAsInt((int) left, (int) right);
+      return sign * comparison >= 0 ? left : right;
+    }
+
+    @Override
+    public BigDecimal value(long entry) {
+      return entry < 0 ? visitors.get((int) ~entry) : numbers.get((int) entry);
+    }
+
+    @Override
+    public Cells<BigDecimal> cells(long[] valid, long[] entries) {
+      var gathered =
+          NumberMath.gather(
+              numbers,
+              new ArrayList<@Nullable BigDecimal>(visitors),
+              valid,
+              row -> (int) entries[row]);
+      return NumberCells.of(Objects.requireNonNull(gathered));
     }
   }
 
@@ -181,22 +267,14 @@ public sealed interface Ledger<V> {
    * Serves values that are in effect integers, whose totals are known to fit.
    *
    * @param sign 0 for sums, 1 for maxima and -1 for minima
+   * @param only the number of every row, if there is no array of them
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Integers<V>(int sign, long only, long @Nullable [] rows, Coding<V> coding)
+  record Integers<V>(
+      int sign, boolean isUniform, long only, long @Nullable [] rows, Coding<V> coding)
       implements Ledger<V> {
     public static <V> Ledger<V> of(int sign, long[] rows, Coding<V> coding) {
-      return new Integers<>(sign, 0, rows, coding);
-    }
-
-    /** The maximum or minimum of numbers that are all the same. */
-    static <V> Ledger<V> uniform(long only, Coding<V> coding) {
-      return new Integers<>(1, only, null, coding);
-    }
-
-    @Override
-    public boolean isUniform() {
-      return rows == null;
+      return new Integers<>(sign, false, 0, rows, coding);
     }
 
     @Override
@@ -215,9 +293,10 @@ public sealed interface Ledger<V> {
     }
 
     @Override
-    public void ofRows(long[] valid, int count, long[] into) {
+    public void ofRows(long[] valid, int[] listed, int count, long[] into) {
       long nothing = nothing();
-      for (int row = 0; row < count; row++) {
+      for (int at = 0; at < count; at++) {
+        int row = listed[at];
         into[row] = nothing ^ ((nothing ^ ofRow(row)) & -(valid[row >>> 6] >>> row & 1));
       }
     }

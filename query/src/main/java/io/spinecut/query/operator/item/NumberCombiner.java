@@ -2,6 +2,7 @@ package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberTotals;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
@@ -11,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiFunction;
 
 /** The totals of numbers. */
 public enum NumberCombiner implements Combiner<BigDecimal> {
@@ -35,7 +37,23 @@ public enum NumberCombiner implements Combiner<BigDecimal> {
         cells.values() instanceof NumberCells numbers
             ? numbers.ledger(scratch, sign(), cells.valid(), visitors)
             : null;
+    if (ledger == null && this != SUM && cells.values() instanceof NumberCells(Numbers numbers)) {
+      return new Ledger.Extremes(scratch, sign(), numbers.where(cells.valid()));
+    }
     return ledger != null ? ledger : Combiner.super.ledger(scratch, cells, visitors);
+  }
+
+  @Override
+  public Cells<BigDecimal> inParts(
+      Scratch scratch,
+      Cells<BigDecimal> cells,
+      List<BigDecimal> visitors,
+      BiFunction<Cells<BigDecimal>, List<BigDecimal>, Cells<BigDecimal>> work) {
+    return this == SUM
+            && cells.values() instanceof NumberCells numbers
+            && numbers.align(scratch, 0, cells.valid(), visitors) == null
+        ? numbers.sumByTerms(scratch, cells.valid(), visitors, work)
+        : work.apply(cells, visitors);
   }
 
   @Override

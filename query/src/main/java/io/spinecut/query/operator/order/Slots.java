@@ -2,6 +2,7 @@ package io.spinecut.query.operator.order;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.operator.item.Ledger;
 import io.spinecut.query.operator.order.Window.Line;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
@@ -13,7 +14,9 @@ import java.util.Arrays;
  */
 final class Slots {
   private final int rows;
+  private final int[] listed;
   private final int hole;
+  private final int holeStep;
   private final long[] counted;
   private final boolean backward;
   private final boolean fromFloor;
@@ -30,11 +33,20 @@ final class Slots {
   private final int lastTop;
   private final int size;
 
-  /** So many counted rows are seen outside the tile, and inside its hole. */
-  Slots(Window window, Shape shape, long[] counted, int outside, int inside) {
+  /**
+   * So many counted rows are seen outside the tile, and inside its hole.
+   *
+   * @param visited every row or, for a window of ancestors, some rows with all their ancestors
+   */
+  Slots(Window window, Shape shape, long[] visited, long[] counted, int outside, int inside) {
     Scratch scratch = shape.scratch();
     Line line = window.line();
-    this.rows = shape.rows();
+    this.listed = scratch.ints();
+    this.rows = Bits.list(visited, shape.rows(), listed);
+    this.holeStep =
+        shape.hole() < 0 || !Bits.get(visited, shape.hole())
+            ? rows
+            : line.isForward() ? rows - 1 - shape.hole() : Bits.rank(visited, shape.hole());
     this.hole = shape.hole();
     this.counted = counted;
     this.backward = line.isForward();
@@ -60,7 +72,8 @@ final class Slots {
 
   private int climb(char[] depths, int[] levels, int outside) {
     levels[0] = outside;
-    for (int row = 0; row < rows; row++) {
+    for (int step = 0; step < rows; step++) {
+      int row = listed[step];
       int top = levels[depths[row]];
       tops[row] = top;
       levels[depths[row] + 1] = top + pushes(row);
@@ -105,8 +118,15 @@ final class Slots {
     return top;
   }
 
-  int rows() {
+  int steps() {
     return rows;
+  }
+
+  /** A ledger's entries for the visited rows, in a new array. */
+  long[] entries(Ledger<?> ledger, long[] valid, Scratch scratch) {
+    long[] entries = scratch.longs();
+    ledger.ofRows(valid, listed, rows, entries);
+    return entries;
   }
 
   /** More than any slot. */
@@ -114,19 +134,19 @@ final class Slots {
     return size;
   }
 
-  /** The row that is visited at a step. It is also the step at which a row is visited. */
+  /** The row that is visited at a step. */
   int row(int step) {
-    return backward ? rows - 1 - step : step;
+    return backward ? rows - 1 - step : listed[step];
   }
 
-  /** The step of the hole, or the number of steps if there is none. */
+  /** The step of the hole, or the number of steps if it isn't visited. */
   int holeStep() {
-    return hole < 0 ? rows : row(hole);
+    return holeStep;
   }
 
   /** 1 for a counted row, and otherwise 0. */
   int pushes(int row) {
-    return Bits.get(counted, row) ? 1 : 0;
+    return (int) (counted[row >>> 6] >>> row) & 1;
   }
 
   /** Where a row is pushed, if it is counted. */

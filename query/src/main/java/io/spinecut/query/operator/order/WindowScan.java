@@ -90,13 +90,13 @@ public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cel
     if (frame.owner() instanceof Frame owner) {
       // A field's ancestors are its row's, and that row.
       return axis == Axis.ANCESTOR
-          ? tile(owner, window.withSelf()).totals(outside.far, none)
+          ? tile(owner, window.withSelf()).totals(owner.real(), outside.far, none)
           : new Cells.Builder<V>(frame.scratch()).build();
     }
     WindowTile<V> tile = tile(frame, window);
     return reversed
         ? tile.totalsBack(outside.far, inside.near)
-        : tile.totals(outside.far, inside.near);
+        : tile.totals(frame.wanting(this), outside.far, inside.near);
   }
 
   private WindowTile<V> tile(Frame frame, Window seen) {

@@ -12,6 +12,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
@@ -46,27 +47,47 @@ final class WindowTile<V> {
     this.values = values;
   }
 
-  /** Each row's total over its window, given the targets around the tile and in its hole. */
-  Cells<V> totals(Stretch<V> outside, Stretch<V> inside) {
-    Cells<V> cells = valuesOn(counted);
-    Ledger<V> eager = ledger(cells, outside, inside);
+  /** The totals of some rows' windows, given the targets around the tile and in its hole. */
+  Cells<V> totals(long[] wanted, Stretch<V> outside, Stretch<V> inside) {
+    long[] visited =
+        line != Line.ANCESTORS || scratch.isSame(wanted, frame.real())
+            ? scratch.all()
+            : scratch.or(wanted, shape.seeing(Axis.DESCENDANT, wanted));
+    long[] targets = scratch.and(counted, visited);
+    Slots slots = new Slots(window, shape, visited, targets, outside.count(), inside.count());
+    return combiner.inParts(
+        scratch,
+        valuesOn(targets),
+        visitors(outside, inside),
+        (cells, visitors) -> totals(wanted, slots, cells, visitors, outside, inside));
+  }
+
+  /** The visitors stand in for the values of the two stretches. */
+  private Cells<V> totals(
+      long[] wanted,
+      Slots slots,
+      Cells<V> cells,
+      List<V> visitors,
+      Stretch<V> outside,
+      Stretch<V> inside) {
+    Ledger<V> eager = combiner.ledger(scratch, cells, visitors);
     // Most totals of objects are never asked for, and each may be as large as the window.
     Ledger<V> ledger =
-        eager instanceof Ledger.Listed && window.width() > 1
-            ? new Ledger.Deferred<>(combiner, cells)
+        eager instanceof Ledger.Listed
+            ? new Ledger.Deferred<>(combiner, cells, shape.rows())
             : eager;
-    long[] entries = entries(ledger, cells);
-    Slots slots = new Slots(window, shape, counted, outside.count(), inside.count());
-    boolean idempotent = combiner.isIdempotent() || ledger instanceof Ledger.Integers;
+    long[] entries = slots.entries(ledger, cells.valid(), scratch);
+    boolean idempotent = combiner.isIdempotent() || !(ledger instanceof Ledger.Deferred);
     Spans spans = Spans.of(slots, ledger, window.width(), idempotent, scratch);
-    push(outside, 0, spans, ledger);
+    Iterator<V> visiting = visitors.iterator();
+    push(outside, visiting, 0, spans, ledger);
     spans.visit(0, slots.holeStep(), entries);
-    if (shape.hole() >= 0) {
+    if (slots.holeStep() < slots.steps()) {
       spans.visit(slots.holeStep(), slots.holeStep() + 1, entries);
-      push(inside, slots.slot(shape.hole()), spans, ledger);
-      spans.visit(slots.holeStep() + 1, slots.rows(), entries);
+      push(inside, visiting, slots.slot(shape.hole()), spans, ledger);
+      spans.visit(slots.holeStep() + 1, slots.steps(), entries);
     }
-    return column(ledger, entries, frame.real());
+    return column(ledger, entries, wanted);
   }
 
   private Cells<V> valuesOn(long[] rows) {
@@ -74,25 +95,29 @@ final class WindowTile<V> {
     return new Cells<>(scratch.and(cells.valid(), rows), cells.values());
   }
 
-  private void push(Stretch<V> targets, int first, Spans spans, Ledger<V> ledger) {
-    for (int at = 0; at < targets.count(); at++) {
-      V value = targets.get(line == Line.LAST_DESCENDANTS ? at : targets.count() - 1 - at);
-      spans.push(first + at, value == null ? ledger.nothing() : ledger.enter(value));
+  private void push(
+      Stretch<V> targets, Iterator<V> visiting, int first, Spans spans, Ledger<V> ledger) {
+    long[] entries = new long[targets.count()];
+    for (int at = 0; at < entries.length; at++) {
+      entries[at] = targets.get(at) == null ? ledger.nothing() : ledger.enter(visiting.next());
+    }
+    for (int at = 0; at < entries.length; at++) {
+      spans.push(first + at, entries[line == Line.LAST_DESCENDANTS ? at : entries.length - 1 - at]);
     }
   }
 
   /** Each counted row's total over the starts that reach it, given those beyond the tile. */
   Cells<V> totalsBack(Stretch<V> outside, Stretch<V> inside) {
     Cells<V> cells = valuesOn(frame.real());
-    Ledger<V> ledger = ledger(cells, outside, inside);
-    long[] entries = entries(ledger, cells);
-    Slots slots = new Slots(window, shape, counted, 0, inside.count());
+    Ledger<V> ledger = combiner.ledger(scratch, cells, visitors(outside, inside));
+    Slots slots = new Slots(window, shape, scratch.all(), counted, 0, inside.count());
+    long[] entries = slots.entries(ledger, cells.valid(), scratch);
     var spans = new Spans.Doubled(slots, ledger, window.width(), false, scratch);
     spans.clear();
     give(outside, 0, slots.lastTop(), spans, ledger);
     if (shape.hole() >= 0) {
       int top = slots.slot(shape.hole());
-      spans.visitBack(slots.holeStep() + 1, slots.rows(), entries);
+      spans.visitBack(slots.holeStep() + 1, slots.steps(), entries);
       spans.pop(top, top + inside.count());
       give(inside, slots.floor(shape.hole()), top, spans, ledger);
     }
@@ -115,18 +140,10 @@ final class WindowTile<V> {
     }
   }
 
-  private Ledger<V> ledger(Cells<V> cells, Stretch<V> outside, Stretch<V> inside) {
-    List<V> visitors =
-        Stream.concat(outside.totals().stream(), inside.totals().stream())
-            .filter(Objects::nonNull)
-            .toList();
-    return combiner.ledger(scratch, cells, visitors);
-  }
-
-  private long[] entries(Ledger<V> ledger, Cells<V> cells) {
-    long[] entries = scratch.longs();
-    ledger.ofRows(cells.valid(), shape.rows(), entries);
-    return entries;
+  private List<V> visitors(Stretch<V> outside, Stretch<V> inside) {
+    return Stream.concat(outside.totals().stream(), inside.totals().stream())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private Cells<V> column(Ledger<V> ledger, long[] entries, long[] rows) {
@@ -181,7 +198,7 @@ final class WindowTile<V> {
   /** The slots with nothing around the tile, or in its hole. */
   private Slots alone() {
     if (alone == null) {
-      alone = new Slots(window, shape, counted, 0, 0);
+      alone = new Slots(window, shape, scratch.all(), counted, 0, 0);
     }
     return alone;
   }

@@ -16,6 +16,9 @@ import java.io.IOException;
 enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
   ANY;
 
+  private static final int FEW_ROWS = 256;
+  private static final int MANY_ROWS = 16 * FEW_ROWS;
+
   @Override
   public Boolean identity() {
     return false;
@@ -28,7 +31,16 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
 
   @Override
   public Boolean reduce(Frame frame, Operator<long[]> input, long[] rows) {
-    return !frame.scratch().isEmpty(frame.among(rows, input));
+    Scratch scratch = frame.scratch();
+    if (scratch.count(rows) > MANY_ROWS) {
+      // Where marks are common, a few rows spare a test of all the others.
+      int first = scratch.next(rows, 0);
+      long[] few = scratch.and(rows, scratch.range(first, first + FEW_ROWS));
+      if (!scratch.isEmpty(frame.among(few, input))) {
+        return true;
+      }
+    }
+    return !scratch.isEmpty(frame.among(rows, input));
   }
 
   /** Only the rows that see a mark outside the tile. Those within it are {@link WithinTile}'s. */

@@ -61,7 +61,8 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
 
     @Override
     public Candidate decode(long position) {
-      return visitors.getOrDefault(position, new Candidate(position, own.lookup()));
+      Candidate visitor = visitors.get(position);
+      return visitor != null ? visitor : new Candidate(position, own.lookup());
     }
 
     @Override
