@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -340,6 +341,12 @@ public final class Narrow extends Numbers {
   /** The unscaled numbers. Rows that aren't valid hold anything. */
   public long[] values() {
     return byRow().longs();
+  }
+
+  /** Compares the numbers of two valid rows. */
+  public IntBinaryOperator comparator() {
+    Integers numbers = byRow();
+    return (left, right) -> Long.compare(numbers.get(left), numbers.get(right));
   }
 
   private Integers byRow() {

@@ -155,9 +155,10 @@ final class Tables {
   private static Mask inRange(Flat flat, PositionRange range) {
     List<SortKey> order = range.fromEnd() ? reversed(flat.rows(), flat.order()) : flat.order();
     Output.Part part = new Flat(flat.rows(), order, flat.item()).part(List.of());
-    Mask upTo = range.isBounded() ? Mask.of(Rankings.leading(part, range.high())) : Mask.ALL;
-    Mask before = range.low() == 1 ? Mask.NONE : Mask.of(Rankings.leading(part, range.low() - 1));
-    return upTo.and(before.not());
+    if (range.isBounded()) {
+      return Mask.of(Rankings.between(part, range.low() - 1, range.high()));
+    }
+    return range.low() == 1 ? Mask.ALL : Mask.of(Rankings.between(part, 0, range.low() - 1)).not();
   }
 
   /** Parts have no position in the document, and are known again by their keys. */

@@ -99,8 +99,15 @@ public final class Driver {
     return reading;
   }
 
-  /** A pass that only summarizes goes to the pieces whose summaries some node may see. */
+  /**
+   * A pass that only summarizes goes to the pieces whose summaries some node may see, and one whose
+   * sinks earlier results have left without rows goes to none.
+   */
   private IntPredicate piecesFor(Pass pass) {
+    if (pass.collected().length == pass.targets().length
+        && IntStream.of(pass.collected()).allMatch(id -> constants.isNever(graph.sink(id)))) {
+      return _ -> false;
+    }
     if (pass.summarized().length < pass.targets().length) {
       return EVERY_PIECE;
     }

@@ -10,7 +10,7 @@ import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
-import io.spinecut.query.operator.sink.Interleaving;
+import io.spinecut.query.operator.sink.FirstRows;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Shortlist;
@@ -19,7 +19,6 @@ import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
-import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.SpinecutException;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
 public final class Plan {
   /** A run's first rows, how many it has in all, and how many before the first were left out. */
-  private record Listed(Sink<Shortlist> listing, Operator<Numbers> total, long omitted) {}
+  private record Listed(Operator<Shortlist> listing, Operator<Numbers> total, long omitted) {}
 
   private final Output output;
   private final Page page;
@@ -114,7 +113,12 @@ public final class Plan {
                     ? onlyOn(Rankings.kept(part, keep), part)
                     : part)
             .toList();
-    parts.add(new Listed(Interleaving.of(narrowed, keep), total, 0));
+    boolean isNarrowed = run.size() == 1 && !narrowed.equals(run);
+    parts.add(
+        new Listed(
+            isNarrowed ? new Listing(narrowed.getFirst(), keep) : FirstRows.of(narrowed, keep),
+            total,
+            0));
   }
 
   private static Output.Part onlyOn(Operator<long[]> rows, Output.Part part) {

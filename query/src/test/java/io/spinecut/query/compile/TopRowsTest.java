@@ -7,12 +7,14 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.model.Page;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,20 +51,31 @@ class TopRowsTest {
             "$a/@k", byString,
             "$a/@k descending, number($a/@o)", byString.reversed().thenComparingInt(Item::other),
             "number($a/@k), number($a/@id) descending", byNumber.thenComparingInt(item -> -item.id))
-        .forEach((key, order) ->
-            assertThat(
-                    Answers.of(
-                        "(for $a in //a order by "
-                            + key
-                            + " return string($a/@id))[position() <= 12]",
-                        document))
-                .as(key)
-                .isEqualTo(
-                    items.stream()
-                        .sorted(order)
-                        .limit(12)
-                        .map(item -> "" + item.id)
-                        .collect(joining("; "))));
+        .forEach((key, order) -> {
+          String sorted = "(for $a in //a order by " + key + " return string($a/@id))";
+          List<String> ids = items.stream().sorted(order).map(item -> "" + item.id).toList();
+          assertThat(Answers.of(sorted + "[position() <= 12]", document))
+              .as(key)
+              .isEqualTo(String.join("; ", ids.subList(0, 12)));
+          assertThat(Answers.of(sorted, document))
+              .as(key)
+              .isEqualTo(String.join("; ", ids.subList(0, Page.FIRST.limit())));
+          assertThat(Answers.of(sorted + "[2222]", document)).as(key).isEqualTo(ids.get(2221));
+        });
+  }
+
+  /** A field after the nested child comes later in the document than those below it. */
+  @Test
+  void fieldsThatTieComeInDocumentOrder() {
+    StringBuilder json = new StringBuilder("{\"in\": ".repeat(900) + "0");
+    for (int at = 0; at < 900; at++) {
+      json.append(", \"v\": %d}".formatted(at));
+    }
+    LocalDocument document = LocalIngest.inMemory(json.toString(), IngestOptions.of(Format.JSON));
+    assertThat(
+            Answers.of(
+                "(for $v in //v order by $v mod 3 return data($v))[position() < 4]", document))
+        .isEqualTo("0; 3; 6");
   }
 
   /** The keys are listed in ascending order, with equal ones side by side. */

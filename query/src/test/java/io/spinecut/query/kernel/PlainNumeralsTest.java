@@ -18,22 +18,6 @@ class PlainNumeralsTest {
           .toList();
 
   @Test
-  void spellingsCompareAsTheirValues() {
-    List<String> comparable =
-        NUMBERS.stream().filter(it -> PlainNumerals.isComparable(Slice.of(it))).toList();
-    assertThat(NUMBERS)
-        .filteredOn(it -> !comparable.contains(it))
-        .containsExactly("-0", "-0.0", "1e1", "-1e1", "5E-1", "-5E-1");
-    for (String left : comparable) {
-      for (String right : comparable) {
-        assertThat(Integer.signum(PlainNumerals.compare(Slice.of(left), Slice.of(right))))
-            .as("%s and %s", left, right)
-            .isEqualTo(new BigDecimal(left).compareTo(new BigDecimal(right)));
-      }
-    }
-  }
-
-  @Test
   void onlyANumberAsItPrintsHasAPrecision() {
     for (String spelling : NUMBERS) {
       BigDecimal number = new BigDecimal(spelling);

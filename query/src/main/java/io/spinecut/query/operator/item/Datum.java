@@ -22,7 +22,9 @@ public sealed interface Datum extends Comparable<Datum> {
   /** A string, a Boolean, NaN or the empty sequence. */
   record Plain(Type type, String text) implements Datum {
     public static final Datum EMPTY = new Plain(Type.EMPTY, "");
-    static final Datum NAN = new Plain(Type.NUMBER, "NaN");
+    public static final Datum NAN = new Plain(Type.NUMBER, "NaN");
+    public static final Datum FALSE = new Plain(Type.BOOLEAN, "false");
+    public static final Datum TRUE = new Plain(Type.BOOLEAN, "true");
   }
 
   /** A number without trailing zeros, so that equal numbers are equal records. */

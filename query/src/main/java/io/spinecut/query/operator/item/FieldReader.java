@@ -123,7 +123,7 @@ public final class FieldReader {
       }
       case Field.BooleanCase it -> {
         long[] mask = frame.among(rows, it.column());
-        yield row -> new Datum.Plain(Type.BOOLEAN, Boolean.toString(Bits.get(mask, row)));
+        yield row -> Bits.get(mask, row) ? Datum.Plain.TRUE : Datum.Plain.FALSE;
       }
       case Field.ReferenceCase it -> {
         Cells<Answer.Node> nodes = frame.get(it.column());

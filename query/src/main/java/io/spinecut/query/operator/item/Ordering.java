@@ -10,7 +10,7 @@ public record Ordering(List<Direction> directions) implements Comparator<List<Da
 
   /** Ascending, the empty sequence comes first unless it is greatest, and NaN next to it. */
   public record Direction(boolean descending, boolean emptyGreatest) {
-    private int compare(Datum a, Datum b) {
+    public int compare(Datum a, Datum b) {
       int sign = emptyGreatest && (isVoid(a) || isVoid(b)) ? b.compareTo(a) : a.compareTo(b);
       return descending ? -sign : sign;
     }

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Filters on strings, which hand a column each test in a form that it can read. */
-final class TextFilters {
+public final class TextFilters {
   private TextFilters() {}
 
   /** A string that stands in the query, so that its test is made once. */
@@ -34,7 +34,7 @@ final class TextFilters {
   }
 
   /** The strings that stand in a relation to one, or for "not equal" those that don't. */
-  static TextRange range(Relation relation, Slice bound) {
+  public static TextRange range(Relation relation, Slice bound) {
     return switch (relation) {
       case EQUAL, NOT_EQUAL -> TextRange.equalTo(bound);
       case LESS, LESS_OR_EQUAL -> TextRange.below(bound, relation.holds(0));

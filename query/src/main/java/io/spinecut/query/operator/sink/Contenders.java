@@ -1,22 +1,12 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.Limbs;
-import io.spinecut.query.column.Narrow;
-import io.spinecut.query.column.NumberMath;
-import io.spinecut.query.column.Numbers;
-import io.spinecut.query.column.RowOrder;
-import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
-import io.spinecut.query.plan.Field;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Output;
-import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -25,163 +15,167 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntBinaryOperator;
 
 /**
- * Narrows a frame's rows to those that may be among the first in some order, by the columns of the
- * first key alone. Only the rest are made into entries.
+ * Narrows a frame's rows to the first in some order, by the keys' columns and with no object for a
+ * row. Each key is read only for the rows that tie on those before it.
  */
 final class Contenders {
-  /** Beside a key of another type, one value stands for all of its own. */
-  private static final Datum ANY_NUMBER = new Datum.Decimal(BigDecimal.ZERO);
-
-  private static final Datum ANY_STRING = new Datum.Plain(Answer.Type.STRING, "");
+  /** With more rows than this for each that is kept, a sample finds a bound first. */
+  private static final int SAMPLE_ABOVE = 16;
 
   private final Frame frame;
   private final Scratch scratch;
   private final List<Output.Order> order;
+  private final List<Ordering.Direction> directions;
+  private final boolean inDocument;
 
-  Contenders(Frame frame, List<Output.Order> order) {
+  /** Rows that tie are in the order of their nodes if {@code inDocument}, and else in their own. */
+  Contenders(Frame frame, List<Output.Order> order, boolean inDocument) {
     this.frame = frame;
     this.scratch = frame.scratch();
     this.order = order;
+    this.directions = Ordering.of(order).directions();
+    this.inDocument = inDocument;
   }
 
-  /** The forms of the first key, of which no row has two. */
-  private List<Field.Case> keys() {
-    return order.isEmpty() ? List.of() : order.getFirst().key().cases();
+  /** Whether every row is later in the document than an entry. */
+  boolean areAllLater(Shortlist.Entry last) {
+    return inDocument && frame.origin().start() > last.position();
   }
 
-  /** Clears rows that come after an entry. With {@code allLater}, so do those that tie with it. */
-  void dropAfter(Shortlist.Entry last, boolean allLater, long[] rows) {
-    if (order.isEmpty()) {
-      return;
-    }
-    boolean ties = allLater && order.size() == 1;
-    Datum threshold = last.keys().getFirst();
-    long[] keyless = rows;
-    for (Field.Case key : keys()) {
-      long[] keyed = frame.among(keyless, key.when());
-      keyless = scratch.andNot(keyless, keyed);
-      if (!scratch.isEmpty(keyed)) {
-        dropAfter(key, threshold, ties, keyed, rows);
+  /** Clears the rows that come after an entry. */
+  void dropAfter(Shortlist.Entry last, long[] rows) {
+    long[] tied = rows;
+    for (int level = 0; level < order.size() && !scratch.isEmpty(tied); level++) {
+      Datum bound = last.keys().get(level);
+      boolean tiesLose = level == order.size() - 1 && areAllLater(last);
+      List<Stratum> strata = Stratum.of(frame, order.get(level).key(), tied);
+      tied = scratch.none();
+      for (Stratum stratum : strata) {
+        tied = scratch.or(tied, dropAfter(stratum, directions.get(level), bound, tiesLose, rows));
       }
     }
-    if (loses(Datum.Plain.EMPTY, threshold, ties)) {
-      Bits.andNot(rows, keyless, rows, scratch.rows());
+    if (inDocument && !scratch.isEmpty(tied)) {
+      Datum position = new Datum.Decimal(BigDecimal.valueOf(last.position()));
+      drop(areAllLater(last) ? tied : among(positions(tied), Relation.GREATER, position), rows);
     }
   }
 
-  private boolean loses(Datum key, Datum threshold, boolean ties) {
-    int sign = Ordering.of(order.subList(0, 1)).compare(List.of(key), List.of(threshold));
-    return sign > 0 || (sign == 0 && ties);
-  }
-
-  /** Narrows the rows that have one form of key to those that lose, and clears these. */
-  private void dropAfter(
-      Field.Case key, Datum threshold, boolean ties, long[] beaten, long[] rows) {
-    Relation ascending = ties ? Relation.GREATER_OR_EQUAL : Relation.GREATER;
-    Relation worse = order.getFirst().descending() ? ascending.swapped() : ascending;
-    switch (key) {
-      case Field.NumberCase it when threshold.number() instanceof BigDecimal number ->
-          NumberMath.retain(
-              frame.get(it.column()), worse, Numbers.constant(scratch, number), beaten);
-      case Field.NumeralCase it when threshold instanceof Datum.Decimal -> {
-        Slice plain = Slice.of(threshold.text());
-        frame
-            .get(it.column())
-            .retain(
-                value ->
-                    PlainNumerals.isComparable(value)
-                        && worse.holds(PlainNumerals.compare(value, plain)),
-                beaten);
-      }
-      case Field.StringCase it when threshold.type() == Answer.Type.STRING -> {
-        Slice bytes = Slice.of(threshold.text());
-        frame.get(it.column()).retain(value -> worse.holds(Utf8.compare(value, bytes)), beaten);
-      }
-      case Field.NumeralCase it when loses(ANY_NUMBER, threshold, false) ->
-          frame.get(it.column()).retain(PlainNumerals::isComparable, beaten);
-      case Field.StringCase _ when loses(ANY_STRING, threshold, false) -> {}
-      case Field.BooleanCase it -> {
-        long[] holds = frame.among(beaten, it.column());
-        if (!loses(new Datum.Plain(Answer.Type.BOOLEAN, "false"), threshold, ties)) {
-          Bits.and(beaten, holds, beaten, scratch.rows());
-        }
-        if (!loses(new Datum.Plain(Answer.Type.BOOLEAN, "true"), threshold, ties)) {
-          Bits.andNot(beaten, holds, beaten, scratch.rows());
-        }
-      }
-      default -> {
-        return;
-      }
+  /** Returns the rows that are left and tie with the bound. */
+  private long[] dropAfter(
+      Stratum stratum, Ordering.Direction direction, Datum bound, boolean tiesLose, long[] rows) {
+    if (stratum instanceof Stratum.Ranged ranged && ranged.isOfKind(bound)) {
+      Relation worse = tiesLose ? Relation.GREATER_OR_EQUAL : Relation.GREATER;
+      drop(among(ranged, direction.descending() ? worse.swapped() : worse, bound), rows);
+      return tiesLose ? scratch.none() : equal(ranged, bound, rows);
     }
-    Bits.andNot(rows, beaten, rows, scratch.rows());
+    int sign = direction.compare(stratum.typical(), bound);
+    if (sign > 0) {
+      drop(stratum.rows(), rows);
+    }
+    return sign == 0 ? stratum.rows() : scratch.none();
   }
 
-  /** Clears rows that come after at least {@code keep} others of the mask. */
+  private long[] among(Stratum.Ranged stratum, Relation relation, Datum bound) {
+    long[] found = scratch.copy(stratum.rows());
+    stratum.retain(relation, bound, found);
+    return found;
+  }
+
+  private long[] equal(Stratum.Ranged stratum, Datum key, long[] rows) {
+    long[] found = Bits.and(stratum.rows(), rows, scratch.mask(), scratch.rows());
+    if (!scratch.isEmpty(found)) {
+      stratum.retain(Relation.EQUAL, key, found);
+    }
+    return found;
+  }
+
+  private void drop(long[] losers, long[] rows) {
+    Bits.andNot(rows, losers, rows, scratch.rows());
+  }
+
+  private Stratum.Ranged positions(long[] rows) {
+    return new Stratum.OfNumbers(scratch, frame.get(Nodes.POSITION).where(scratch.copy(rows)));
+  }
+
+  /** Clears all rows but the first {@code keep}. */
   void keepBest(int keep, long[] rows) {
-    keys().forEach(key -> keepBest(key, keep, rows));
+    keepBest(0, keep, scratch.copy(rows), rows);
   }
 
-  private void keepBest(Field.Case key, int keep, long[] rows) {
-    if (scratch.count(rows) <= 2L * keep) {
+  /** Of some rows that tie on the keys before a level, clears all but the first few. */
+  private void keepBest(int level, int keep, long[] tied, long[] rows) {
+    if (scratch.count(tied) <= keep) {
       return;
     }
-    long[] keyed = frame.among(rows, key.when());
-    if (scratch.isEmpty(keyed)) {
+    if (keep == 0) {
+      drop(tied, rows);
+    } else if (level == order.size()) {
+      keepEarliest(keep, tied, rows);
+    } else {
+      Ordering.Direction direction = directions.get(level);
+      List<Stratum> strata = Stratum.of(frame, order.get(level).key(), tied);
+      strata.sort(Comparator.comparing(Stratum::typical, direction::compare));
+      int room = keep;
+      for (Stratum stratum : strata) {
+        int count = scratch.count(stratum.rows());
+        if (stratum instanceof Stratum.Ranged ranged && room > 0 && count > room) {
+          long[] ties = cut(ranged, direction.descending(), room, rows);
+          int better = scratch.count(scratch.and(ranged.rows(), rows)) - scratch.count(ties);
+          keepBest(level + 1, room - better, ties, rows);
+        } else {
+          keepBest(level + 1, room, stratum.rows(), rows);
+        }
+        room = Math.max(0, room - count);
+      }
+    }
+  }
+
+  private void keepEarliest(int keep, long[] tied, long[] rows) {
+    if (inDocument && !frame.tile().isInDocumentOrder()) {
+      var _ = cut(positions(tied), false, keep, rows);
       return;
     }
-    switch (key) {
-      case Field.NumberCase it
-          when frame.get(it.column()).where(keyed) instanceof Narrow numbers -> {
-        long[] values = numbers.values();
-        keepBest(
-            keep,
-            numbers.valid(),
-            (left, right) -> Long.compare(values[left], values[right]),
-            rows);
-      }
-      case Field.NumberCase it when frame.get(it.column()).where(keyed) instanceof Limbs numbers ->
-          keepBest(keep, numbers.valid(), new RowOrder(numbers), rows);
-      case Field.NumeralCase it -> {
-        Texts texts = frame.get(it.column());
-        texts.retain(PlainNumerals::isComparable, keyed);
-        keepBest(keep, keyed, byText(texts, PlainNumerals::compare), rows);
-      }
-      case Field.StringCase it ->
-          keepBest(keep, keyed, byText(frame.get(it.column()), Utf8::compare), rows);
-      case Field.BooleanCase it -> {
-        long[] holds = frame.among(keyed, it.column());
-        keepBest(
-            keep,
-            keyed,
-            (left, right) -> Boolean.compare(Bits.get(holds, left), Bits.get(holds, right)),
-            rows);
-      }
-      default -> {}
+    int end = 0;
+    for (int kept = 0; kept < keep; kept++) {
+      end = scratch.next(tied, end) + 1;
     }
+    drop(scratch.andNot(tied, scratch.range(0, end)), rows);
   }
 
-  /** Compares a row with a pivot, which is read only when it changes. */
-  private static IntBinaryOperator byText(Texts texts, Comparator<Slice> ascending) {
-    Slice pivot = new Slice();
-    Slice other = new Slice();
-    int[] pivotRow = {-1};
-    return (left, right) -> {
-      if (right != pivotRow[0]) {
-        texts.read(right, pivot);
-        pivotRow[0] = right;
-      }
-      texts.read(left, other);
-      return ascending.compare(other, pivot);
-    };
-  }
-
-  /** Quickselect, which keeps the listed rows in order so that the first of those that tie win. */
-  private void keepBest(int keep, long[] keyed, IntBinaryOperator ascending, long[] rows) {
-    int direction = order.getFirst().descending() ? -1 : 1;
+  /** Clears the rows that are worse than the one of a rank, and returns those that tie with it. */
+  private long[] cut(Stratum.Ranged stratum, boolean descending, int rank, long[] rows) {
+    Relation worse = descending ? Relation.LESS : Relation.GREATER;
     int[] open = scratch.ints();
+    int count = Bits.list(stratum.rows(), scratch.rows(), open);
+    if (count / SAMPLE_ABOVE > rank) {
+      // As many rows beat the sample's bound as the sample has, whatever order they are in.
+      int sampled = (int) Math.sqrt((double) count * rank);
+      for (int at = 0; at < sampled; at++) {
+        open[at] = open[(int) ((long) at * count / sampled)];
+      }
+      Datum bound = stratum.get(select(stratum, descending, open, sampled, rank));
+      drop(among(stratum, worse, bound), rows);
+      long[] ties = equal(stratum, bound, rows);
+      count =
+          Bits.list(scratch.andNot(scratch.and(stratum.rows(), rows), ties), scratch.rows(), open);
+      if (count < rank) {
+        return ties;
+      }
+    }
+    Datum bound = stratum.get(select(stratum, descending, open, count, rank));
+    long[] losers = Bits.and(stratum.rows(), rows, scratch.mask(), scratch.rows());
+    stratum.retain(worse, bound, losers);
+    drop(losers, rows);
+    return equal(stratum, bound, rows);
+  }
+
+  /** Quickselect: a listed row whose key is that of a rank, counted from 1. It spoils the list. */
+  private int select(Stratum.Ranged stratum, boolean descending, int[] open, int listed, int rank) {
+    IntBinaryOperator ascending = stratum.comparator();
+    int direction = descending ? -1 : 1;
     int[] signs = scratch.ints();
-    int count = Bits.list(keyed, scratch.rows(), open);
-    for (int room = keep; count > room; ) {
+    int count = listed;
+    for (int room = rank; ; ) {
       int pivot = open[ThreadLocalRandom.current().nextInt(count)];
       int better = 0;
       int tied = 0;
@@ -191,30 +185,16 @@ final class Contenders {
         tied += ~signs[at] & 1;
       }
       if (better < room && better + tied >= room) {
-        dropLosers(open, signs, count, order.size() == 1 ? room - better : tied, rows);
-        return;
+        return pivot;
       }
       int undecided = better >= room ? -1 : 1;
-      if (undecided < 0) {
-        dropLosers(open, signs, count, 0, rows);
-      } else {
-        room -= better + tied;
-      }
+      room -= undecided > 0 ? better + tied : 0;
       int left = 0;
       for (int at = 0; at < count; at++) {
         open[left] = open[at];
         left += signs[at] == undecided ? 1 : 0;
       }
       count = left;
-    }
-  }
-
-  /** Clears the rows that are worse than the pivot, and all but so many that tie with it. */
-  private static void dropLosers(int[] open, int[] signs, int count, int ties, long[] rows) {
-    for (int at = 0, tied = 0; at < count; at++) {
-      tied += ~signs[at] & 1;
-      long loses = signs[at] >= (tied > ties ? 0 : 1) ? 1 : 0;
-      rows[open[at] >>> 6] &= ~(loses << open[at]);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Support;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -66,11 +67,18 @@ public final class Grouping extends Sink<GroupTable> {
         "key text",
         List.of(key),
         (frame, groups) ->
-            Texts.of(
-                frame.scratch(),
-                (row, into) ->
-                    groups.values(key).text(groups.value(key, groups.sorted()[row]), into),
-                false));
+            new Texts(frame.scratch()) {
+              @Override
+              public void read(int row, Slice into) {
+                groups.values(key).text(groups.value(key, groups.sorted()[row]), into);
+              }
+
+              @Override
+              public Numbers numbers(long[] rows) {
+                Numbers keys = groups.keyNumbers(key, scratch).where(rows);
+                return scratch.isSame(keys.valid(), rows) ? keys : super.numbers(rows);
+              }
+            });
   }
 
   /** Valid where the key is a number. */

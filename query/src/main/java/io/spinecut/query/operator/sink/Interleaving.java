@@ -12,7 +12,7 @@ import java.util.List;
  * The first few rows of several parts in one order. The parts have one scope and keys of the same
  * directions, by which no row of one ties with a row of another.
  */
-public final class Interleaving extends Sink<Shortlist> {
+final class Interleaving extends Sink<Shortlist> {
   private final List<Listing> listings;
 
   private Interleaving(List<Listing> listings) {
@@ -23,9 +23,8 @@ public final class Interleaving extends Sink<Shortlist> {
     this.listings = listings;
   }
 
-  public static Sink<Shortlist> of(List<Output.Part> parts, int keep) {
-    List<Listing> listings = parts.stream().map(part -> new Listing(part, keep)).toList();
-    return listings.size() == 1 ? listings.getFirst() : new Interleaving(listings);
+  static Sink<Shortlist> of(List<Output.Part> parts, int keep) {
+    return new Interleaving(parts.stream().map(part -> new Listing(part, keep)).toList());
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
@@ -19,12 +18,14 @@ import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Support;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,12 @@ public final class Listing extends Sink<Shortlist> {
 
   /** The most characters that a listing of the document's rows keeps, give or take one row. */
   public static final int MAX_CHARACTERS = 4_000_000;
+
+  /** The same for groups and constants, which no worker sends. */
+  private static final int MAX_DRIVER_CHARACTERS = 48_000_000;
+
+  /** For more rows, the positions of a whole tile cost less than their own. */
+  private static final int MAX_LONE_POSITIONS = 16;
 
   private final Output.Part part;
   private final List<Field> keys;
@@ -55,7 +62,7 @@ public final class Listing extends Sink<Shortlist> {
 
   /** The strings of some parts' one field in their order, joined by a separator, as a constant. */
   public static Operator<Texts> joined(List<Output.Part> parts, Operator<Texts> separator) {
-    Sink<Shortlist> listing = Interleaving.of(parts, MAX_ROWS + 1);
+    Operator<Shortlist> listing = FirstRows.of(parts, MAX_ROWS + 1);
     return Operator.local(
         "string-join",
         List.of(),
@@ -83,8 +90,8 @@ public final class Listing extends Sink<Shortlist> {
 
   /** Each row's position in a part's order. The query fails if the part has too many rows. */
   public static Operator<Numbers> positions(Output.Part part) {
-    Listing listing = new Listing(part, MAX_ROWS + 1);
-    boolean inDocument = listing.scope() == Scope.DOCUMENT;
+    Operator<Shortlist> listing = FirstRows.of(part, MAX_ROWS + 1);
+    boolean inDocument = new Listing(part, 0).scope() == Scope.DOCUMENT;
     return Operator.local(
         "position in order",
         List.of(),
@@ -143,7 +150,7 @@ public final class Listing extends Sink<Shortlist> {
   @Override
   public Shortlist start() {
     return new Shortlist(
-        this::compare, keep, scope().isSpread() ? MAX_CHARACTERS : GroupTable.MAX_KEY_BYTES);
+        this::compare, keep, scope().isSpread() ? MAX_CHARACTERS : MAX_DRIVER_CHARACTERS);
   }
 
   private int compare(Entry left, Entry right) {
@@ -156,43 +163,50 @@ public final class Listing extends Sink<Shortlist> {
     Scratch scratch = frame.scratch();
     boolean inDocument = scope() == Scope.DOCUMENT;
     Entry last = partial.isFull() && keep > 0 ? partial.entries().getLast() : null;
-    boolean allLater = last != null && inDocument && frame.origin().start() > last.position();
-    if (keep == 0 || (allLater && keys.isEmpty())) {
+    Contenders contenders = new Contenders(frame, part.order(), inDocument);
+    if (keep == 0 || (last != null && keys.isEmpty() && contenders.areAllLater(last))) {
       return partial;
     }
     long[] rows = frame.among(frame.real(), part.rows());
-    Contenders contenders = new Contenders(frame, part.order());
     if (last != null) {
-      contenders.dropAfter(last, allLater, rows);
+      contenders.dropAfter(last, rows);
     }
-    boolean inOrder = !inDocument || frame.tile().isInDocumentOrder();
-    if (inOrder) {
-      contenders.keepBest(keep, rows);
-    }
+    contenders.keepBest(keep, rows);
     if (scratch.isEmpty(rows)) {
       return partial;
     }
-    List<FieldReader> keyReaders = FieldReader.all(frame, keys, rows);
-    // Values are read only for the rows whose keys are among the best of the whole tile.
-    Shortlist best = start();
-    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      long position = inDocument ? Nodes.positionOf(frame, row) : row;
-      Entry entry = new Entry(FieldReader.readAll(keyReaders, row), position, List.of());
-      if (partial.admits(entry) && best.admits(entry)) {
-        best.add(entry);
-      } else if (inOrder && keys.isEmpty()) {
+    // Values may be large, so they are read in order, and only while they are admitted.
+    List<FieldReader> readers = FieldReader.all(frame, part.fields(), rows);
+    for (Candidate each : candidates(frame, rows)) {
+      Entry entry = each.entry;
+      if (!partial.admits(entry)) {
         break;
       }
-    }
-    List<FieldReader> readers =
-        best.entries().isEmpty() ? List.of() : FieldReader.all(frame, part.fields(), rows);
-    for (Entry entry : best.entries()) {
-      if (partial.admits(entry)) {
-        int row = inDocument ? Nodes.rowAt(frame, entry.position()) : (int) entry.position();
-        partial.add(new Entry(entry.keys(), entry.position(), FieldReader.readAll(readers, row)));
-      }
+      partial.add(
+          new Entry(entry.keys(), entry.position(), FieldReader.readAll(readers, each.row)));
     }
     return partial;
+  }
+
+  /** A row, and its entry without values. */
+  private record Candidate(int row, Entry entry) {}
+
+  private List<Candidate> candidates(Frame frame, long[] rows) {
+    Scratch scratch = frame.scratch();
+    boolean few = scratch.count(rows) <= MAX_LONE_POSITIONS;
+    List<FieldReader> readers = FieldReader.all(frame, keys, rows);
+    List<Candidate> candidates = new ArrayList<>();
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      long position =
+          scope() != Scope.DOCUMENT
+              ? row
+              : few ? Nodes.lonePosition(frame, row) : Nodes.positionOf(frame, row);
+      Entry entry = new Entry(FieldReader.readAll(readers, row), position, List.of());
+      Heap.expect(entry.footprint());
+      candidates.add(new Candidate(row, entry));
+    }
+    candidates.sort(Comparator.comparing(Candidate::entry, this::compare));
+    return candidates;
   }
 
   @Override

@@ -6,13 +6,17 @@ import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Support;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.bits.Bits;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** The first rows of a sorted part, for use in the rest of a query. */
@@ -33,9 +37,11 @@ public final class Rankings {
         });
   }
 
-  /** The mask of the part's first {@code count} rows, at most {@link Listing#MAX_ROWS}. */
-  public static Operator<long[]> leading(Output.Part part, int count) {
-    return leading(part, count, true);
+  /**
+   * The mask of the part's rows after so many and up to so many, at most {@link Listing#MAX_ROWS}.
+   */
+  public static Operator<long[]> between(Output.Part part, int skipped, int count) {
+    return marked(part, new Positions(FirstRows.of(part, count), skipped, true));
   }
 
   /**
@@ -43,32 +49,25 @@ public final class Rankings {
    * takes one more pass, but reads no other row's fields.
    */
   public static Operator<long[]> kept(Output.Part part, int count) {
-    return leading(new Output.Part(part.rows(), List.of(), part.order()), count, false);
+    var keys = new Output.Part(part.rows(), List.of(), part.order());
+    return marked(part, new Positions(FirstRows.of(keys, count), 0, false));
   }
 
-  /** With {@code all}, the query fails if the rows are too large to keep so many. */
-  private static Operator<long[]> leading(Output.Part part, int count, boolean all) {
-    Listing listing = new Listing(part, count);
-    Function<Frame, long[]> positions =
-        frame -> {
-          Shortlist first = frame.get(listing);
-          var _ = all ? first.whole() : first.entries();
-          return first.positions();
-        };
+  private static Operator<long[]> marked(Output.Part part, Positions positions) {
     boolean inDocument = part.rows().scope() == Operator.Scope.DOCUMENT;
-    List<Operator<?>> inputs = new ArrayList<>(List.of(listing, part.rows()));
+    List<Operator<?>> inputs = new ArrayList<>(List.of(positions, part.rows()));
     if (inDocument) {
       inputs.add(Nodes.POSITION);
     }
     return Filter.of(
         "among the first",
-        List.of(all),
+        List.of(),
         inputs,
         Support.within(1),
-        frame -> within(frame, positions.apply(frame), inDocument).length == 0,
+        frame -> within(frame, frame.get(positions), inDocument).length == 0,
         (frame, rows) -> {
           long[] first = frame.scratch().emptyMask();
-          for (long position : within(frame, positions.apply(frame), inDocument)) {
+          for (long position : within(frame, frame.get(positions), inDocument)) {
             int row = inDocument ? Nodes.rowAt(frame, position) : (int) position;
             if (row >= 0) {
               Bits.set(first, row);
@@ -99,5 +98,49 @@ public final class Rankings {
   private static int countBelow(long[] positions, long limit) {
     int found = Arrays.binarySearch(positions, limit);
     return found < 0 ? ~found : found;
+  }
+
+  /** The positions of listed rows, ascending, which is all that workers need of them. */
+  private static final class Positions extends Sink<long[]> {
+    private final Operator<Shortlist> listing;
+    private final int skipped;
+    private final boolean all;
+
+    /** With {@code all}, the query fails if the rows are too large to keep so many. */
+    Positions(Operator<Shortlist> listing, int skipped, boolean all) {
+      super("positions", List.of(skipped, all), List.of(listing));
+      this.listing = listing;
+      this.skipped = skipped;
+      this.all = all;
+    }
+
+    @Override
+    public long[] start() {
+      return new long[0];
+    }
+
+    @Override
+    public long[] collect(long[] none, Frame frame) {
+      Shortlist first = frame.get(listing);
+      return (all ? first.whole() : first.entries())
+          .stream().skip(skipped).mapToLong(Shortlist.Entry::position).sorted().toArray();
+    }
+
+    @Override
+    public void write(long[] positions, DataOutput out) throws IOException {
+      Wire.writeLong(out, positions.length);
+      for (int at = 0; at < positions.length; at++) {
+        Wire.writeLong(out, positions[at] - (at == 0 ? 0 : positions[at - 1]));
+      }
+    }
+
+    @Override
+    public long[] read(DataInput in) throws IOException {
+      long[] positions = new long[Wire.readInt(in)];
+      for (int at = 0; at < positions.length; at++) {
+        positions[at] = Wire.readLong(in) + (at == 0 ? 0 : positions[at - 1]);
+      }
+      return positions;
+    }
   }
 }

@@ -99,9 +99,15 @@ final class RowKeys implements GroupTable.KeyReader {
       }
     }
 
+    /** A long number is kept as it prints, so its spelling is the shorter way there. */
     private void readNumerals(Texts texts, long[] chosen) {
       int[] codes = scratch.ints();
-      place(chosen, codes, texts.codes(chosen, codes));
+      int bound = texts.codes(chosen, codes);
+      if (bound < 0 && texts.numbers(chosen) instanceof Narrow numbers) {
+        readNumbers(numbers, chosen);
+        return;
+      }
+      place(chosen, codes, bound);
       Slice value = new Slice();
       for (int at = 0; at < wantedCount; at++) {
         texts.read(wanted[at], value);
@@ -115,7 +121,7 @@ final class RowKeys implements GroupTable.KeyReader {
         return;
       }
       int[] codes = scratch.ints();
-      if (numbers instanceof Narrow narrow) {
+      if (numbers.narrow() instanceof Narrow narrow) {
         long[] unscaled = narrow.values();
         place(numbers.valid(), codes, offsets(unscaled, numbers.valid(), codes));
         for (int at = 0; at < wantedCount; at++) {

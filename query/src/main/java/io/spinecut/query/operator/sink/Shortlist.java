@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedCollection;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first entries in some order, up to a number and a total size. The entry that crosses the size
@@ -27,6 +26,10 @@ public final class Shortlist {
       }
       return characters;
     }
+
+    long footprint() {
+      return 2 * characters() + Datum.OVERHEAD_BYTES * (1 + keys.size() + values.size());
+    }
   }
 
   private final Comparator<Entry> order;
@@ -34,7 +37,6 @@ public final class Shortlist {
   private final int maxEntries;
   private final long maxCharacters;
   private long characters;
-  private volatile long @Nullable [] positions;
 
   Shortlist(Comparator<Entry> order, int maxEntries, long maxCharacters) {
     this.order = order;
@@ -63,16 +65,6 @@ public final class Shortlist {
     return entries;
   }
 
-  /** The positions of a finished list's entries, ascending. Threads may share it. */
-  long[] positions() {
-    long[] known = positions;
-    if (known == null) {
-      known = entries.stream().mapToLong(Entry::position).sorted().toArray();
-      positions = known;
-    }
-    return known;
-  }
-
   public boolean isTooLarge() {
     return characters > maxCharacters;
   }
@@ -87,9 +79,8 @@ public final class Shortlist {
 
   void add(Entry entry) {
     if (entries.add(entry)) {
-      long added = entry.characters();
-      characters += added;
-      Heap.expect(2 * added + Datum.OVERHEAD_BYTES * (entry.keys().size() + entry.values().size()));
+      characters += entry.characters();
+      Heap.expect(entry.footprint());
     }
     while (entries.size() > maxEntries
         || isTooLarge() && characters - entries.last().characters() > maxCharacters) {
