@@ -304,9 +304,8 @@ public final class Limbs extends Numbers {
     return sum;
   }
 
-  /** A term that is 0 adds no places. */
   private static BigDecimal plus(BigDecimal sum, long unscaled, int scale) {
-    return unscaled == 0 ? sum : sum.add(BigDecimal.valueOf(unscaled, scale));
+    return NumberTotals.plus(sum, BigDecimal.valueOf(unscaled, scale));
   }
 
   @Override

@@ -19,10 +19,7 @@ public final class NumberTotals {
       return narrow.total();
     }
     if (Limbs.ifCheap(numbers) instanceof Limbs limbs) {
-      return limbs.terms().stream()
-          .map(Narrow::total)
-          .filter(total -> total.signum() != 0)
-          .reduce(BigDecimal.ZERO, BigDecimal::add);
+      return limbs.terms().stream().map(Narrow::total).reduce(BigDecimal.ZERO, NumberTotals::plus);
     }
     // Adding numbers of different scales takes a multiplication.
     Map<Integer, BigDecimal> byScale = new HashMap<>();
@@ -31,6 +28,11 @@ public final class NumberTotals {
         .mapToObj(numbers::get)
         .forEach(value -> byScale.merge(value.scale(), value, BigDecimal::add));
     return byScale.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  /** A sum in which 0 adds no places, since a huge or tiny number would get hundreds. */
+  public static BigDecimal plus(BigDecimal left, BigDecimal right) {
+    return right.signum() == 0 ? left : left.signum() == 0 ? right : left.add(right);
   }
 
   /** The largest valid number for a sign of 1, and the smallest for -1. */

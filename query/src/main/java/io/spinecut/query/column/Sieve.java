@@ -44,7 +44,7 @@ final class Sieve {
     rows = numbers.valid;
     for (Narrow term : numbers.terms()) {
       if (term.isConstant()) {
-        offset = offset.add(BigDecimal.valueOf(term.constantValue(), term.scale()));
+        offset = NumberTotals.plus(offset, BigDecimal.valueOf(term.constantValue(), term.scale()));
       } else {
         terms.add(term);
       }
@@ -71,7 +71,7 @@ final class Sieve {
     long[] above = scratch.emptyMask();
     while (isWorthSifting()) {
       Narrow head = head();
-      BigDecimal centre = mark.subtract(offset).scaleByPowerOfTen(head.scale());
+      BigDecimal centre = NumberTotals.plus(mark, offset.negate()).scaleByPowerOfTen(head.scale());
       BigDecimal reach = reach();
       long low = Narrow.clamp(centre.subtract(reach), RoundingMode.CEILING);
       long high = Narrow.clamp(centre.add(reach), RoundingMode.FLOOR);
@@ -127,7 +127,7 @@ final class Sieve {
     long low = Math.max(from, -head.bound());
     long high = Math.min(to, head.bound());
     if (low == high) {
-      offset = offset.add(BigDecimal.valueOf(low, head.scale()));
+      offset = NumberTotals.plus(offset, BigDecimal.valueOf(low, head.scale()));
       terms.removeFirst();
     } else if (scratch.count(rows) > FEW) {
       join(head, low + high >> 1, (high - low >> 1) + 1);
@@ -143,7 +143,7 @@ final class Sieve {
       terms = Limbs.of(scratch, rows, terms).within(SMALL_TERM).terms();
       return;
     }
-    offset = offset.add(BigDecimal.valueOf(middle, head.scale()));
+    offset = NumberTotals.plus(offset, BigDecimal.valueOf(middle, head.scale()));
     terms.removeFirst();
     terms.set(0, head.validOn(rows).shiftedPlus(middle, spread, next));
   }
@@ -151,7 +151,7 @@ final class Sieve {
   private void forEachLeft(ObjIntConsumer<BigDecimal> visitor) {
     Limbs left = Limbs.of(scratch, rows, terms);
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      visitor.accept(offset.add(left.getOne(row)), row);
+      visitor.accept(NumberTotals.plus(offset, left.getOne(row)), row);
     }
   }
 }

@@ -26,7 +26,7 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
 
   @Override
   public BigDecimal combine(BigDecimal left, BigDecimal right) {
-    return left.signum() == 0 ? right : right.signum() == 0 ? left : left.add(right);
+    return NumberTotals.plus(left, right);
   }
 
   @Override

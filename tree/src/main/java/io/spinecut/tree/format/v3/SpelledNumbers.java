@@ -30,7 +30,7 @@ final class SpelledNumbers {
   private int loneChoices;
 
   /** By limb and row. */
-  private long[] @Nullable [] unpacked;
+  private long @Nullable [][] unpacked;
 
   private int loneReads;
   private byte @Nullable [] texts;
