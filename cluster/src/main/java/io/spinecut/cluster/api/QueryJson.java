@@ -60,6 +60,9 @@ final class QueryJson {
             .put("hedgedTasks", sum(timeline, SuperstepStats::getHedgedTasks))
             .put("relievedTasks", sum(timeline, SuperstepStats::getRelievedTasks))
             .put("summaryBytes", sum(timeline, SuperstepStats::getSummaryBytes))
+            .put("tiles", outcome.getTiles())
+            .put("skippedTiles", outcome.getSkippedTiles())
+            .put("bytesRead", outcome.getBytesRead())
             .put("millis", outcome.getNanos() / 1_000_000)
             .put("queuedMillis", outcome.getQueuedNanos() / 1_000_000),
         timeline);

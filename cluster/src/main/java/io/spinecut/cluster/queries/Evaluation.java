@@ -123,7 +123,10 @@ final class Evaluation {
           .setAnswer(AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))
           .addAllHints(result.hints())
-          .setSupersteps(result.supersteps());
+          .setSupersteps(result.supersteps())
+          .setTiles(result.reading().tiles())
+          .setSkippedTiles(result.reading().skippedTiles())
+          .setBytesRead(result.reading().bytes());
     } catch (SpinecutException e) {
       if (e.kind() != Kind.INVALID) {
         throw e;
