@@ -97,17 +97,30 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     Picks.Provenance provenance = picks.provenance();
     LongStream visitors =
         Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position);
-    if (provenance == null || provenance.own() == null) {
+    IntUnaryOperator held = provenance == null ? null : provenance.sources();
+    if (provenance == null || held == null) {
       return new Picks(
           positions.get().valid(),
           positions,
           lookup,
           provenance == null ? null : provenance.with(visitors, null));
     }
+    // Where a row sees only one other, it takes over that row's source, whatever the order.
+    boolean inOrder = provenance.own() != null;
+    int firstVisitor = provenance.visitors().length;
+    IntUnaryOperator sourceOf = seen -> seen < 0 ? seen - firstVisitor : held.applyAsInt(seen);
     if (axis == Axis.CHILD
+        && (inOrder || inside.isEmpty())
         && SoleFields.byParent(frame.shape(), picks.valid()) instanceof int[] children) {
       long[] valid = withHoleParent(frame.shape(), picks.valid(), inside.isPresent(), children);
-      return new Picks(valid, positions, lookup, provenance.with(visitors, row -> children[row]));
+      return new Picks(
+          valid,
+          positions,
+          lookup,
+          provenance.with(visitors, row -> sourceOf.applyAsInt(children[row])));
+    }
+    if (!inOrder && axis != Axis.PARENT) {
+      return new Picks(positions.get().valid(), positions, lookup, provenance.with(visitors, null));
     }
     // Rows are in document order too, and cost nothing to find.
     int rows = frame.scratch().rows();
@@ -127,7 +140,8 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     IntUnaryOperator sources =
         row -> {
           int source = sign * (int) signed[row];
-          return source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source;
+          return sourceOf.applyAsInt(
+              source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source);
         };
     return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
   }
