@@ -183,6 +183,15 @@ final class Relevance {
             .toList();
   }
 
+  /** The test for the one name that all nodes in some classes have, or null. */
+  @Nullable LabelTest soleName(long classes) {
+    long either = (classes | classes >>> Integer.SIZE) & ROWS;
+    int index = Long.numberOfTrailingZeros(either) - FIRST_NAME;
+    return Long.bitCount(either) == 1 && index >= 0 && index < named.size()
+        ? named.get(index)
+        : null;
+  }
+
   /** The class of the fields with the name at an index of {@link #named}. */
   static long fieldsNamed(int index) {
     return 1L << (Integer.SIZE + FIRST_NAME + index);

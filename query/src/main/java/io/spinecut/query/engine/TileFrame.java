@@ -149,6 +149,13 @@ final class TileFrame extends MemoFrame {
   }
 
   @Override
+  public boolean keepsToOneField(Operator<?> scan, Operator<?> input) {
+    LabelTest name =
+        relevance.soleName(relevance.wanted(graph.id(scan)) | relevance.present(graph.id(input)));
+    return name != null && !tile().mayHave(name);
+  }
+
+  @Override
   public boolean mayBeOnFoldedText(Operator<?> operator) {
     return fields.mayBeOnFoldedText(graph.id(operator));
   }

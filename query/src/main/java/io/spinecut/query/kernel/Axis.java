@@ -28,6 +28,10 @@ public enum Axis {
     return this != PARENT && this != ANCESTOR;
   }
 
+  public boolean isOfSiblings() {
+    return this == PRECEDING_SIBLING || this == FOLLOWING_SIBLING;
+  }
+
   /** Whether a row sees only rows above it, or only rows below it. */
   public boolean isVertical() {
     return looksInside() != looksOutside();

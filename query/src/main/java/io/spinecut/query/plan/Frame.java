@@ -67,6 +67,14 @@ public interface Frame {
     return !mayBeOnFoldedText(operator) && fieldsWith(operator).isEmpty();
   }
 
+  /**
+   * Whether a scan's input and its result concern only one name, and all that have it here are
+   * fields. Then none of them has a sibling that matters.
+   */
+  default boolean keepsToOneField(Operator<?> scan, Operator<?> input) {
+    return false;
+  }
+
   /** Whether no folded node gives a scan its input, or wants its result. */
   default boolean keepsToRows(Operator<?> scan, Operator<?> input) {
     return !isWantedOnFields(scan) && isOnlyOnRows(input);

@@ -131,7 +131,7 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
 
     @Override
     public boolean evaluatesFolded(Frame frame) {
-      return axis.isVertical() || !frame.isWantedOnFields(this);
+      return axis.isVertical() || isRuledOut(frame) || !frame.isWantedOnFields(this);
     }
 
     @Override

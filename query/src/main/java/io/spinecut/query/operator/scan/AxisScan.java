@@ -66,6 +66,9 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   @Override
   public C evaluate(Frame frame) {
     Scratch scratch = frame.scratch();
+    if (frame.isRuledOut(this)) {
+      return monoid.none(scratch);
+    }
     if (frame.owner() instanceof Frame owner) {
       return onField(owner);
     }
@@ -115,14 +118,26 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   }
 
   @Override
+  public boolean isRuledOut(Frame frame) {
+    Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
+    Boundary<Summary<V>> boundary = frame.boundary(this);
+    return !monoid.isEverywhere()
+        && (axis.looksInside() ? rows.isAbsent(input) : rows.isRuledOut(input))
+        && monoid.identity().equals(boundary.outside().inward)
+        && monoid.identity().equals(boundary.inside().outward);
+  }
+
+  @Override
   public boolean evaluatesFolded(Frame frame) {
     boolean joins = monoid instanceof Monoid.Joining;
-    return switch (axis) {
-      case PARENT -> true;
-      case ANCESTOR -> joins || !frame.isWantedOnFields(this);
-      case CHILD, DESCENDANT -> !frame.mayBeOnFoldedText(input) && (joins || needsNoJoin(frame));
-      default -> frame.keepsToRows(this, input);
-    };
+    return frame.isRuledOut(this)
+        || switch (axis) {
+          case PARENT -> true;
+          case ANCESTOR -> joins || !frame.isWantedOnFields(this);
+          case CHILD, DESCENDANT ->
+              !frame.mayBeOnFoldedText(input) && (joins || needsNoJoin(frame));
+          default -> frame.keepsToRows(this, input);
+        };
   }
 
   private boolean needsNoJoin(Frame frame) {

@@ -125,6 +125,8 @@ public final class Carrying {
         name,
         List.of("cells"),
         List.of(input),
+        Support.within(0),
+        _ -> false,
         (frame, rows) -> {
           Scratch scratch = frame.scratch();
           Cells<V> cells = frame.get(input);
@@ -149,6 +151,8 @@ public final class Carrying {
         name,
         parameters,
         List.of(left, right),
+        Support.within(0, 1),
+        _ -> false,
         (frame, rows) -> {
           Scratch scratch = frame.scratch();
           Cells<V> first = frame.get(left);
@@ -224,6 +228,7 @@ public final class Carrying {
         name,
         List.of("counts of cells"),
         List.of(input),
+        Support.within(0),
         frame -> {
           Cells<V> cells = frame.get(input);
           return NumberMath.counts(

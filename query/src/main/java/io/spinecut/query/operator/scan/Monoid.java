@@ -31,6 +31,11 @@ interface Monoid<C, V> extends Codec<V> {
   /** The column of a field, or of the rows that own one, for the same rows of the other frame. */
   C moved(Frame from, Operator<C> input);
 
+  /** Whether a row that sees nothing has a total all the same. */
+  default boolean isEverywhere() {
+    return false;
+  }
+
   /** A column as totals, where an absent value may have to be the identity. */
   default C asTotals(Scratch scratch, C column) {
     return column;

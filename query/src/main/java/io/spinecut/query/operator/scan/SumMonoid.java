@@ -51,6 +51,11 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
   }
 
   @Override
+  public boolean isEverywhere() {
+    return true;
+  }
+
+  @Override
   public Numbers asTotals(Scratch scratch, Numbers column) {
     return NumberMath.choose(column.valid(), column, Numbers.constant(scratch, BigDecimal.ZERO));
   }

@@ -81,6 +81,9 @@ class WithinTile extends Filter {
 
   @Override
   public boolean isRuledOut(Frame frame) {
+    if (seeksRepeatsOfAField(frame.owner() instanceof Frame owner ? owner : frame)) {
+      return true;
+    }
     if (frame.owner() instanceof Frame owner) {
       return !axis.looksOutside()
           || (axis.looksInside() ? owner.isAbsent(marks) : owner.isRuledOut(marks));
@@ -107,11 +110,16 @@ class WithinTile extends Filter {
   public boolean evaluatesFolded(Frame frame) {
     return axis.isVertical()
         ? !axis.looksInside() || !frame.mayBeOnFoldedText(marks)
-        : frame.keepsToRows(this, marks);
+        : seeksRepeatsOfAField(frame) || frame.keepsToRows(this, marks);
   }
 
   @Override
   public boolean goesByLineage() {
     return !axis.looksInside();
+  }
+
+  /** A repeated field would be a row. */
+  private boolean seeksRepeatsOfAField(Frame frame) {
+    return axis.isOfSiblings() && frame.keepsToOneField(this, marks);
   }
 }
