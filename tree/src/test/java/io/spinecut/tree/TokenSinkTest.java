@@ -1,8 +1,10 @@
 package io.spinecut.tree;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.write.TokenSink;
 import java.io.OutputStream;
@@ -107,6 +109,46 @@ class TokenSinkTest {
   }
 
   @Test
+  void oddFieldsAndListsStayRowsBesideTheLanes() {
+    Documents document = new Documents().open("list");
+    for (int i = 0; i < 100; i++) {
+      document.open("r").open("id").text("1").close();
+      document.open("tag").text("a").close().open("tag").text("b").close();
+      document.open("p").text("some ").open("em").text("prose").close().close();
+      if (i == 7) {
+        document.open("id").text("repeated").close();
+      }
+      document.close();
+    }
+    Tile tile = Ingested.of(document.finish(), TileLimits.DEFAULT).pieces().getFirst().tile(0);
+    LabelTest id = LabelTest.named(NodeKind.ELEMENT, "id");
+    assertThat(tile.fields()).isOne();
+    assertThat(count(tile.field(tile.findField(id)), id)).isEqualTo(100);
+    assertThat(count(tile, id)).isOne();
+    assertThat(count(tile, LabelTest.named(NodeKind.ELEMENT, "tag"))).isEqualTo(200);
+    assertThat(count(tile, LabelTest.named(NodeKind.ELEMENT, "em"))).isEqualTo(100);
+  }
+
+  @Test
+  void theSynopsisAnswersWithoutASectionAndARareNameCostsOnePage() {
+    Documents document = new Documents().open("list");
+    for (int i = 0; i < 3000; i++) {
+      document.open("r").open("key" + i).open("n").text("" + i).close().close().close();
+    }
+    Tile tile = Ingested.of(document.finish(), TileLimits.DEFAULT).pieces().getFirst().tile(0);
+    LabelTest field = LabelTest.named(NodeKind.ELEMENT, "n");
+    assertThat(tile.mayHaveParents(LabelTest.named(NodeKind.ELEMENT, "r"))).isTrue();
+    assertThat(tile.mayHave(field)).isFalse();
+    assertThat(requireNonNull(tile.field(tile.findField(field)).value(field)).maximum())
+        .isEqualByComparingTo("2999");
+    assertThat(requireNonNull(tile.unfolded().value(field)).minimum()).isZero();
+    assertThat(tile.expanded().mayHave(LabelTest.of(NodeKind.TEXT))).isTrue();
+    assertThat(tile.bytesRead()).isZero();
+    assertThat(tile.mayHave(LabelTest.named(NodeKind.ELEMENT, "key2999"))).isTrue();
+    assertThat(tile.bytesRead()).isBetween(1L, 2500L);
+  }
+
+  @Test
   void smallIntegersUnderEightNamesTakeSixteenBitsARow() {
     Random random = new Random(1);
     Documents document = new Documents();
@@ -150,6 +192,12 @@ class TokenSinkTest {
       assertThat(Ingested.of(tokens, TileLimits.DEFAULT, cut).walk())
           .isEqualTo(new Documents().open("a").finish());
     }
+  }
+
+  private static int count(Tile tile, LabelTest test) {
+    long[] mask = new long[Bits.words(tile.rows() + 128)];
+    tile.select(test, mask);
+    return Bits.count(mask, tile.rows());
   }
 
   private static List<Integer> tileRows(Ingested ingested) {

@@ -115,13 +115,16 @@ final class Lane implements Tile {
     int[] owners = temporary.ints(count);
     int first = memberOf(firstLabel);
     int end = memberOf(endLabel);
+    if (isInDocumentOrder()) {
+      var _ = Bits.list(tile.sections.set(tile.header.laneSet(number)), rows(), owners);
+    }
     tile.ranks()
         .all()
-        .list(
-            member -> member >= first && member < end ? 0 : -1,
+        .listOne(
+            member -> member >= first && member < end,
             /* ofValues= */ false,
-            new int[][] {ranks},
-            new int[][] {owners});
+            ranks,
+            isInDocumentOrder() ? null : owners);
     Arrays.fill(into, 0, rows(), 0);
     for (int i = 0; i < count; i++) {
       into[owners[i]] = ranks[i];

@@ -3,6 +3,7 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -162,14 +163,13 @@ final class Placement {
   }
 
   /**
-   * Lists some of the folded nodes, in document order.
+   * Lists the values of some of the folded nodes, in document order.
    *
    * @param lists which list each member goes to, or -1
-   * @param ofValues whether to give the place of a field's value, and not of the field
    * @param places takes each list's places
    * @param sources takes each field's row, and each whitespace's number
    */
-  void list(IntUnaryOperator lists, boolean ofValues, int[][] places, int[][] sources) {
+  void list(IntUnaryOperator lists, int[][] places, int[][] sources) {
     int mark = temporary.mark();
     int[] firsts = temporary.ints(runs.runs + 1);
     int[] wanted = temporary.ints(3 * runs.starts[runs.runs]);
@@ -180,7 +180,7 @@ final class Placement {
       for (int i = runs.starts[run], offset = 0; i < runs.starts[run + 1]; i++) {
         int member = runs.members[i];
         wanted[end] = listOf[Math.min(member, runs.firstBlank)];
-        wanted[end + 1] = ofValues ? offset + width(member) - 1 : offset;
+        wanted[end + 1] = offset + width(member) - 1;
         wanted[end + 2] = member - runs.firstBlank;
         end += wanted[end] < 0 ? 0 : 3;
         offset += width(member);
@@ -196,6 +196,43 @@ final class Placement {
         int next = counts[list]++;
         places[list][next] = ofGap[gap] + wanted[i + 1];
         sources[list][next] = wanted[i + 2] < 0 ? owners[gap] : wanted[i + 2];
+      }
+    }
+    temporary.release(mark);
+  }
+
+  /**
+   * Lists, in document order, the places of the fields of one lane whose member passes. Unless it
+   * is null, the second array takes their rows.
+   */
+  void listOne(IntPredicate members, boolean ofValues, int[] places, int @Nullable [] rows) {
+    int mark = temporary.mark();
+    int[] passes = tabulate(member -> members.test(member) ? 1 : 0);
+    int[] offsets = temporary.ints(runs.runs);
+    for (int run = 0; run < runs.runs; run++) {
+      offsets[run] = -1;
+      for (int i = runs.starts[run], offset = 0; i < runs.starts[run + 1]; i++) {
+        int member = runs.members[i];
+        if (passes[Math.min(member, runs.firstBlank)] != 0) {
+          offsets[run] = ofValues ? offset + width(member) - 1 : offset;
+        }
+        offset += width(member);
+      }
+    }
+    int[] runOf = runs.runOf;
+    int[] gaps = temporary.ints(runs.gaps);
+    int count = 0;
+    for (int gap = 0; gap < runs.gaps; gap++) {
+      gaps[count] = gap;
+      count += ~offsets[runOf[gap]] >>> 31;
+    }
+    for (int i = 0; i < count; i++) {
+      places[i] = ofGap[gaps[i]] + offsets[runOf[gaps[i]]];
+    }
+    if (rows != null) {
+      int[] owners = runs.owners();
+      for (int i = 0; i < count; i++) {
+        rows[i] = owners[gaps[i]];
       }
     }
     temporary.release(mark);

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,18 +238,28 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
     Arrays.setAll(places, part -> scratch.kept.ints(parts.get(part).count()));
     Arrays.setAll(sources, part -> scratch.kept.ints(parts.get(part).count()));
     int firstBlank = stored.runs().firstBlank;
-    int ofBlanks = blanks ? parts.size() - 1 : -1;
-    placement()
-        .list(
-            member -> {
-              if (member >= firstBlank) {
-                return ofBlanks;
-              }
-              return (member & 1) == 0 ? -1 : partOfLane[labels.frequent.home(labelOf(member))];
-            },
-            /* ofValues= */ true,
-            places,
-            sources);
+    int ofBlanks = blanks && stored.hasFoldedText() ? parts.size() - 1 : -1;
+    IntUnaryOperator partOf =
+        member -> {
+          if (member >= firstBlank) {
+            return ofBlanks;
+          }
+          return (member & 1) == 0 ? -1 : partOfLane[labels.frequent.home(labelOf(member))];
+        };
+    if (parts.size() > 1 || ofBlanks == 0) {
+      placement().list(partOf, places, sources);
+    } else {
+      boolean isInOrder =
+          IntStream.range(0, partOfLane.length)
+              .allMatch(lane -> partOfLane[lane] < 0 || stored.header.isInDocumentOrder(lane));
+      placement()
+          .listOne(
+              member -> partOf.applyAsInt(member) == 0,
+              /* ofValues= */ true,
+              places[0],
+              isInOrder ? null : sources[0]);
+      sources[0] = isInOrder ? parts.getFirst().column().valueRows() : sources[0];
+    }
     for (int part = 0; part < parts.size(); part++) {
       parts.get(part).place(places[part], sources[part]);
     }
