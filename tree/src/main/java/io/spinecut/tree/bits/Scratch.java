@@ -79,7 +79,8 @@ public final class Scratch {
     }
 
     private void reset() {
-      release(0);
+      used = 0;
+      Arrays.fill(lent, 0);
       if (retainedBytes > MAX_RETAINED_BYTES) {
         Arrays.fill(shelves, EMPTY);
         retainedBytes = 0;
