@@ -193,10 +193,10 @@ final class NumberEncoder {
     }
     Bits.clearAll(mask, count);
     for (int number = 0, held = 0; held < nonZero; number++) {
-      long holds = (digits[number] | -digits[number]) >>> 31;
+      int holds = (digits[number] | -digits[number]) >>> 31;
       values[held] = digits[number];
-      mask[number >>> 6] |= holds << number;
-      held += (int) holds;
+      mask[number >>> 6] |= (long) holds << number;
+      held += holds;
     }
     return nonZero;
   }
