@@ -2,8 +2,10 @@ package io.spinecut.tree.text;
 
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.bits.BitPattern;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import java.util.Arrays;
 
@@ -162,7 +164,14 @@ final class Alphabet {
 
   /** Writes the mask of the codes that are escapes. */
   void findEscapes(Planes codes, long[] into) {
-    codes.between(ownCodes(bits), (1 << bits) - 1, into);
+    int words = Bits.words(codes.count());
+    Bits.fill(into, codes.count());
+    for (int bit = Planes.bitsFor(ESCAPES - 1); bit < bits; bit++) {
+      int plane = codes.offset() + 8 * words * bit;
+      for (int word = 0; word < words; word++) {
+        into[word] &= Bytes.getLong(codes.bytes(), plane + 8 * word);
+      }
+    }
   }
 
   byte[] byteOf() {

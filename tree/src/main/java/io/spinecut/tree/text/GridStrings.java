@@ -23,6 +23,10 @@ final class GridStrings extends StringList {
   private static final int BLOCK_WORDS = 8;
   private static final int BLOCK_STRINGS = 64 * BLOCK_WORDS;
 
+  private static final int MOST_LONE_READS = BLOCK_STRINGS / 3;
+  private static final int LONE_BYTES = 4 << 10;
+  private static final byte[] NOTHING = {};
+
   private final int width;
   private final byte[] directory;
 
@@ -31,6 +35,16 @@ final class GridStrings extends StringList {
   private final int[] symbolCounts;
   private final int[] partsAt;
   private final @Nullable Planes[] codes;
+
+  private final byte[] byteOf = new byte[256];
+
+  // For reads in ascending order: how many each block has had, the latest block by position, and
+  // room for the strings.
+  private int @Nullable [] loneReads;
+  private int spelledBlock = -1;
+  private byte[] columns = NOTHING;
+  private byte[] lone = NOTHING;
+  private int loneEnd;
 
   GridStrings(PartReader parts, int size, ByteReader in, Scratch scratch) {
     super(parts, size, scratch);
@@ -83,23 +97,65 @@ final class GridStrings extends StringList {
     return index / BLOCK_STRINGS;
   }
 
+  /** A block's first reads take their own bytes. If many follow, all are moved at once. */
+  @Override
+  public void read(int index, Slice into) {
+    int block = blockOf(index);
+    if (loneReads == null) {
+      loneReads = new int[blockOf(size - 1) + 1];
+      columns = scratch.kept.bytes(width * BLOCK_STRINGS);
+    }
+    if (block < spelledBlock || loneReads[block] >= MOST_LONE_READS) {
+      super.read(index, into);
+      return;
+    }
+    if (block > spelledBlock) {
+      spelledBlock = block;
+      spell(block, columns);
+    }
+    loneReads[block]++;
+    if (loneEnd + width > lone.length) {
+      lone = scratch.kept.bytes(LONE_BYTES);
+      loneEnd = 0;
+    }
+    int start = loneEnd;
+    loneEnd += gather(columns, index % BLOCK_STRINGS, lone, start);
+    into.set(lone, start, loneEnd);
+  }
+
+  /** Returns the string's length. */
+  private int gather(byte[] from, int string, byte[] text, int start) {
+    int length = 0;
+    for (int position = 0; position < width; position++) {
+      byte symbol = from[position * BLOCK_STRINGS + string];
+      text[start + position] = symbol;
+      length += (symbol & 0xFF) + 0xFF >>> 8;
+    }
+    return length;
+  }
+
+  /** Writes a block's bytes, a position at a time. */
+  private void spell(int block, byte[] into) {
+    int words = Bits.words(first(block + 1) - first(block));
+    for (int position = 0; position < width; position++) {
+      System.arraycopy(directory, symbolsAt[position], byteOf, 0, symbolCounts[position]);
+      SymbolKernels.BEST.spell(
+          codes(position), block * BLOCK_WORDS, words, byteOf, into, position * BLOCK_STRINGS);
+    }
+  }
+
   @Override
   Block decode(int block, Scratch.Pool pool) {
     int count = first(block + 1) - first(block);
     int[] starts = pool.ints(count + 1);
     byte[] text = pool.bytes((count + 1) * width);
-    int mark = scratch.temporary.mark();
-    byte[] columns = scratch.temporary.bytes(width * BLOCK_STRINGS);
-    byte[] byteOf = scratch.temporary.bytes(256);
+    byte[] spelled = scratch.temporary.bytes(width * BLOCK_STRINGS);
+    spell(block, spelled);
     Arrays.fill(starts, 0, count + 1, 0);
     int shortest = 0;
     for (int position = 0; position < width; position++) {
-      System.arraycopy(directory, symbolsAt[position], byteOf, 0, symbolCounts[position]);
-      int at = position * BLOCK_STRINGS;
-      SymbolKernels.BEST.spell(
-          codes(position), block * BLOCK_WORDS, Bits.words(count), byteOf, columns, at);
-      if (byteOf[0] == 0) {
-        countBytes(columns, at, count, starts);
+      if (symbol(position, 0) == 0) {
+        countBytes(spelled, position * BLOCK_STRINGS, count, starts);
       } else {
         shortest++;
       }
@@ -109,9 +165,8 @@ final class GridStrings extends StringList {
     }
     // Backwards, so that the zeros after a string's end are overwritten by the strings after it.
     for (int position = width - 1; position >= 0; position--) {
-      scatter(columns, position, count, starts, text);
+      scatter(spelled, position, count, starts, text);
     }
-    scratch.temporary.release(mark);
     return new Block(first(block), count, text, starts);
   }
 

@@ -65,7 +65,7 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
   abstract Block decode(int block, Scratch.Pool pool);
 
   /** The bytes stay valid while the tile is in use. */
-  public final void read(int index, Slice into) {
+  public void read(int index, Slice into) {
     if (Integer.compareUnsigned(index - current.first, current.count) >= 0) {
       current = keep(blockOf(index));
     }

@@ -85,11 +85,15 @@ class StringListTest {
     assertThat(stored.written.form()).isEqualTo(kind.form);
     StringList list = stored.open();
     List<Slice> read = new ArrayList<>();
-    for (int index = strings.size() - 1; index >= 0; index--) {
-      read.add(new Slice());
-      list.read(index, read.getLast());
+    List<String> expected = new ArrayList<>();
+    for (int step : new int[] {7, 1}) {
+      for (int index = 0; index < strings.size(); index += step) {
+        read.add(new Slice());
+        list.read(index, read.getLast());
+        expected.add(strings.get(index));
+      }
     }
-    assertThat(read.reversed().stream().map(Slice::toString)).isEqualTo(strings);
+    assertThat(read.stream().map(Slice::toString)).isEqualTo(expected);
     int[] lengths = new int[strings.size() + 128];
     list.measure(mask(strings.size(), _ -> true), /* codePoints= */ false, lengths);
     assertThat(lengths).startsWith(strings.stream().mapToInt(it -> utf8(it).length).toArray());

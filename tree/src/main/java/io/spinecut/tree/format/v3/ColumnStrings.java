@@ -157,12 +157,17 @@ final class ColumnStrings {
     if (header.texts() > 0) {
       list().measure(indexesOf(slots), codePoints, lengths);
     }
-    for (int word = 0; word < Bits.words(places.rows); word++) {
-      for (long left = rows[word] & places.present[word]; left != 0; left &= left - 1) {
-        int row = word << 6 | Long.numberOfTrailingZeros(left);
-        int slot = places.slotOf(row);
-        into[row] = isSpelled(slot) ? spelled.length(slot) : lengths[indexOf(slot)];
+    boolean isPlain = text.isComplete() && !header.dictionary();
+    for (int word = 0, before = 0; word < Bits.words(places.rows); word++) {
+      long present = places.present[word];
+      for (long left = rows[word] & present; left != 0; left &= left - 1) {
+        int slot = before + Long.bitCount(present & Long.lowestOneBit(left) - 1);
+        into[word << 6 | Long.numberOfTrailingZeros(left)] =
+            isPlain
+                ? lengths[slot]
+                : isSpelled(slot) ? spelled.length(slot) : lengths[indexOf(slot)];
       }
+      before += Long.bitCount(present);
     }
     temporary.release(mark);
   }
