@@ -4,6 +4,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.bits.SymbolKernels;
@@ -23,7 +24,9 @@ final class GridStrings extends StringList {
   private static final int BLOCK_WORDS = 8;
   private static final int BLOCK_STRINGS = 64 * BLOCK_WORDS;
 
-  private static final int MOST_LONE_READS = BLOCK_STRINGS / 3;
+  private static final long LOW_SHORTS = 0x0000FFFF0000FFFFL;
+  private static final long LOW_BYTES = 0x00FF00FF00FF00FFL;
+  private static final int MOST_LONE_READS = BLOCK_STRINGS / 4;
   private static final int LONE_BYTES = 4 << 10;
   private static final byte[] NOTHING = {};
 
@@ -38,9 +41,8 @@ final class GridStrings extends StringList {
 
   private final byte[] byteOf = new byte[256];
 
-  // For reads in ascending order: how many each block has had, the latest block by position, and
-  // room for the strings.
-  private int @Nullable [] loneReads;
+  // For lone reads: the latest block by position, how many it has had, and room for the strings.
+  private int loneReads;
   private int spelledBlock = -1;
   private byte[] columns = NOTHING;
   private byte[] lone = NOTHING;
@@ -97,23 +99,21 @@ final class GridStrings extends StringList {
     return index / BLOCK_STRINGS;
   }
 
-  /** A block's first reads take their own bytes. If many follow, all are moved at once. */
+  /** While reads are few and in ascending order, each takes only its own bytes. */
   @Override
   public void read(int index, Slice into) {
     int block = blockOf(index);
-    if (loneReads == null) {
-      loneReads = new int[blockOf(size - 1) + 1];
-      columns = scratch.kept.bytes(width * BLOCK_STRINGS);
-    }
-    if (block < spelledBlock || loneReads[block] >= MOST_LONE_READS) {
+    if (block < spelledBlock || loneReads == MOST_LONE_READS) {
       super.read(index, into);
       return;
     }
     if (block > spelledBlock) {
-      spelledBlock = block;
+      columns = spelledBlock < 0 ? scratch.kept.bytes(width * BLOCK_STRINGS) : columns;
       spell(block, columns);
+      spelledBlock = block;
+      loneReads = 0;
     }
-    loneReads[block]++;
+    loneReads++;
     if (loneEnd + width > lone.length) {
       lone = scratch.kept.bytes(LONE_BYTES);
       loneEnd = 0;
@@ -149,37 +149,68 @@ final class GridStrings extends StringList {
     int count = first(block + 1) - first(block);
     int[] starts = pool.ints(count + 1);
     byte[] text = pool.bytes((count + 1) * width);
-    byte[] spelled = scratch.temporary.bytes(width * BLOCK_STRINGS);
+    int eights = Math.ceilDiv(width, 8);
+    byte[] spelled = scratch.temporary.bytes(8 * eights * BLOCK_STRINGS);
+    long[] words = scratch.temporary.longs(eights * BLOCK_STRINGS);
     spell(block, spelled);
+    Arrays.fill(spelled, width * BLOCK_STRINGS, 8 * eights * BLOCK_STRINGS, (byte) 0);
     Arrays.fill(starts, 0, count + 1, 0);
-    int shortest = 0;
-    for (int position = 0; position < width; position++) {
-      if (symbol(position, 0) == 0) {
-        countBytes(spelled, position * BLOCK_STRINGS, count, starts);
-      } else {
-        shortest++;
-      }
+    for (int eight = 0; eight < eights; eight++) {
+      transpose(spelled, eight * BLOCK_STRINGS, count, words);
+      countBytes(words, eight * BLOCK_STRINGS, count, starts);
     }
-    for (int string = 0; string < count; string++) {
-      starts[string + 1] += starts[string] + shortest;
+    for (int string = 0, sum = 0; string < count; string++) {
+      sum += starts[string + 1];
+      starts[string + 1] = sum;
     }
     // Backwards, so that the zeros after a string's end are overwritten by the strings after it.
-    for (int position = width - 1; position >= 0; position--) {
-      scatter(spelled, position, count, starts, text);
+    for (int eight = eights - 1; eight >= 0; eight--) {
+      scatter(words, eight, count, starts, text);
     }
     return new Block(first(block), count, text, starts);
   }
 
-  private static void countBytes(byte[] columns, int at, int count, int[] lengths) {
-    for (int string = 0; string < count; string++) {
-      lengths[string + 1] += (columns[at + string] & 0xFF) + 0xFF >>> 8;
+  /** Turns eight positions of so many strings into a word for each, a square of bytes at a time. */
+  private static void transpose(byte[] spelled, int at, int count, long[] into) {
+    for (int string = 0; string < count; string += 8) {
+      int from = 8 * at + string;
+      for (int half = 0; half < 2; half++) {
+        long first = halves(spelled, from + 4 * half);
+        long second = halves(spelled, from + 4 * half + BLOCK_STRINGS);
+        long third = halves(spelled, from + 4 * half + 2 * BLOCK_STRINGS);
+        long fourth = halves(spelled, from + 4 * half + 3 * BLOCK_STRINGS);
+        long swapped = (first >>> 16 ^ third) & LOW_SHORTS;
+        first ^= swapped << 16;
+        third ^= swapped;
+        swapped = (second >>> 16 ^ fourth) & LOW_SHORTS;
+        second ^= swapped << 16;
+        fourth ^= swapped;
+        int to = at + string + 4 * half;
+        swapped = (first >>> 8 ^ second) & LOW_BYTES;
+        into[to] = first ^ swapped << 8;
+        into[to + 1] = second ^ swapped;
+        swapped = (third >>> 8 ^ fourth) & LOW_BYTES;
+        into[to + 2] = third ^ swapped << 8;
+        into[to + 3] = fourth ^ swapped;
+      }
     }
   }
 
-  private static void scatter(byte[] columns, int position, int count, int[] starts, byte[] text) {
-    int at = position * BLOCK_STRINGS;
+  /** Four strings' bytes at one position, and above them those four positions on. */
+  private static long halves(byte[] spelled, int at) {
+    return Integer.toUnsignedLong(Bytes.getInt(spelled, at))
+        | (long) Bytes.getInt(spelled, at + 4 * BLOCK_STRINGS) << Integer.SIZE;
+  }
+
+  private static void countBytes(long[] words, int at, int count, int[] lengths) {
     for (int string = 0; string < count; string++) {
-      text[starts[string] + position] = columns[at + string];
+      lengths[string + 1] += Long.BYTES - (Long.numberOfLeadingZeros(words[at + string]) >>> 3);
+    }
+  }
+
+  private static void scatter(long[] words, int eight, int count, int[] starts, byte[] text) {
+    for (int string = 0; string < count; string++) {
+      Bytes.setLong(text, starts[string] + 8 * eight, words[eight * BLOCK_STRINGS + string]);
     }
   }
 
