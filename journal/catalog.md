@@ -18,7 +18,7 @@ records to a private class and they cannot be wrapped. It also meant a second po
 second TLS setup. We did not build that. Ratis lets an application supply the transport and the log
 appender, so `GatedRpc` and `Appender` carry its messages over the node's own connections.
 
-That costs pipelining: one batch is in flight per follower. It buys one place to handle each trap:
+At first that cost pipelining, which [came later](the-floor.md). It buys one place to handle each trap:
 
 | Trap | From | What we do |
 |---|---|---|

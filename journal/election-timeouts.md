@@ -37,6 +37,30 @@ shows. They don't show that the last rule is faster: its five pauses come second
 In `bench busy-hour --size 100MB --seconds 40 --fault pause-leader` on the same vCPUs, the worst extra wait was 3,628 ms by steps
 and 2,277 ms with the last rule, one run each. The second run's cores were less contended.
 
+## Shorter waits
+
+A follower sleeps for a whole random timeout and only then looks at how long the leader has been silent, so it notices after one to two timeouts. With 400 to 800 ms that was most of a second.
+Followers now draw from 300 to 500 ms, while a leader keeps its 800 and the stretching. Each new term also began by writing and syncing 4 MB of zeros, now 256 KB. The two were measured together.
+
+| On 8-vCPU VMs, one for each build; ms | Release | Now |
+|---|---|---|
+| `bench catalog --faults 6`: leader killed, median and worst | 928 and 1,068 | 550 and 661 |
+| leader paused | 999 and 1,119 | 620 and 737 |
+| `bench busy-hour --plain --size 20MB`, worst extra wait: leader killed, twice | 859, 766 | 771, 398 |
+| leader paused, twice | 844, 1,239 | 865, 743 |
+| coordinator killed; paused | 133; 618 | 15; 614 |
+
+The release's VM was the slower, and the load was light. On another pair the medians were 798 and 837 against 648 and 802. The client's failover needed no change.
+
+Ratis has one setting for how long a deposed leader sits out and for the pause after which a leader resigns. Our 1 s for the first made a leader resign after any pause of a second, whatever the stretched
+timeouts said. The setting is now endless, and the sit-out is put in by reflection.
+
+## A slow restart
+
+One restart of a whole cluster on starved cores had taken 118 s, and we suspected the replay of the log. With eight nodes on two cores and a log of a few dozen entries, it took 120 s again.
+The voters counted after 33 s; the coordinators then spent another 72 s in the part of their warm-up that came before listening. Replay is the smaller part: with no warm-up, on eight cores, a restart took 8.9 s with
+16,000 entries to replay and 6.4 s with 4,000. Snapshots now come every 4,000 entries, not 20,000; the worst of 6,000 writes around them took 24 ms.
+
 ## Other holes
 
 | Hole | Found by | Now |

@@ -26,6 +26,8 @@ Answers don't wait for the panel. That would add a round trip and a sync to ever
 Passing entries on with coordinators' pings looked free, but a worker can't tell whether a higher entry follows its own. One from the new history would wipe out the evidence. A witness therefore moves
 only within one leader's run, or when the catalog says that it has checked the witness's own entry.
 
+On starved cores a worker warmed up for longer than the catalog waits, and was not heard. A node now testifies before anything else.
+
 ## The way out
 
 Clearing a flag would let a lost ID be answered again. The operator's word begins a new epoch instead, exactly as a restore does: version numbers jump, older IDs are refused, tokens are revoked.
