@@ -8,6 +8,8 @@ import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.compile.Value.Parted;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
+import io.spinecut.query.plan.Field;
+import java.util.ArrayList;
 import java.util.List;
 
 /** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
@@ -63,6 +65,17 @@ final class DistinctValues {
             .checked(context, "distinct-values", ADVICE)
             .parts(context);
     return new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
+  }
+
+  /**
+   * On the rows where some fields give a group's keys, how many distinct values that group has. Its
+   * rows are grouped with the value as one more key, and those groups again without it.
+   */
+  static Amounts countByKeys(GroupMembers.Flat flat, List<Field> fields) {
+    List<Atom> keys = new ArrayList<>(flat.keys());
+    keys.add(Singles.anyOne(flat.rows(), flat.item()).here());
+    Groups pairs = new Groups(flat.rows().where(keys.getLast().present()), keys);
+    return Amounts.of(pairs.countByFirstKeys(fields));
   }
 
   /** How many distinct values each row's own sequence has. */

@@ -5,14 +5,12 @@ import io.spinecut.query.compile.Value.Each;
 import io.spinecut.query.compile.Value.Members;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.operator.item.Combiner;
-import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.Lookup;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,7 @@ final class GroupMembers {
   }
 
   /** The keys were checked when the groups were made. */
-  private static List<Field> fields(Context context, List<Atom> keys) {
+  static List<Field> fields(Context context, List<Atom> keys) {
     return keys.stream()
         .map(key -> Fields.key(context.where(Mask.NONE), Dates.comparable(key)))
         .toList();
@@ -173,31 +171,29 @@ final class GroupMembers {
         members.single());
   }
 
-  /**
-   * How many distinct values each group has, by grouping its members again with the value as one
-   * more key. Null unless each value's row has one member.
-   */
-  static @Nullable Amounts countDistinct(Context context, Members members) {
-    Context outer = members.enter(context);
-    Context rows = outer;
+  /** At most one item on each of some rows, and the keys of the row's group. */
+  record Flat(Context rows, List<Atom> keys, Value item) {}
+
+  /** A group's items on rows of their own. Null unless each of those rows has one member. */
+  static @Nullable Flat flatten(Context context, Members members) {
+    Context rows = members.enter(context);
+    List<Atom> keys = members.grouping().memberKeys();
     Value body = members.body();
     while (body instanceof Each(Nodes over, Value inner) && rows.focus().leadsBack(over.route())) {
-      rows = rows.enter(over);
+      Context outer = rows;
+      rows = outer.enter(over);
+      keys = adopted(rows, keys, outer);
       body = inner;
     }
-    if (!Singles.isAtMostOne(body)) {
+    return Singles.isAtMostOne(body) ? new Flat(rows, keys, body) : null;
+  }
+
+  /** How many distinct values each group has, or null if its items can't be {@link #flatten}ed. */
+  static @Nullable Amounts countDistinct(Context context, Members members) {
+    if (!(flatten(context, members) instanceof Flat flat)) {
       return null;
     }
-    Groups groups = members.grouping();
-    List<Atom> keys = new ArrayList<>(adopted(rows, groups.memberKeys(), outer));
-    keys.add(Singles.anyOne(rows, body).here());
-    Groups pairs = new Groups(rows.where(keys.getLast().present()), keys);
-    Lookup<BigDecimal> counts =
-        new Lookup<>(
-            NumberCombiner.SUM,
-            fields(rows, pairs.keys().subList(0, keys.size() - 1)),
-            Carrying.ofNumbers(pairs.all().indicator().operator()));
-    var found = counts.at(groups.all().operator(), fields(rows, groups.keys()));
-    return Amounts.of(Carrying.toNumbers(found)).where(members.groups()).orZero();
+    List<Field> keys = fields(context, members.grouping().keys());
+    return DistinctValues.countByKeys(flat, keys).where(members.groups()).orZero();
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.compile;
 
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
@@ -7,7 +8,9 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.KeyCounts;
 import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,6 +96,11 @@ final class Groups {
         requested.size() <= foreseen
             ? sink.total(requested.size() - 1)
             : new Grouping(members.wanted().operator(), fields, List.of(aggregate)).total(0));
+  }
+
+  /** On any rows, how many groups have first keys that some fields give. Not valid for none. */
+  Operator<Numbers> countByFirstKeys(List<Field> firstKeys) {
+    return new KeyCounts(sink, firstKeys.size()).countAt(firstKeys);
   }
 
   /** The rows that are members of the wanted groups of a context. */

@@ -3,6 +3,7 @@ package io.spinecut.query.compile;
 import io.spinecut.query.compile.Atom.Numeric;
 import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
+import io.spinecut.query.group.Brackets;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import java.util.List;
 
@@ -20,6 +21,12 @@ final class SequenceFunctions {
     library.add("count", (context, value) -> Numeric.of(Sequences.count(context, value)));
     library.add("sum", 1, 2, SequenceFunctions::sum);
     library.add("avg", SequenceFunctions::average);
+    library.add("median", (context, value) -> quantile(context, value, Quantiles.MEDIAN));
+    library.add(
+        "quantile",
+        2,
+        2,
+        (context, both) -> quantile(context, both.getFirst(), Quantiles.share(both.getLast())));
     library.add("min", (context, value) -> extreme(context, value, false));
     library.add("max", (context, value) -> extreme(context, value, true));
     library.add("distinct-values", DistinctValues::distinct);
@@ -54,10 +61,21 @@ final class SequenceFunctions {
   private static Numeric total(Context context, Value numbers, Gather<Amounts> gather) {
     Amounts total =
         Sequences.total(context, numbers, gather, (_, item) -> ((Numeric) item).amounts());
-    Mask nan = Sequences.total(context, numbers, Gathers.ANY, (_, item) -> ((Numeric) item).nan());
+    Mask nan = anyNan(context, numbers);
     Atom.Unit unit =
         ItemTypes.sample(numbers) instanceof Numeric sample ? sample.unit() : Atom.Unit.NUMBER;
     return new Numeric((gather.counts() ? total.orZero() : total).where(nan.not()), nan, unit);
+  }
+
+  private static Mask anyNan(Context context, Value numbers) {
+    return Sequences.total(context, numbers, Gathers.ANY, (_, item) -> ((Numeric) item).nan());
+  }
+
+  private static Value quantile(Context context, Value value, Brackets.Target target) {
+    Value numbers = numbers(context, Sequences.atomize(context, value), false);
+    Mask nan = anyNan(context, numbers);
+    return new Numeric(
+        Quantiles.of(context, numbers, target).where(nan.not()), nan, Atom.Unit.NUMBER);
   }
 
   private static Value sum(Context context, List<Value> arguments) {

@@ -32,7 +32,8 @@ final class Translator {
 
   /** Variables can double a value at each step, and everything that takes one walks all of it. */
   private static Value bounded(Value value) {
-    if (room(value, MAX_PARTS) < 0) {
+    // The list itself is one part more than its items.
+    if (room(value, MAX_PARTS + 1) < 0) {
       throw Refusal.tooComplex("a sequence is put together from more than " + MAX_PARTS + " parts");
     }
     return value;

@@ -11,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupTable {
   /** The most groups or distinct values. */
-  public static final int MAX_GROUPS = 1_000_000;
+  public static final int MAX_GROUPS = 20_000_000;
 
   /** The most bytes in the keys' distinct values, of which those of under eight take none. */
-  public static final int MAX_KEY_BYTES = 48_000_000;
+  public static final int MAX_KEY_BYTES = 800_000_000;
 
   /** What a look-up gives for keys that no group has. */
   public static final int ABSENT = -1;
@@ -38,6 +39,12 @@ public final class GroupTable {
   public interface KeyReader {
     /** Adds to an empty list values that some row has, and returns each row's place in it. */
     int[] read(int key, KeyList into);
+  }
+
+  private GroupTable(KeyIndex[] keys, KeyIndex[] pairs, GroupTotals... totals) {
+    this.keys = keys;
+    this.pairs = pairs;
+    this.totals = totals;
   }
 
   /** Each sign is 0 for a sum, 1 for a maximum or -1 for a minimum. */
@@ -93,20 +100,22 @@ public final class GroupTable {
     return groups;
   }
 
-  /**
-   * A part of the document never has more than all of it, so the limits don't depend on the cut.
-   */
-  private void admitNewGroups() {
-    long keyBytes = 0;
+  /** A part of the document never has more than all of it, so this doesn't depend on the cut. */
+  void requireAtMost(int groups, long keyBytes) {
+    long used = 0;
     for (KeyIndex key : keys) {
-      keyBytes += key.values().longBytes();
+      used += key.values().longBytes();
     }
-    if (size() > MAX_GROUPS || keyBytes > MAX_KEY_BYTES) {
+    if (size() > groups || used > keyBytes) {
       throw SpinecutException.invalid(
           "TOO_MANY_GROUPS",
-          ("a query may have " + MAX_GROUPS + " groups or distinct values, with ")
-              + (MAX_KEY_BYTES + " bytes in all their keys; filter first, or use a coarser key"));
+          ("a query may have " + groups + " groups or distinct values, with ")
+              + (keyBytes + " bytes in all their keys; filter first, or use a coarser key"));
     }
+  }
+
+  private void admitNewGroups() {
+    requireAtMost(MAX_GROUPS, MAX_KEY_BYTES);
     for (GroupTotals each : totals) {
       each.makeRoom(size());
     }
@@ -166,6 +175,36 @@ public final class GroupTable {
       }
     }
     return Narrow.of(scratch, valid, integers, 0, bound);
+  }
+
+  /** Adds another table, in which every group has all its totals, and they are small integers. */
+  public void addAll(GroupTable other) {
+    int[] groups = add(other.size(), other.keysOf(IntStream.range(0, other.size()).toArray()));
+    for (int at = 0; at < totals.length; at++) {
+      totals[at].addAll(other.totals[at], groups, other.size());
+    }
+  }
+
+  /** A finished table of all keys but the last, whose total is how many groups here have them. */
+  public GroupTable countsByFirstKeys() {
+    int last = pairs.length - 1;
+    GroupTotals counts = new GroupTotals(0);
+    var first = new GroupTable(Arrays.copyOf(keys, last + 1), Arrays.copyOf(pairs, last), counts);
+    counts.makeRoom(first.size());
+    for (int group = 0; group < size(); group++) {
+      counts.add(pairs[last].values().left(group), 1);
+    }
+    return first;
+  }
+
+  /** Reads the keys of some groups. */
+  KeyReader keysOf(int[] groups) {
+    return (key, into) -> {
+      for (int group : groups) {
+        into.add(values(key), value(key, group));
+      }
+      return IntStream.range(0, groups.length).toArray();
+    };
   }
 
   public void write(DataOutput out) throws IOException {

@@ -51,13 +51,17 @@ public final class GroupTotals {
     }
   }
 
-  /** Adds the valid numbers of the listed rows, the n-th of them to the n-th of the groups. */
+  /** Adds the valid numbers, all on the listed rows, the n-th row's to the n-th of the groups. */
   public void add(Numbers numbers, int[] rows, int[] groups, int count) {
     long[] valid = numbers.valid();
     Narrow narrow = null;
     if (numbers.narrow() instanceof Narrow own && own.scale() <= MAX_SCALE) {
       raiseScale(own.scale());
       narrow = own.atScale(scale);
+    }
+    if (narrow == null && unscaled.length < count / 2) {
+      addByGroup(numbers, rows, groups, count);
+      return;
     }
     if (narrow == null) {
       for (int at = 0; at < count; at++) {
@@ -86,7 +90,21 @@ public final class GroupTotals {
     }
   }
 
-  private void add(int group, long value) {
+  /** Long numbers take an object for each group, which is better than one for each row. */
+  private void addByGroup(Numbers numbers, int[] rows, int[] groups, int count) {
+    int[] groupOf = new int[rows[count - 1] + 1];
+    for (int at = 0; at < count; at++) {
+      groupOf[rows[at]] = groups[at];
+    }
+    @Nullable BigDecimal[] totals = NumberTotals.byGroup(numbers, sign, groupOf, unscaled.length);
+    for (int group = 0; group < totals.length; group++) {
+      if (totals[group] instanceof BigDecimal total) {
+        addWide(group, total);
+      }
+    }
+  }
+
+  void add(int group, long value) {
     onlyCounted = false;
     long total = unscaled[group];
     if (sign != 0) {
@@ -136,7 +154,8 @@ public final class GroupTotals {
     }
   }
 
-  private long narrow(int group) {
+  /** A total that isn't wide, unscaled. */
+  public long narrow(int group) {
     return unscaled[group] * (sign | 1);
   }
 
@@ -178,6 +197,13 @@ public final class GroupTotals {
     PackedLongs.write(written, groups, out);
     for (int group = 0; wide != null && group < groups; group++) {
       Wire.writeOptionalNumber(out, wide[group]);
+    }
+  }
+
+  /** Adds another's totals, the n-th of them to the n-th of the groups. They are longs alike. */
+  void addAll(GroupTotals other, int[] groups, int count) {
+    for (int at = 0; at < count; at++) {
+      add(groups[at], other.narrow(at));
     }
   }
 

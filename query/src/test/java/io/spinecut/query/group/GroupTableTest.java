@@ -176,6 +176,15 @@ class GroupTableTest {
   }
 
   @Test
+  void eachLongValueCountsItsBytesOnce() {
+    GroupTable table = new GroupTable(2, new int[0]);
+    List<String> texts = List.of("12345678", "1234567", "123456789", "12345678");
+    table.add(4, each(4, (_, row, into) -> into.addString(Slice.of(texts.get(row)))));
+    table.requireAtMost(3, 2 * 17);
+    assertThatThrownBy(() -> table.requireAtMost(3, 2 * 17 - 1)).hasMessageContaining("33 bytes");
+  }
+
+  @Test
   void theGroupAfterTheLimitIsRefused() {
     GroupTable table = new GroupTable(1, new int[0]);
     int batch = 100_000;

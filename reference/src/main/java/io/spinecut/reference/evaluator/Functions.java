@@ -34,7 +34,7 @@ final class Functions {
 
   List<Object> call(String name) {
     return switch (name) {
-      case "sum", "avg", "min", "max" -> aggregate(name);
+      case "sum", "avg", "min", "max", "median", "quantile" -> aggregate(name);
       case "data" -> Values.atomize(first());
       case "distinct-values" -> Values.distinct(Values.atomize(first()));
       case "tokenize" -> tokenize();
@@ -175,6 +175,8 @@ final class Functions {
           case "min" -> Collections.min(atoms, Moment::orderAsShown);
           case "max" -> Collections.max(atoms, Moment::orderAsShown);
           case "sum" -> sum(atoms);
+          case "median" -> median(ascending(atoms));
+          case "quantile" -> quantile(ascending(atoms), (BigDecimal) arguments.get(1).getFirst());
           default -> Values.divide(sum(atoms), BigDecimal.valueOf(atoms.size()));
         });
   }
@@ -183,6 +185,24 @@ final class Functions {
     return Values.operands(atoms).stream()
         .map(BigDecimal.class::cast)
         .reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  private static List<BigDecimal> ascending(List<Object> atoms) {
+    return Values.operands(atoms).stream().map(BigDecimal.class::cast).sorted().toList();
+  }
+
+  private static BigDecimal median(List<BigDecimal> sorted) {
+    int middle = sorted.size() / 2;
+    return sorted.get(middle).add(sorted.reversed().get(middle)).multiply(HALF);
+  }
+
+  private static BigDecimal quantile(List<BigDecimal> sorted, BigDecimal share) {
+    BigDecimal needed = share.multiply(BigDecimal.valueOf(sorted.size()));
+    int count = 1;
+    while (BigDecimal.valueOf(count).compareTo(needed) < 0) {
+      count++;
+    }
+    return sorted.get(count - 1);
   }
 
   private static BigDecimal castToNumber(Object atom) {
