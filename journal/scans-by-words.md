@@ -91,7 +91,7 @@ choosing by shape would be tuning to the generator.
 
 **Roots without rounds.** `Roots` pairs a word in scalar rounds, much as `Spans` does in vectors. A table of the roots in eight parentheses
 would save that code. Alone in a program, in ns a row, it took 0.30 against 0.18 on a flat list, 0.30 against 0.42 on shallow records, and 0.12
-against 0.09 where roots are rare. Flat lists are common, so the rounds stay.
+against 0.09 where roots are rare. Flat lists are common, so the rounds stayed until tiles [stored their roots](the-index.md).
 
 **The JIT** needs 10 to 14 CPU s in a new JVM before the kernels reach their speed, and most of that goes to the code between
 them. One run each: not inlining that code and compiling the kernels sooner gave 11.3 s; also limiting inlining everywhere and

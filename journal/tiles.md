@@ -8,6 +8,8 @@ fixed cost for each tile and operator, so tiles should be full.
 
 ## How to cut
 
+Tiles of records are sized and cut a little differently: see [fields as columns](fields-as-columns.md#tiles-of-records).
+
 The first plan was to reuse the spine planner: cut the piece's tokens into equal ranges and pair them. It was dropped on
 paper, not by measurement. It needs the piece's tokens stored before the first tile can be written, so a second pass, and
 each range gives up to three tiles. Even a flat list of records gets a tiny tile for the record that each cut splits.

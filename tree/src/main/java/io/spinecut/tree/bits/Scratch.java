@@ -28,8 +28,12 @@ public final class Scratch {
   public static final class Pool {
     private static final int SPARE = 128;
 
-    /** Past this, the arrays of an unusually large tile are let go. */
-    private static final long MAX_RETAINED_BYTES = 16 << 20;
+    /** Past this, the arrays of an unusually large tile are let go. Each core has two pools. */
+    private static final long MAX_RETAINED_BYTES =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(),
+            6 << 20,
+            16 << 20);
 
     /** Each type has a shelf for each power of two. */
     private static final int LONGS = 0;
