@@ -36,13 +36,16 @@ public record Picks(
       @Nullable IntUnaryOperator sources,
       @Nullable IntFunction<Picked> own) {
 
+    /** The sources where each row's values are on that row of the columns. */
+    public static final IntUnaryOperator OWN_ROW = row -> row;
+
     /** Each row has picked itself. */
     public Provenance(
         Supplier<Texts> texts,
         Supplier<Numbers> numbers,
         RowFinder finder,
         @Nullable IntFunction<Picked> own) {
-      this(texts, numbers, finder, new long[0], row -> row, own);
+      this(texts, numbers, finder, new long[0], OWN_ROW, own);
     }
 
     /** The index among the visitors of the node at a position, or -1. */

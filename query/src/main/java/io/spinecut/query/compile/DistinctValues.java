@@ -8,13 +8,16 @@ import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.compile.Value.Parted;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.compile.Value.Table;
+import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.plan.Field;
 import java.util.ArrayList;
 import java.util.List;
 
 /** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
 final class DistinctValues {
-  private static final String ADVICE = "go through the nodes and use 'group by'";
+  private static final String ADVICE =
+      "count them below nodes of which none is inside another, such as /a/b or outermost(//b), or"
+          + " go through the nodes and use 'group by'";
 
   private DistinctValues() {}
 
@@ -83,10 +86,24 @@ final class DistinctValues {
     var _ = ItemTypes.oneType(context, atoms);
     Amounts ofGroups =
         atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
-    return ofGroups != null
-        ? ofGroups
-        : ValueSets.of(context, Dates.comparable(context, atoms))
-            .checked(context, "distinct-values", ADVICE)
-            .size();
+    if (ofGroups != null) {
+      return ofGroups;
+    }
+    ValueSets sets = ValueSets.of(context, Dates.comparable(context, atoms));
+    if (!context.isInDocument()
+        || !(atoms instanceof Each each && context.focus().leadsBack(each.over().route()))) {
+      return sets.checked(context, "distinct-values", ADVICE).size();
+    }
+    // A set is small and stays where it is. The values of the few nodes with more are grouped.
+    Mask large =
+        Sequences.count(context, atoms).atLeast(ItemSet.MAX_ITEMS + 1).and(sets.tooLarge());
+    Context owners = context.where(large);
+    List<Atom> key = List.of(Atom.Numeric.of(Amounts.RANK));
+    if (!(GroupMembers.flatten(owners, key, atoms) instanceof GroupMembers.Flat flat)) {
+      return sets.checked(context, "distinct-values", ADVICE).size();
+    }
+    Amounts grouped = countByKeys(flat, List.of(Fields.key(owners, key.getFirst().where(large))));
+    return grouped.orElse(
+        sets.checked(context.where(large.not()), "distinct-values", ADVICE).size());
   }
 }

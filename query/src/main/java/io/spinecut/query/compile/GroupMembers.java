@@ -176,9 +176,14 @@ final class GroupMembers {
 
   /** A group's items on rows of their own. Null unless each of those rows has one member. */
   static @Nullable Flat flatten(Context context, Members members) {
-    Context rows = members.enter(context);
-    List<Atom> keys = members.grouping().memberKeys();
-    Value body = members.body();
+    return flatten(members.enter(context), members.grouping().memberKeys(), members.body());
+  }
+
+  /** The same for the items of any rows, which have some keys. */
+  static @Nullable Flat flatten(Context owners, List<Atom> ownKeys, Value items) {
+    Context rows = owners;
+    List<Atom> keys = ownKeys;
+    Value body = items;
     while (body instanceof Each(Nodes over, Value inner) && rows.focus().leadsBack(over.route())) {
       Context outer = rows;
       rows = outer.enter(over);

@@ -18,8 +18,12 @@ record ValueSets(Operator<Cells<ValueSet>> cells) {
 
   /** Fails the query on the live rows whose set is past the limits. */
   ValueSets checked(Context context, String use, String advice) {
-    ItemSets.refuse(context, Carrying.test("too many", cells, ValueSet::tooLarge), use, advice);
+    ItemSets.refuse(context, tooLarge().operator(), use, advice);
     return this;
+  }
+
+  Mask tooLarge() {
+    return Mask.of(Carrying.test("too many", cells, ValueSet::tooLarge));
   }
 
   Amounts size() {

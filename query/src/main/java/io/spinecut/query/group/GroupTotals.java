@@ -31,9 +31,6 @@ public final class GroupTotals {
   private long[] unscaled = {};
   private int scale;
 
-  /** Whether every total is a count or {@link #NONE}, which is 0 with the sign bit set. */
-  private boolean onlyCounted = true;
-
   private @Nullable BigDecimal @Nullable [] wide;
 
   GroupTotals(int sign) {
@@ -73,15 +70,6 @@ public final class GroupTotals {
     }
     long[] values = narrow.isConstant() ? null : narrow.values();
     long constant = narrow.constantValue();
-    // Counting can't overflow: no document has 2^62 nodes.
-    if (sign == 0 && values == null && constant == 1 && scale == 0 && onlyCounted) {
-      for (int at = 0; at < count; at++) {
-        long one = valid[rows[at] >>> 6] >>> rows[at] & 1;
-        long total = unscaled[groups[at]];
-        unscaled[groups[at]] = (total & ~(one << 63)) + one;
-      }
-      return;
-    }
     for (int at = 0; at < count; at++) {
       int row = rows[at];
       if (Bits.get(valid, row)) {
@@ -105,7 +93,6 @@ public final class GroupTotals {
   }
 
   void add(int group, long value) {
-    onlyCounted = false;
     long total = unscaled[group];
     if (sign != 0) {
       unscaled[group] = Math.max(total, sign * value);

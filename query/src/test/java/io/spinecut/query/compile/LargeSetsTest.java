@@ -9,8 +9,10 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.operator.order.ItemSet;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -72,6 +74,27 @@ class LargeSetsTest {
             IngestOptions.of(Format.XML).withChunkBytes(chunkBytes).withTileRows(tileRows));
     long lasts = Arrays.stream(values).distinct().count();
     check(document, "count(//b[@k = following::b/@k])", true, LEVELS - lasts);
+  }
+
+  @Test
+  void nodesThatDoNotNestHaveAnyNumberOfDistinctValues() {
+    StringBuilder xml = new StringBuilder("<r>");
+    for (int distinct : new int[] {0, 4096, 4097, 3, 9000}) {
+      xml.append("<t>");
+      for (int at = 0; at < 2 * distinct; at++) {
+        xml.append("<a k='").append(at % distinct).append("'>");
+      }
+      xml.append("</a>".repeat(2 * distinct)).append("</t>");
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(xml + "</r>", IngestOptions.of(Format.XML).withChunkBytes(50_000));
+    for (String query :
+        List.of(
+            "/r/t/count(distinct-values(.//@k))",
+            "outermost(//t)/count(distinct-values(.//a/number(@k)))",
+            "for $t at $i in /r/t group by $i return count(distinct-values($t//@k))")) {
+      assertThat(Answers.of(query, document)).as(query).isEqualTo("0; 4096; 4097; 3; 9000");
+    }
   }
 
   private static void check(LocalDocument document, String query, boolean fits, long expected) {

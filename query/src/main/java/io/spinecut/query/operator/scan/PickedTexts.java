@@ -60,6 +60,9 @@ final class PickedTexts extends Texts {
     if (known == null) {
       return -1;
     }
+    if (known.rows.equals(Picks.Provenance.OWN_ROW) && scratch.isSame(valid, rows)) {
+      return known.texts.codes(rows, into);
+    }
     int[] listed = scratch.ints();
     int count = Bits.list(valid, scratch.rows(), listed);
     long[] local = scratch.emptyMask();

@@ -1,8 +1,10 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.item.NumberCombiner;
@@ -17,6 +19,8 @@ import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -142,13 +146,27 @@ public final class Grouping extends Sink<GroupTable> {
     if (frame.scratch().isEmpty(rows)) {
       return groups;
     }
-    RowKeys members = new RowKeys(frame, keys, rows);
+    List<Numbers> columns = new ArrayList<>();
+    boolean onlyCounted = keys.size() == 1;
+    for (Aggregate aggregate : aggregates) {
+      columns.add(frame.get(aggregate.numbers).where(rows));
+      onlyCounted &= aggregate.kind.sign() == 0 && isOne(columns.getLast(), rows, frame.scratch());
+    }
+    Narrow counts = onlyCounted ? Tally.of(frame, keys.getFirst(), rows) : null;
+    RowKeys members =
+        new RowKeys(frame, keys, counts == null ? rows : counts.valid(), counts == null);
     int[] groupOf = groups.add(members.count(), members);
     for (int at = 0; at < aggregates.size(); at++) {
-      Numbers numbers = frame.get(aggregates.get(at).numbers).where(rows);
+      Numbers numbers = counts == null ? columns.get(at) : counts;
       groups.totals(at).add(numbers, members.rows(), groupOf, members.count());
     }
     return groups;
+  }
+
+  private static boolean isOne(Numbers numbers, long[] rows, Scratch scratch) {
+    return numbers.isConstant()
+        && scratch.isSame(numbers.valid(), rows)
+        && numbers.get(scratch.next(rows, 0)).equals(BigDecimal.ONE);
   }
 
   @Override

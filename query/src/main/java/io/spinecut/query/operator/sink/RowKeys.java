@@ -26,8 +26,15 @@ final class RowKeys implements GroupTable.KeyReader {
   private final long[] mask;
   private final int[] rows;
   private final int count;
+  private final boolean repeats;
 
   RowKeys(Frame frame, List<Field> fields, long[] mask) {
+    this(frame, fields, mask, true);
+  }
+
+  /** Unless a code may be on several rows, which is to say it {@code repeats}, none is read. */
+  RowKeys(Frame frame, List<Field> fields, long[] mask, boolean repeats) {
+    this.repeats = repeats;
     this.frame = frame;
     this.scratch = frame.scratch();
     this.fields = fields;
@@ -91,7 +98,7 @@ final class RowKeys implements GroupTable.KeyReader {
 
     private void readStrings(Texts texts, long[] chosen) {
       int[] codes = scratch.ints();
-      place(chosen, codes, texts.codes(chosen, codes));
+      place(chosen, codes, repeats ? texts.codes(chosen, codes) : -1);
       Slice value = new Slice();
       for (int at = 0; at < wantedCount; at++) {
         texts.read(wanted[at], value);
@@ -102,8 +109,8 @@ final class RowKeys implements GroupTable.KeyReader {
     /** A long number is kept as it prints, so its spelling is the shorter way there. */
     private void readNumerals(Texts texts, long[] chosen) {
       int[] codes = scratch.ints();
-      int bound = texts.codes(chosen, codes);
-      if (bound < 0 && texts.numbers(chosen) instanceof Narrow numbers) {
+      int bound = repeats ? texts.codes(chosen, codes) : -1;
+      if (repeats && bound < 0 && texts.numbers(chosen) instanceof Narrow numbers) {
         readNumbers(numbers, chosen);
         return;
       }
@@ -123,7 +130,7 @@ final class RowKeys implements GroupTable.KeyReader {
       int[] codes = scratch.ints();
       if (numbers.narrow() instanceof Narrow narrow) {
         long[] unscaled = narrow.values();
-        place(numbers.valid(), codes, offsets(unscaled, numbers.valid(), codes));
+        place(numbers.valid(), codes, repeats ? narrow.offsets(codes) : -1);
         for (int at = 0; at < wantedCount; at++) {
           values.addNumber(unscaled[wanted[at]], narrow.scale());
         }
@@ -133,25 +140,6 @@ final class RowKeys implements GroupTable.KeyReader {
       for (int at = 0; at < wantedCount; at++) {
         values.addNumber(numbers.get(wanted[at]));
       }
-    }
-
-    /** Numbers in a small range are their own codes, however large they are. */
-    private int offsets(long[] numbers, long[] chosen, int[] codes) {
-      int[] listed = scratch.isSame(chosen, mask) ? rows : scratch.ints();
-      int length = listed == rows ? count : Bits.list(chosen, scratch.rows(), listed);
-      long least = Long.MAX_VALUE;
-      long most = Long.MIN_VALUE;
-      for (int at = 0; at < length; at++) {
-        least = Math.min(least, numbers[listed[at]]);
-        most = Math.max(most, numbers[listed[at]]);
-      }
-      if (Long.compareUnsigned(most - least, length) >= 0) {
-        return -1;
-      }
-      for (int at = 0; at < length; at++) {
-        codes[listed[at]] = (int) (numbers[listed[at]] - least);
-      }
-      return (int) (most - least) + 1;
     }
 
     /** Gives the chosen rows their places, and says which rows' values are to fill them. */
