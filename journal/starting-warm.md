@@ -19,7 +19,7 @@ helps, but rounds stayed three times as slow; we suppose that the intrinsics wer
 
 ## Keeping queries away until it is over
 
-- A worker's heartbeat says that it is warming, and the balancer then takes it for 50 times slower. We chose that over shunning it, so that the same
+- A worker's heartbeat says that it is warming, and the balancer then takes it for all but infinitely slow. We chose that over shunning it, so that the same
   rule serves one cold worker, most of them or all. Afterwards it counts as 3 times slower, fading over 5 s, since real documents find code that the samples missed.
 - The warm-up ends when the compilers have had under 35% of three rounds' time. At 15% it took 36 to 48 s, most of it for Netty and the query compiler.
 - Only 23% of its own time had been in tasks. Planning and the network took the rest, so each task now runs four times.
@@ -35,3 +35,24 @@ asked each of their 28 forms once after a restart, and then six times more. The 
 | | First query | Median form | Worst form |
 |---|---|---|---|
 | one host, 3 workers of 2 threads, 600 MB a document, after `up` had waited 50 s; with the 15% rule, and none of the later changes | 205 ms | 27 | 393 |
+| 16 machines of 2 cores, 2 to 4 GB a document, 65 s after all were killed and started | 204 | 65 | 301 |
+
+Queries before the warm-up has ended were not measured. It took one machine 24 s, and a slow one the full 60.
+
+## Faults, and a wrong guess
+
+On those 16 machines, `bench busy-hour --size 8GB --rate 12 --no-reingest --seconds 135`, one run. An extra wait is a wait less its form's median, and these
+are the worst in the ten seconds around each event. With no fault they were 43 to 128 ms.
+
+| Event | Worst extra wait, ms |
+|---|---|
+| a worker killed | 117 |
+| it is back, and warming | **592** |
+| a worker paused for 5 s | 148 |
+| two workers destroyed | 169 |
+| their repair, which ended 41 s after the loss, most of it the wait for them to return | 278, on the restarted worker as it took up its share |
+
+We had first taken a warming worker for 50 times slower, which is what its kernels are. That left it one small task now and then, and
+one took 678 ms: a cold task's cost doesn't go with its size. It now keeps none. That change is tested only in the simulation.
+
+Repair was not changed. It gives way to queries, and so is quicker now that they are cheaper.

@@ -48,7 +48,8 @@ public record JvmSizing(
     if (role == Role.WORKER) {
       long heap = workerHeapMegabytes(workers);
       if (workers > 100) {
-        flags.addAll(List.of("-Xms8m", "-XX:NewSize=2m"));
+        // So many can't afford a concurrent collector's threads and tables.
+        flags.addAll(List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-Xms8m", "-XX:NewSize=2m"));
       }
       flags.add("-Xmx" + heap + "m");
       flags.add("-XX:ActiveProcessorCount=" + threadsPerWorker(workers));

@@ -19,7 +19,9 @@ public final class NodeFlags {
           // A vector that crosses a call is allocated, and the JIT won't always inline by itself.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=inline,*Vectors::*",
-          "-XX:+UseSerialGC",
+          // journal/collectors.md compares four. G1's default goal makes its usual pause long.
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=10",
           // A heap that grows only as far as it must has a full collection each second of an
           // ingest.
           "-XX:MinHeapFreeRatio=75",

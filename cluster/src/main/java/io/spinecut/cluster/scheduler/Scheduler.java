@@ -188,7 +188,7 @@ public final class Scheduler {
     worker(worker).suspect = !reachable;
   }
 
-  /** A worker that is warming up gets tasks only where the other copies are far behind. */
+  /** A worker that is warming up gets tasks only where no other copy is warm. */
   public void setWarming(String worker, boolean warming) {
     worker(worker).setWarming(warming, clock.getAsLong());
   }

@@ -17,8 +17,10 @@ final class WorkerState {
 
   private static final double GAP_FADE_NANOS = 5e9;
 
-  /** About what a vector kernel loses until it has been compiled. */
-  private static final double COLD_SLOWNESS = 50;
+  /**
+   * So much that it keeps not even the smallest task, whose first run is slow whatever its size.
+   */
+  private static final double COLD_SLOWNESS = 1e6;
 
   /** Real documents still take it through some code that the warm-up left cold. */
   private static final double FRESH_SLOWNESS = 3;

@@ -119,6 +119,20 @@ class SchedulerTest {
   }
 
   @Test
+  void aWarmingWorkerGetsNoneOfManyTasksUnlessAllAreWarming() {
+    Document large = cluster.document(2_000, MILLIS / 10);
+    cluster.scheduler.setWarming("w2", true);
+    cluster.at(
+        1_000 * MILLIS,
+        () -> cluster.workers.keySet().forEach(id -> cluster.scheduler.setWarming(id, true)));
+    SimulatedQuery one = cluster.submit(0, large, 1);
+    SimulatedQuery all = cluster.submit(2_000 * MILLIS, large, 1);
+    cluster.runToEnd();
+    assertThat(tasksOf(stats(one, 0), "w2")).isZero();
+    assertThat(tasksOf(stats(all, 0), "w2")).isBetween(200, 300);
+  }
+
+  @Test
   void aSmallQueryInALineOfLargeOnesIsHedgedAsSoonAsTheyAre() {
     cluster.worker(2).pausedUntil = 5_000 * MILLIS;
     Document large = cluster.document(1_600, MILLIS / 50);
