@@ -76,7 +76,7 @@ has been checked, so if there is one, confirm three copies of what it lists and 
 
 ## Tested
 
-The storage simulation runs 334 schedules with two old versions and two rival converters under all of its faults, power cuts included.
+The storage simulation runs two old versions and two rival converters under all of its faults, power cuts included. 4,000 schedules from seed 5000 passed.
 
 A cluster written by release 0.1.0 had 22 documents: eight schemas, a chain, a caterpillar, eleven real files, and one with 3,000 names, long texts and namespaces.
 It was converted under two query loops, with six rounds of `kill -9`: single workers, two at once, the converting coordinator twice, and all nine nodes.
