@@ -23,14 +23,10 @@ import org.junit.jupiter.api.Test;
 
 /** Columns of the numbers and timestamps that programs write keep their values and spellings. */
 class StoredNumbersTest {
-  private static final Function<Random, String> ID = random -> Long.toString(random.nextLong());
-  private static final Function<Random, String> DOUBLE =
-      random -> Double.toString(random.nextDouble());
-
   private static final List<Function<Random, String>> NUMBERS =
       List.of(
-          ID,
-          DOUBLE,
+          StoredNumbersTest::id,
+          random -> Double.toString(random.nextDouble()),
           random -> Integer.toString(random.nextInt(-1000, 1000)),
           random -> Long.toUnsignedString(random.nextLong()),
           random -> Long.toString(1_600_000_000_000_000_000L + random.nextLong(1L << 40)),
@@ -107,7 +103,7 @@ class StoredNumbersTest {
 
   @Test
   void longNumbersStartWithAShortLimb() {
-    for (Function<Random, String> kind : List.of(ID, DOUBLE)) {
+    for (Function<Random, String> kind : NUMBERS.subList(0, 2)) {
       Limb first = check(draw(kind, 0, 1)).limbs().getFirst();
       assertThat(first.maximum() - first.minimum()).isBetween(500_000L, 2_000_000L);
     }
@@ -122,13 +118,17 @@ class StoredNumbersTest {
 
   @Test
   void aFilterTurnsAwayMostAbsentIds() {
-    ValueColumn column = check(draw(ID, 0, 1));
+    ValueColumn column = check(draw(StoredNumbersTest::id, 0, 1));
     assertThat(
-            Stream.generate(() -> new BigDecimal(ID.apply(random)))
+            Stream.generate(() -> new BigDecimal(id(random)))
                 .limit(1000)
                 .filter(column::mayHaveNumber)
                 .count())
         .isLessThan(60);
+  }
+
+  private static String id(Random random) {
+    return Long.toString(random.nextLong());
   }
 
   private List<@Nullable String> draw(Function<Random, String> kind, double odd, double present) {

@@ -53,8 +53,8 @@ final class Estimates {
     }
     Lazy<Estimates> estimates = new Lazy<>(() -> body.apply(of(left), of(right)));
     return switch (result) {
-      case Limbs limbs -> limbs.estimatedBy(estimates::get);
-      case Wide wide -> wide.estimatedBy(estimates::get);
+      case Limbs limbs -> limbs.estimatedBy(estimates);
+      case Wide wide -> wide.estimatedBy(estimates);
       case Narrow narrow -> narrow;
     };
   }

@@ -72,7 +72,7 @@ final class LimbScans {
           return BestScans.scan(shape, axis, order.keys(), order.slack(), order);
         });
     long[] valid = shape.seeing(axis, numbers.valid);
-    Numbers best = Limbs.of(scratch, valid, limbs.map(term -> term.gather(valid, sources::get)));
+    Numbers best = Limbs.of(scratch, valid, limbs.map(term -> term.gather(valid, sources)));
     if (outside.isPresent()) {
       long[] seeing = shape.seeingBeyond(axis, true, false);
       best = NumberMath.larger(best, Numbers.constant(scratch, outside.get()).where(seeing));
