@@ -1,35 +1,111 @@
 # Exact numbers
 
 **The problem.** An answer may not depend on where a document was cut, and a sum of doubles does. A million amounts in cents,
-added in 1, 2, 4 and so on up to 128 parts, gave seven different totals.
+added in 1, 2, 4 and so on up to 128 parts, gave seven different totals. So numbers are exact decimals.
+
+The first release held them as longs over a power of ten where a tile's range proved that safe, and otherwise as text that every query parsed into
+`BigDecimal`s. We took that for a rare case. It is every column of 64-bit ids, of doubles printed in full, or with one huge value, and once fields were columns it cost up to 230 times
+what small integers cost. Products of counts fell off the same cliff, but only on deep shapes. The aim was at most 3 times, and if possible 1.5.
+
+**The method.** `./spinecut bench numbers` makes a JSON forest of a million records for each kind of column, and runs the same queries on all in turn. It gives the least task
+CPU time in ns a record. The machine was a shared AMD EPYC VM with AVX-512, at a load of 20 to 100 on 32 cores, so times drift by a half between runs, and ratios by about a fifth.
+
+## The roofline
+
+A small integer has 11 bits, an id 63 and a double 57 and a scale. Whatever reads all of a column therefore reads 5 to 6 times the bytes, however it is stored. To come under 3,
+a query has to leave most digits unread. That ruled out the design that was planned, and chose the one that was built.
 
 | Option | Verdict |
 |---|---|
-| Doubles, as XPath has for untyped values | the total depends on the cut. A fixed order of additions would depend on the chunk size |
-| `BigDecimal` everywhere | exact, but an object a row |
-| Longs, with a check for overflow at each step | not built. Vectors have no such check, and a failure halfway needs a second way anyway |
-| **Longs over a power of ten, where a bound proves them safe, and otherwise `BigDecimal`** | chosen |
-| 128 bits between those two, as first designed | not built. Every operator would have a third case |
+| 128-bit integers between longs and `BigDecimal` | not built. It reads every bit, every operator and scan gets a third kernel, vectors have no carry, and the cliff only moves to 38 digits |
+| A mantissa and a scale for each value | not built. It is the smallest, but a sum multiplies each value by its own power of ten |
+| Doubles with an exact fallback | only for quotients. A stored double isn't the decimal that was written, so the digits have to be kept too |
+| **A sum of narrow columns, cut by decimal place, with no carries** | chosen |
 
-Each column of a tile carries a bound on its magnitudes, which starts as the stored range. An operation works out the bound of its
-result before it runs, measures the column if that is too loose, and only then goes wide. The same bound later chose
-[ints](ints-and-caterpillars.md). Tiles may differ in width, since summaries are always `BigDecimal`s. A quotient is rounded to
-18 places row by row, so it doesn't depend on the cut either.
+## Limbs
 
-CPU ns an element on one thread of a busy AMD EPYC VM, medians of 15 in each of two runs. The document is a million elements of
-`random` XML, with zeros appended to the tenth of the weights that end in 3.
+A number is a sum of **limbs**: its first six digits, and then nine at a time. Each limb is an ordinary narrow column, with its own planes and checksum.
 
-| Largest weights | `sum(//*/@w)` | Q3 | Q5 |
+- **What is linear** (sums, differences, choices, scans over an axis, group sums) runs limb by limb on the kernels that were there. A product is the products of limbs.
+  A column too large for an operation is split into two first, by a rough division: the limbs needn't be canonical, only add up. Every limb is computed on first use.
+- **A comparison or an extreme** goes through `Sieve`. The first limb settles each row that lies further from the mark than the other limbs' bounds can make up. The rows
+  that are left go on to the next. Up to four rows are worked out alone: a sum over ancestors is then a mask and a sum of planes, and no scan.
+- **Patches need no mechanism.** A limb that few values have lists them. The largest 64th and the finest eighth get limbs of their own, so the others' limbs stay as they were.
+- **Quotients** are estimated in doubles with a bound on the error. Only the rows in doubt are divided, by long division in limbs if the operands fit in longs.
+- **Spellings** are a code for each value, and nothing if all share one. "As few decimals as it needs" is one code, so doubles don't pay for their varying length.
+- **Timestamps** of one form are one limb. A test on their text becomes a range by binary search, and one text tells the zone of all.
+
+Cost against small integers, before and after. "Before" already had fields as columns.
+
+| Query | Small, ns | Ids | Doubles in [0, 1) | Doubles over 12 orders | A fifth false or null | One in 5,000 huge | One in 5,000 a word |
+|---|---|---|---|---|---|---|---|
+| filter | 1.3 → 0.8 | 224 → 1.6 | 79 → 1.7 | 221 → 2.0 | 7.8 → 1.8 | 55 → 1.8 | 4.0 → 1.5 |
+| equality | 1.3 → 0.8 | 186 → 0.3 | 78 → 1.8 | 230 → 2.2 | 6.5 → 1.9 | 53 → 2.1 | 3.8 → 1.6 |
+| sum | 2.1 → 1.4 | 140 → 1.9 | 50 → 2.0 | 164 → 2.5 | 4.3 → 1.4 | 35 → 1.6 | 3.2 → 1.2 |
+| maximum | 1.9 → 1.6 | 182 → 1.7 | 51 → 1.8 | 122 → 1.9 | 4.6 → 1.3 | 21 → 1.5 | 3.2 → 1.2 |
+| largest sum over ancestors | 5.8 → 6.0 | 126 → 1.7 | 107 → 1.7 | 99 → 2.2 | 2.4 → 1.2 | 193 → 1.9 | 2.2 → 1.1 |
+| filter on a sum over descendants | 7.6 → 6.4 | 104 → 2.1 | 60 → 2.0 | 91 → 2.0 | 2.4 → 1.3 | 151 → 2.6 | 1.8 → 1.3 |
+| sum of all sums over ancestors | 6.1 → 5.4 | 123 → 2.2 | 81 → 2.6 | 129 → 2.9 | 2.3 → 1.3 | 184 → 1.9 | 2.0 → 1.3 |
+| maximum over descendants | 8.2 → 7.4 | 115 → **3.6** | 110 → **3.4** | 140 → **5.2** | 2.0 → 1.2 | 56 → **12** | 1.7 → 1.2 |
+| sum of products | 4.4 → 3.5 | 130 → 2.4 | 45 → 2.7 | 71 → **3.5** | 2.7 → 1.2 | 38 → 1.9 | 2.5 → 1.3 |
+| largest quotient | 193 → 14 | 2.7 → 1.3 | 1.2 → 1.5 | 2.3 → 1.8 | 0.9 → 1.0 | 1.2 → 1.3 | 1.0 → 1.0 |
+| filter on an average | 118 → 29 | 8.0 → 1.6 | 5.4 → 2.0 | 8.8 → 2.5 | 1.1 → 1.4 | 9.9 → 1.2 | 1.1 → 1.2 |
+| sum of rounded products | 75 → 3.0 | 10 → 2.3 | 2.6 → **4.3** | 6.0 → **7.1** | 1.1 → 1.0 | 2.7 → 2.0 | 1.2 → 1.1 |
+| group sums and maxima | 16 → 21 | 27 → 2.2 | 16 → **3.1** | 32 → **3.5** | 1.7 → 1.2 | 12 → **3.5** | 1.3 → 1.0 |
+| top rows | 57 → 15 | 8.8 → 2.2 | 5.2 → 2.2 | 9.8 → 2.3 | 1.2 → 1.7 | 2.4 → 2.1 | 1.1 → 1.4 |
+| a fold with a maximum | 99 → 18 | 21 → **12** | 21 → **11** | 28 → **38** | 1.4 → 1.0 | 17 → **40** | 1.3 → 1.1 |
+| stored bytes a record | 3.4 → 3.7 | 12.0 → 11.4 | 11.7 → 9.7 | 13.1 → 12.3 | 6.9 → 6.5 | 4.2 → 3.8 | 5.6 → 5.7 |
+
+Other work on tiles, folds and ranking landed between the two runs, and explains the first column but for quotients, averages and rounding. Held to AVX2, ids and doubles took 1.7 to 2.1 times
+small integers for filters, sums, maxima and the largest sum over ancestors, and 2.3 to 3.2 for the other scans and products.
+
+`sum(//*/(count(.//*) * count(.//*) * count(ancestor::*)))` took 20 to 29 times as long on a chain as on a balanced tree. With `bench hunt` at 64 MB it now takes 257 ms a GB on the chain,
+274 on the balanced tree and at most 289 on the other shapes.
+
+## What each part gains
+
+Each row is one run with the part and one without. For the last two, those were on different commits.
+
+| Part | With | Without | Cost |
 |---|---|---|---|
-| 4 digits: ints | 0.8, 0.4 | 3.3, 4.2 | 6.8, 4.7 |
-| 12 digits: longs | 1.1, 0.7 | 5.1, 6.5 | 8.8, 7.7 |
-| 23 digits and a decimal: wide | 122, 64 | 170, 235 | 599, 331 |
+| A Bloom filter on ids | a look-up 0.25 ns a record | 2.0 | 1.06 bytes a value |
+| Working out the last four rows alone | a maximum 2.8 to 2.9 ns; over ancestors 8.3 to 8.5 | 4.8 to 5.2; 14 to 16 | |
+| Estimates of quotients | the largest quotient 14 ns on small integers, 17 to 19 on ids and doubles | 63; 178 to 201 | |
+| Folds in pairs of longs | 190 to 210 ns | 1,170 to 2,380 | a second, plain kernel |
+| `json-type(.) = 'number'` as a test on labels | a filter on a mixed column 1.5 to 1.8 times small integers | 4.3 to 7.2 | |
 
-**What it costs.** The wide case is a cliff, at 30 to 160 times the cost of ints or longs. One number past 18 digits makes its column wide in that whole tile, which
-then stores only text and parses it in every query. Scans of wide numbers still use the kernels on longs, a sum limb by limb and a
-maximum by rank.
+**The first limb's width** hardly matters between six and nine digits. Against small integers, on ids and doubles:
 
-**The cliff is not exotic.** A double printed in full has up to 17 digits, so a column of them with different magnitudes shares no scale in a long. On two million
-JSON records, five queries on such a field took 15 to 73 times the task time that they took on a field of cents. In the profile a quarter went to ranking the numbers, and
-a seventh to splitting them into limbs, mostly just to read each object's one field. `WideScans` now finds which row each sees where none sees two, and a total adds
-within each scale. That gain has not been measured, and the text is still parsed in every query. Storing a scale beside each value would end that.
+| Digits | Filter | Filter on a sum over descendants |
+|---|---|---|
+| 4 | 2.0 to 2.3 | 1.8 to 1.9 |
+| **6**, in three runs | 1.5 to 2.0 | 1.9 to 2.1 |
+| 8 | 2.2 | 1.4 to 1.5 |
+| 9 | 1.8 | 1.3 |
+
+With four digits most tiles have a tie, and read the second limb anyway. A wider limb spares a second scan, since the bound on a sum of the other limbs grows with the rows.
+Six was kept because filters are commoner, and read 20 planes for it and not 30.
+
+**Ingest and size.** `bench matrix` on the commits before and after the change of storage, two runs each in turn:
+
+| Document | Stored bytes | MB/s a core |
+|---|---|---|
+| threads.json | −10.5% | 80, 89 → 108, 115 |
+| comments.jsonl | −4.4% | 70, 68 → 102, 136 |
+| map.xml | −8.9% | 113, 109 → 108, 110 |
+| commits.json | −1.8% | 72, 84 → 84, 67 |
+| posts.xml | −4.9% | 193, 297 → 282, 290 |
+| clades.xml | −0.7% | 77, 70 → 78, 95 |
+
+## Wrong guesses, and what is left
+
+- **Most of the cost of mixed columns wasn't in the numbers.** It was the guard, which made a string of each row's type.
+- **The first rule for outliers was too eager.** Among integers within ±1000, the value 1000 has a digit more than 63 in 64 have, so it became a patch, and every comparison unpacked two limbs.
+  Numbers only a digit longer now stay with the bulk, and the sieve takes outliers' rows apart from the others.
+- **Adding 1.8e308 to a `BigDecimal` zero writes out 308 digits.** Sums now skip zeros.
+- **Patches weren't measured by themselves.** The huge value that we tried ends in zeros, and leaves the bulk's limb alone either way. A test shows that they do keep it narrow for 2⁶³ − 1.
+- **Folds miss the aim.** A maximum inside a recursion isn't linear, so `PairFold` interprets the matrix on pairs of longs, against a generated kernel for longs. Its profile is flat. Past about 30 digits from the
+  largest value's first to the smallest's last, it gives way to objects. Two passes of the generated kernel might do: one on the first limbs, and one on what those leave over. That wasn't tried.
+- **A maximum over an axis** carries row numbers and looks their keys up, which is a chain of dependent loads. With an outlier the first limb is nearly always 0, so every step compares in full.
+- **Rounding** divides once for each limb below the last place kept. A sieve could settle most rows by the first.
+- **Timestamps in mixed zones**, as in a commit log, stay text. They are parsed without objects, which wasn't timed.
