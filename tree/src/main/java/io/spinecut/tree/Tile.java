@@ -30,6 +30,9 @@ public interface Tile {
   /** The most rows that a stored tile has, folded or not. An expanded one may have more. */
   int MAX_ROWS = TileLimits.MAX_AIM * TileLimits.MOST_GROWTH * 3 / 2;
 
+  /** No view has so many levels, so a depth fits in 16 bits. */
+  int MAX_HEIGHT = 65_000;
+
   int rows();
 
   /** The hole's row, or -1. */

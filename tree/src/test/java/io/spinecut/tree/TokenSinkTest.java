@@ -109,6 +109,26 @@ class TokenSinkTest {
   }
 
   @Test
+  void aChainAroundRecordsMakesNoTileTooDeep() {
+    int levels = 200_000;
+    Documents document = new Documents();
+    IntStream.range(0, levels).forEach(_ -> document.open("s"));
+    for (int i = 0; i < 10_000; i++) {
+      document.open("r");
+      IntStream.range(0, 10).forEach(field -> document.open("f" + field).text("1").close());
+      document.close();
+    }
+    List<Token> tokens = document.finish();
+    for (int[] cuts : new int[][] {{}, {levels + 1 + 52 * 3000}}) {
+      for (Piece piece : Ingested.of(tokens, TileLimits.ofRows(40_000), cuts).pieces()) {
+        for (int part = 0; part < piece.skeleton().size(); part++) {
+          assertThat(piece.skeleton().extent(part).levels()).isLessThan(Tile.MAX_HEIGHT);
+        }
+      }
+    }
+  }
+
+  @Test
   void oddFieldsAndListsStayRowsBesideTheLanes() {
     Documents document = new Documents().open("list");
     for (int i = 0; i < 100; i++) {

@@ -1,5 +1,6 @@
 package io.spinecut.tree.write;
 
+import io.spinecut.tree.Tile;
 import io.spinecut.tree.TileLimits;
 
 /**
@@ -8,12 +9,23 @@ import io.spinecut.tree.TileLimits;
  * much more is learnt from the last full tile, and so depends only on the tokens.
  */
 final class TileSizer {
+  static final int MOST_UNWATCHED_CLOSES = 1 << 14;
+
+  /**
+   * A forest of the base weight is lower than {@link Tile#MAX_HEIGHT}, and so stays one like this.
+   */
+  private static final int TALL = 30_000;
+
   /** What a tile of rows with one short value each weighs: the least. */
   final int base;
 
   private final int aim;
   private int limit;
   private boolean hasLearnt;
+
+  // The depth of the deepest among so many of the buffer's rows.
+  private int watched;
+  private int deepest = Integer.MIN_VALUE;
 
   TileSizer(TileLimits limits) {
     aim = limits.rows();
@@ -40,9 +52,29 @@ final class TileSizer {
     hasLearnt = true;
   }
 
-  /** Goes back to the base if attributes, which weigh little, have come to fill the buffer. */
-  void watch(Rows buffer) {
-    if (buffer.cellCount - buffer.count > TileLimits.NODES_PER_ROW * aim) {
+  /** Notes that rows have left the buffer, or moved in it. */
+  void forgetRows() {
+    watched = 0;
+    deepest = Integer.MIN_VALUE;
+  }
+
+  /**
+   * Goes back to the base if the buffer has come to hold many attributes, which weigh little, or a
+   * tall forest. It must be called again before {@link #MOST_UNWATCHED_CLOSES} levels have closed.
+   */
+  void watch(RowCursor buffer) {
+    if (limit == base) {
+      return;
+    }
+    int found = deepest;
+    for (int row = watched; row < buffer.count; row++) {
+      found = Math.max(found, buffer.depths[row]);
+    }
+    deepest = found;
+    // The last row may yet become an own value, and make way for another.
+    watched = Math.max(0, buffer.count - 1);
+    if (buffer.cellCount - buffer.count > TileLimits.NODES_PER_ROW * aim
+        || (long) deepest - buffer.depth > TALL) {
       limit = base;
     }
   }

@@ -214,7 +214,8 @@ final class Tiler {
     reader.open(block, labels);
     int end = block.skipped() + block.levels();
     for (int level = block.skipped(); level < end; ) {
-      int count = block.tiles().isEmpty() ? levelsWithoutCut(reader, level, end - level) : 0;
+      int most = Math.min(end - level, TileSizer.MOST_UNWATCHED_CLOSES);
+      int count = block.tiles().isEmpty() ? levelsWithoutCut(reader, level, most) : 0;
       int joined = rows.count;
       check(reader, level, Math.max(1, count), mismatches);
       reader.appendLevels(level, Math.max(1, count), rows, rows.depth);
@@ -353,6 +354,7 @@ final class Tiler {
     int limit = sizer.limit();
     // Closing down to level 0 has to bring back what was spilled.
     int low = Math.min(rows.top, spilled.isEmpty() && beforeSpilled.isEmpty() ? 0 : 1);
+    low = Math.max(low, rows.top - TileSizer.MOST_UNWATCHED_CLOSES);
     int high = rows.top;
     while (low < high) {
       int middle = (low + high) >>> 1;
@@ -437,6 +439,7 @@ final class Tiler {
     }
     tiles.append(encode(from, end));
     rows.truncate(kept);
+    sizer.forgetRows();
     rows.addHole(rows.depth, tiles);
   }
 
@@ -462,6 +465,7 @@ final class Tiler {
     packCloses();
     spare.append(rows, after, rows.count, 0);
     rows.replaceWith(spare);
+    sizer.forgetRows();
     safeWeight = -1;
     safeOpenWeight = -1;
   }
@@ -488,6 +492,7 @@ final class Tiler {
         .from(rows, labels, rows.openRows, null)
         .write(1, rows.top + 1, sizer.base, this::holdOutsideHeap, spilled);
     rows.truncate(0);
+    sizer.forgetRows();
     rows.top = 0;
   }
 
@@ -532,6 +537,7 @@ final class Tiler {
     int added = earlier.count;
     earlier.append(rows, 0, rows.count, 0);
     rows.replaceWith(earlier);
+    sizer.forgetRows();
     return added;
   }
 
