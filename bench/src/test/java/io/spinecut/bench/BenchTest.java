@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +47,23 @@ class BenchTest {
     assertThat(out.toString(UTF_8)).contains("12 workers: ").containsPattern("\\n *20 +20 ");
   }
 
+  @Test
+  void aHuntTimesEachQueryOfAFileOnEveryShape() throws IOException {
+    Path file = Files.write(folder.resolve("queries"), List.of("count(//a)", "count(//a"));
+    var out = new ByteArrayOutputStream();
+    var terminal = new Terminal(InputStream.nullInputStream(), out, System.err, Map.of(), false);
+    assertThat(
+            Bench.run(terminal, "hunt", "--from", file.toString(), "--megabytes=1", "--millis=0"))
+        .isZero();
+    assertThat(out.toString(UTF_8))
+        .containsPattern("( +[0-9]+){5}  count\\(//a\\)\n")
+        .contains("SYNTAX");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "hunt --megabytes 0",
         "matrix --megabytes 1 --runs 0",
         "matrix --shapes square",
         "matrix --forms C99",

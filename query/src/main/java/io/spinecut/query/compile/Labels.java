@@ -163,11 +163,13 @@ record Labels(List<Alternative> alternatives) implements Predicate<Label> {
     return alternatives.size() == 1 ? alternatives.getFirst().exactName() : null;
   }
 
-  /** Without the named alternatives that fail the test. */
-  Labels retainNamed(Predicate<Labels> test) {
+  /** Without the alternatives that fail the test, which only names and text are put to. */
+  Labels retainOccurring(Predicate<Labels> test) {
     return new Labels(
         alternatives.stream()
-            .filter(any -> any.local() == null || test.test(new Labels(List.of(any))))
+            .filter(any ->
+                (any.local() == null && any.kind() != NodeKind.TEXT)
+                    || test.test(new Labels(List.of(any))))
             .toList());
   }
 

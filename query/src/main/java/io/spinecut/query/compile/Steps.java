@@ -31,7 +31,8 @@ final class Steps {
     }
     boolean climbs = axis == Axis.PARENT || axis == Axis.ANCESTOR || axis == Axis.ANCESTOR_OR_SELF;
     Labels others =
-        test.and(climbs ? Labels.CONTAINERS : Labels.CHILDREN).retainNamed(compilation::mayOccur);
+        test.and(climbs ? Labels.CONTAINERS : Labels.CHILDREN)
+            .retainOccurring(compilation::mayOccur);
     if (axis == Axis.CHILD && others.equals(TEXTS) && areLeaves(compilation, from)) {
       return new Nodes(Route.SELF.keep(Mask.hasOwnValue(from)), Nodes.OWN_TEXT);
     }

@@ -4,6 +4,7 @@ import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Homomorphism.Shifting;
 import io.spinecut.query.plan.Homomorphism.TwoValued;
+import io.spinecut.query.plan.Parts;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
@@ -96,6 +97,8 @@ final class Guesses {
         }
       }
     }
+    // Parts take an object each, which is too dear to make again for each world of a spine.
+    sound &= !(graph.operator(id) instanceof Parts) || (dependence[id] & insideBits) == 0;
   }
 
   private void cover(int id) {

@@ -60,25 +60,31 @@ class WindowsTest {
   void agreeWithTheEvaluator(String axis) {
     SplittableRandom random = new SplittableRandom(axis.length());
     for (String range : RANGES) {
-      for (String test : List.of("*", "a")) {
-        byte[] text = document(random, axis.endsWith("sibling") ? 0.92 : 0.3);
-        List<Cut> cuts =
-            List.of(
-                Cut.of(text, Notation.XML, text.length),
-                new Cut(text, Notation.XML, 200, TileLimits.ofRows(random.nextInt(1, 8))),
-                new Cut(text, Notation.XML, 900, TileLimits.ofRows(random.nextInt(8, 60))));
-        Trial trial = new Trial(TreeReader.read(text, Notation.XML), cuts, Long.MAX_VALUE);
-        for (String use : USES) {
-          String query =
-              use.formatted(
-                  axis.contains("::")
-                      ? axis + "[" + range + "]"
-                      : axis + "::" + test + "[" + range + "]");
-          Verdict verdict = trial.judge(query);
-
-          assertThat(verdict.name()).as("%s: %s", query, verdict.detail()).startsWith(Trial.EQUAL);
-        }
+      for (String test : axis.contains("::") ? List.of("") : List.of("::*", "::a")) {
+        check(axis + test + "[" + range + "]", random, axis.endsWith("sibling") ? 0.92 : 0.3);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../../..", "../../../../self::a", "../parent::a/../../..", "*/../../.."})
+  void soDoRunsOfParents(String path) {
+    check(path, new SplittableRandom(path.length()), 0.3);
+  }
+
+  private static void check(String path, SplittableRandom random, double shareOfLeaves) {
+    byte[] text = document(random, shareOfLeaves);
+    List<Cut> cuts =
+        List.of(
+            Cut.of(text, Notation.XML, text.length),
+            new Cut(text, Notation.XML, 200, TileLimits.ofRows(random.nextInt(1, 8))),
+            new Cut(text, Notation.XML, 900, TileLimits.ofRows(random.nextInt(8, 60))));
+    Trial trial = new Trial(TreeReader.read(text, Notation.XML), cuts, Long.MAX_VALUE);
+    for (String use : USES) {
+      String query = use.formatted(path);
+      Verdict verdict = trial.judge(query);
+
+      assertThat(verdict.name()).as("%s: %s", query, verdict.detail()).startsWith(Trial.EQUAL);
     }
   }
 

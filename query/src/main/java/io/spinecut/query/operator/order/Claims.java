@@ -10,6 +10,7 @@ import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,8 +40,17 @@ public record Claims(Ranks ranks) implements Combiner<Claims.Best> {
   private <V> Best claim(Ranks.Front<V> front) {
     List<Ranks.Placed<V>> first = front.first();
     List<List<Datum>> skipped =
-        first.stream().limit(ranks.low() - 1L).map(Ranks.Placed::keys).toList();
-    Heap.expect((long) BYTES_PER_CLAIM * skipped.size());
+        new AbstractList<>() {
+          @Override
+          public List<Datum> get(int index) {
+            return first.get(index).keys();
+          }
+
+          @Override
+          public int size() {
+            return Math.min(first.size(), ranks.low() - 1);
+          }
+        };
     return new Best(
         List.of(
             new Interval(
@@ -57,13 +67,23 @@ public record Claims(Ranks ranks) implements Combiner<Claims.Best> {
         List.of(this),
         arrived,
         own,
-        (best, self) ->
-            best.claims.stream().anyMatch(it -> covers(it, self.first().getFirst().keys())));
+        (best, self) -> covers(best.claims, self.first().getFirst().keys()));
   }
 
-  private boolean covers(Interval claim, List<Datum> keys) {
-    return startsBefore(claim, keys)
-        && (claim.upTo.isEmpty() || ranks.order().compare(keys, claim.upTo) <= 0);
+  /** Claims start ever earlier and end no later, so the first that starts in time decides. */
+  private boolean covers(List<Interval> claims, List<Datum> keys) {
+    int low = 0;
+    for (int high = claims.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (startsBefore(claims.get(middle), keys)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low < claims.size()
+        && (claims.get(low).upTo.isEmpty()
+            || ranks.order().compare(keys, claims.get(low).upTo) <= 0);
   }
 
   private boolean startsBefore(Interval claim, List<Datum> keys) {
@@ -80,14 +100,18 @@ public record Claims(Ranks ranks) implements Combiner<Claims.Best> {
 
   @Override
   public Best combine(Best left, Best right) {
-    List<List<Datum>> skipped =
-        (compare(left.claims.getFirst(), right.claims.getFirst()) <= 0 ? left : right).skipped;
-    List<Interval> all = new ArrayList<>(left.claims);
-    all.addAll(right.claims);
-    all.sort(this::compare);
-    List<Interval> kept = new ArrayList<>(List.of(all.getFirst()));
-    int open = skipped.size();
-    for (Interval claim : all) {
+    int sign = compare(left.claims.getFirst(), right.claims.getFirst());
+    Best leader = sign <= 0 ? left : right;
+    List<Interval> own = leader.claims;
+    List<Interval> others = (sign <= 0 ? right : left).claims;
+    List<List<Datum>> skipped = leader.skipped;
+    List<Interval> kept = new ArrayList<>(Math.min(own.size() + others.size(), skipped.size() + 1));
+    kept.add(own.getFirst());
+    for (int i = 1, j = 0, open = skipped.size();
+        open > 0 && i + j < own.size() + others.size(); ) {
+      boolean takesOwn =
+          j == others.size() || (i < own.size() && compare(own.get(i), others.get(j)) <= 0);
+      Interval claim = takesOwn ? own.get(i++) : others.get(j++);
       int before = open;
       while (open > 0 && startsBefore(claim, skipped.get(open - 1))) {
         open--;
@@ -98,6 +122,12 @@ public record Claims(Ranks ranks) implements Combiner<Claims.Best> {
     }
     Heap.expect((long) BYTES_PER_CLAIM * kept.size());
     return new Best(kept, skipped);
+  }
+
+  /** The keys that a start skips are read from its targets, whose values must be let go. */
+  @Override
+  public Best detach(Best best) {
+    return new Best(best.claims, List.copyOf(best.skipped));
   }
 
   @Override

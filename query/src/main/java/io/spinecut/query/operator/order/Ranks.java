@@ -91,8 +91,11 @@ public record Ranks(Ordering order, int width, int low, int high) {
 
     @Override
     public Front<V> combine(Front<V> left, Front<V> right) {
-      if (ranks.isBounded() && (beats(left, right) || beats(right, left))) {
-        return beats(left, right) ? left : right;
+      if (precedes(left, right)) {
+        return inTurn(left, right);
+      }
+      if (precedes(right, left)) {
+        return inTurn(right, left);
       }
       List<Placed<V>> first =
           new ArrayList<>(Math.min(kept(), left.first.size() + right.first.size()));
@@ -122,9 +125,22 @@ public record Ranks(Ordering order, int width, int low, int high) {
       return ranks.isBounded();
     }
 
-    private boolean beats(Front<V> one, Front<V> other) {
-      return one.first.size() == kept()
-          && ranks.order.compare(one.first.getLast().keys, other.first.getFirst().keys) <= 0;
+    private boolean precedes(Front<V> one, Front<V> other) {
+      return ranks.order.compare(one.first.getLast().keys, other.first.getFirst().keys) < 0;
+    }
+
+    private Front<V> inTurn(Front<V> front, Front<V> back) {
+      if (ranks.isBounded() && front.first.size() == kept()) {
+        return front;
+      }
+      int size = Math.min(kept(), front.first.size() + back.first.size());
+      V rest = values.merge(front.rest, back.rest);
+      for (int at = size - front.first.size(); !ranks.isBounded() && at < back.first.size(); at++) {
+        rest = values.merge(rest, back.first.get(at).value);
+      }
+      return new Front<>(
+          size == front.first.size() ? front.first : Prepended.of(front.first, back.first, size),
+          rest);
     }
 
     @Override

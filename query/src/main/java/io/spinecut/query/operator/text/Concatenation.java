@@ -43,6 +43,9 @@ final class Concatenation extends TextScan<byte[], Texts> {
   Texts onWanted(Frame frame) {
     Shape shape = frame.shape();
     long[] rows = textRows(frame);
+    if (frame.scratch().isEmpty(rows) && frame.boundary(this).inside().before().length == 0) {
+      return nowhere(frame.scratch());
+    }
     if (shape.hole() >= 0) {
       Bits.set(rows, shape.hole());
     }

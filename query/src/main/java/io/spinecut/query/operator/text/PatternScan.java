@@ -2,6 +2,7 @@ package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.regex.Effect;
@@ -46,12 +47,27 @@ final class PatternScan extends TextScan<Effect, long[]> {
     if (scratch.isEmpty(wanted)) {
       return matching;
     }
+    long[] holders = textRows(frame);
+    Runs runs = regex.searcher().runs();
+    // A row with no text below it is like any other such, however many a spine has.
+    long[] filled =
+        scratch.or(
+            frame.shape().seeing(Axis.DESCENDANT, holders),
+            frame
+                .shape()
+                .seeingBeyond(
+                    Axis.DESCENDANT,
+                    false,
+                    !Effect.NONE.equals(frame.boundary(this).inside().before())));
+    if (runs.end(runs.start())) {
+      Bits.andNot(wanted, filled, matching, scratch.rows());
+    }
+    Bits.and(wanted, filled, wanted, scratch.rows());
     int hole = frame.shape().hole();
     long[] visited = hole < 0 ? wanted : scratch.or(wanted, scratch.only(hole));
     int[] ends = frame.shape().ends();
-    Joined joined = join(frame, textRows(frame));
+    Joined joined = join(frame, holders);
     Slice text = new Slice();
-    Runs runs = regex.searcher().runs();
     int[] openRows = scratch.ints();
     List<Runs.Run> open = new ArrayList<>();
     int unread = 0;
