@@ -2,7 +2,6 @@ package io.spinecut.tree.bits;
 
 import static io.spinecut.tree.bits.PlaneWriter.BYTES;
 import static io.spinecut.tree.bits.PlaneWriter.INTS;
-import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 
@@ -19,7 +18,7 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
   private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
   private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
-  /** Undoes the order in which {@link Vectors#withBit} spreads 32 bits over the bytes. */
+  /** Undoes the order in which {@link Vectors#codesOfHalf} spreads 32 bits over the bytes. */
   private static final VectorShuffle<Byte> IN_ORDER =
       VectorShuffle.fromOp(BYTES, i -> 4 * (i % 8) + i / 8);
 
@@ -53,7 +52,10 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
       return;
     }
     for (int eighth = 0; eighth < 8 * words; eighth += BYTES.length() / 8) {
-      ByteVector codes = Vectors.codes(bytes, start + eighth, stride, bits);
+      ByteVector codes =
+          BYTES.length() == Long.SIZE
+              ? Vectors.codesOfWord(bytes, start + eighth, stride, bits)
+              : Vectors.codesOfHalf(bytes, start + eighth, stride, bits);
       Vectors.lookUp(codes, byteOf, 1 << bits).intoArray(into, at + 8 * eighth);
     }
   }
@@ -137,7 +139,7 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
     }
 
     /** Written out, since a loop of a few rounds costs more than its body. */
-    static ByteVector codes(byte[] planes, int at, int stride, int bits) {
+    static ByteVector codesOfWord(byte[] planes, int at, int stride, int bits) {
       ByteVector codes = withBit(ByteVector.zero(BYTES), planes, at, 0);
       codes = bits > 1 ? withBit(codes, planes, at + stride, 1) : codes;
       codes = bits > 2 ? withBit(codes, planes, at + 2 * stride, 2) : codes;
@@ -146,20 +148,21 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
       for (int bit = 5; bit < bits; bit++) {
         codes = withBit(codes, planes, at + bit * stride, bit);
       }
-      return BYTES.length() == Long.SIZE ? codes : codes.rearrange(IN_ORDER);
+      return codes;
     }
 
-    /** Without mask registers, each of eight ints takes every eighth bit of the plane. */
     static ByteVector withBit(ByteVector codes, byte[] planes, int at, int bit) {
-      if (BYTES.length() == Long.SIZE) {
-        return codes.add((byte) (1 << bit), VectorMask.fromLong(BYTES, Bytes.getLong(planes, at)));
+      return codes.add((byte) (1 << bit), VectorMask.fromLong(BYTES, Bytes.getLong(planes, at)));
+    }
+
+    /** Without mask registers, each of eight ints takes every eighth bit. */
+    static ByteVector codesOfHalf(byte[] planes, int at, int stride, int bits) {
+      IntVector codes = IntVector.zero(INTS);
+      for (int bit = bits - 1; bit >= 0; bit--) {
+        IntVector plane = IntVector.broadcast(INTS, Bytes.getInt(planes, at + bit * stride));
+        codes = codes.add(codes).or(plane.lanewise(LSHR, LANE_NUMBERS).and(0x01010101));
       }
-      return codes.or(
-          IntVector.broadcast(INTS, Bytes.getInt(planes, at))
-              .lanewise(LSHR, LANE_NUMBERS)
-              .and(0x01010101)
-              .lanewise(LSHL, bit)
-              .reinterpretAsBytes());
+      return codes.reinterpretAsBytes().rearrange(IN_ORDER);
     }
 
     /** A vector looks up as many entries at once as it has lanes. */
