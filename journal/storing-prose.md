@@ -30,3 +30,5 @@ Ingest is 1.4 to 1.7 times as quick. **Real posts with markup take a fifth more 
 
 It also cost a format: chunks are now version 2, which differs from 1 only in this codec. And a new process runs the vector code uncompiled,
 which added about a second to `eval`. So `eval` keeps LZ4, and a draft records the choice for its sealer.
+
+The alphabet is still used. Its layout, and the threshold for LZ4, changed when [searching](searching-text.md) came to matter more than decoding.
