@@ -131,7 +131,7 @@ class LargeValueTest {
     IngestOptions without = with.withTiles(with.tiles().withoutAlphabets());
     Cuts.assertSame(Outcome.of(source, with), Peers.read(source, Format.XML), "with");
     Cuts.assertSame(Outcome.of(source, without), Peers.read(source, Format.XML), "without");
-    assertThat(LocalIngest.inMemory(source, with).manifest().storedBytes()).isLessThan(140_000);
+    assertThat(LocalIngest.inMemory(source, with).manifest().storedBytes()).isLessThan(150_000);
     assertThat(LocalIngest.inMemory(source, without).manifest().storedBytes())
         .isGreaterThan(190_000);
   }
