@@ -97,8 +97,8 @@ final class Guesses {
         }
       }
     }
-    // Parts take an object each, which is too dear to make again for each world of a spine.
-    sound &= !(graph.operator(id) instanceof Parts) || (dependence[id] & insideBits) == 0;
+    // Parts take an object each, which is too dear to make again for each world.
+    sound &= !(graph.operator(id) instanceof Parts) || dependence[id] == 0;
   }
 
   private void cover(int id) {

@@ -3,9 +3,11 @@ package io.spinecut.query.operator.order;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +57,19 @@ record Stretch<V>(int count, List<@Nullable V> totals) {
 
   private Stretch<V> with(Stretch<V> others, int shift, int both, Combiner<V> combiner, int reach) {
     int size = Math.max(totals.size(), Math.min(reach, shift + others.totals.size()));
-    List<@Nullable V> merged = Cells.slots(size);
-    for (int at = 0; at < size; at++) {
-      merged.set(at, combiner.merge(get(at), at < shift ? null : others.get(at - shift)));
+    Heap.expect((long) Long.BYTES * size);
+    List<@Nullable V> merged = new ArrayList<>(size);
+    merged.addAll(totals);
+    while (merged.size() < Math.min(size, shift)) {
+      merged.add(null);
+    }
+    int end = Math.min(size, shift + others.totals.size());
+    int shared = Math.min(end, merged.size());
+    for (int at = shift; at < shared; at++) {
+      merged.set(at, combiner.merge(merged.get(at), others.totals.get(at - shift)));
+    }
+    if (shared < end) {
+      merged.addAll(others.totals.subList(shared - shift, end - shift));
     }
     return trimmed(both, merged);
   }
