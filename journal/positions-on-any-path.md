@@ -57,4 +57,4 @@ These were over the bound of 2:
 | `count(//*[avg(ancestor::*/@w) > avg(.//*/@w)])` | 5 | 2.1 | 0.9 |
 
 A top ten by depth was at the bound, 1.9 to 2.1. Each is linear. We take the cause to be work that the balanced tree doesn't have: it is ten levels deep, and three quarters of its nodes are leaves.
-The first two could be one scan that keeps the last k ancestors on its stack, where now each of k passes repeats those before it. That wasn't built.
+Ranges on one axis have since become [one scan](windows.md), and a [hunt](hunting-for-deep-shapes.md) has later figures.
