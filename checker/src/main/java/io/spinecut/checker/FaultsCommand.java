@@ -3,12 +3,15 @@ package io.spinecut.checker;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Inheritance;
+import io.spinecut.checker.load.Shelf;
 import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.nemesis.Fault;
 import io.spinecut.checker.nemesis.Nemesis;
 import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Isolation;
 import io.spinecut.checker.rig.Rig;
+import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +28,9 @@ import picocli.CommandLine.Option;
     name = "faults",
     description = "Ingest and query on five machines while two at a time fail.")
 final class FaultsCommand extends RecordingCommand {
+  /** So slow that a conversion lasts through many rounds. */
+  private static final long CONVERT_BYTES_PER_SECOND = 4_096;
+
   @Option(names = "--faults", description = "How many to inject. Default: 40.")
   int count = 40;
 
@@ -60,6 +67,14 @@ final class FaultsCommand extends RecordingCommand {
               + " disks and clock jumps. Needs root on Linux, iproute2, e2fsprogs and libfaketime.")
   boolean isolate;
 
+  @Option(
+      names = "--from",
+      paramLabel = "JAR",
+      description =
+          "An earlier release's spinecut-cli.jar. It stores versions first, and the faults come"
+              + " while this build converts them.")
+  @Nullable Path from;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isolate && !Isolation.isActive()) {
@@ -80,12 +95,14 @@ final class FaultsCommand extends RecordingCommand {
                 .filter(kind -> kind.isPossible() && (operate || !kind.isOperation()))
                 .toList()
             : only;
-    try (Rig rig = new Rig(folder, SMALL_SLICE_BYTES * scale, history)) {
-      if (!awaitStart(rig)) {
+    String first = from == null ? Shell.CLASS_PATH : from.toAbsolutePath().toString();
+    try (Rig rig = new Rig(folder, SMALL_SLICE_BYTES * scale, "", first, history)) {
+      Shelf shelf = new Shelf();
+      if (!awaitStart(rig) || (from != null && !upgrade(rig, shelf))) {
         return;
       }
       try (Workload workload =
-          new Workload(rig.api(), seed, Duration.ofMillis(restMillis), scale)) {
+          new Workload(rig.api(), shelf, seed, Duration.ofMillis(restMillis), scale)) {
         Nemesis nemesis = new Nemesis(rig, workload, kinds, seed);
         Deadline.Trouble empty =
             () ->
@@ -95,6 +112,7 @@ final class FaultsCommand extends RecordingCommand {
         if (Deadline.await(
                 history, Promise.RECOVERS_UNATTENDED, "after the first ingest began", empty)
             && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)
+            && (from == null || awaitConversion(rig, nemesis))
             && workload.finish(Deadline.LIMIT)
             && history.observe(
                 Promise.RUN_IS_MEANINGFUL,
@@ -109,5 +127,29 @@ final class FaultsCommand extends RecordingCommand {
         }
       }
     }
+  }
+
+  private boolean upgrade(Rig rig, Shelf shelf) throws IOException, InterruptedException {
+    if (!Inheritance.leave(rig.api(), shelf, 2 * count, seed, scale)) {
+      return false;
+    }
+    rig.upgrade(CONVERT_BYTES_PER_SECOND * scale);
+    return awaitStart(rig)
+        && rig.api()
+            .history()
+            .observe(
+                Promise.RUN_IS_MEANINGFUL,
+                rig.api().unconverted(rig.machines().getFirst().url()).isPresent(),
+                "there are versions to convert");
+  }
+
+  private static boolean awaitConversion(Rig rig, Nemesis nemesis)
+      throws IOException, InterruptedException {
+    return Deadline.await(
+            rig.api().history(),
+            Promise.CONVERSION_ENDS,
+            "after the last fault",
+            () -> rig.api().unconverted(rig.machines().getFirst().url()))
+        && nemesis.awaitWhole("after the conversion");
   }
 }

@@ -4,6 +4,7 @@ import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.load.Api;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Shelf;
 import io.spinecut.checker.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,7 +38,7 @@ final class LoadCommand extends RecordingCommand {
   @Override
   void record(Path folder, History history) throws IOException, InterruptedException {
     try (Api api = new Api(urls, secrets, history);
-        Workload workload = new Workload(api, seed, Duration.ofMillis(200), scale)) {
+        Workload workload = new Workload(api, new Shelf(), seed, Duration.ofMillis(200), scale)) {
       Thread.sleep(Duration.ofSeconds(seconds));
       workload.finish(Deadline.LIMIT);
       for (String url : urls) {

@@ -6,6 +6,7 @@ import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.load.Client;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Shelf;
 import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
@@ -38,7 +39,8 @@ final class ThreeLostCommand extends RecordingCommand {
       if (!awaitStart(rig) || store(rig, DOCUMENT, recipe).isEmpty()) {
         return;
       }
-      try (Workload workload = new Workload(rig.api(), seed, Duration.ofMillis(200), 1)) {
+      try (Workload workload =
+          new Workload(rig.api(), new Shelf(), seed, Duration.ofMillis(200), 1)) {
         Nemesis judge = new Nemesis(rig, workload, List.of(), seed);
         stopThreeWorkers(rig);
         if (judge.awaitWhole("after three workers stopped")) {

@@ -10,6 +10,7 @@ public enum Promise {
   ONCE,
   ONLY_RETRYABLE_ERRORS,
   NO_SECOND_VERSION,
+  ONE_SOURCE,
   NO_LOST_UPDATE,
   BACK_TO_THREE_COPIES,
   RECOVERS_UNATTENDED,
@@ -21,6 +22,7 @@ public enum Promise {
   RESTORE_IS_SAFE,
   NO_SILENT_ROLLBACK,
   TOKENS_HOLD,
+  CONVERSION_ENDS,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
   RUN_IS_MEANINGFUL;
 

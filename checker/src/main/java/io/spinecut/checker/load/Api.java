@@ -254,6 +254,24 @@ public final class Api implements AutoCloseable {
     return reply;
   }
 
+  /**
+   * The version with the chunks that it has now, or as it was if there is no reply. Not recorded.
+   */
+  public Saved described(String url, Saved saved) throws InterruptedException {
+    String path = "/v1/documents/" + saved.document() + "?version=" + saved.version();
+    Reply reply = send(url, request(url, path), PATIENCE);
+    return reply.succeeded()
+        ? Saved.of(saved.document(), saved.key(), saved.recipe(), reply)
+        : saved;
+  }
+
+  /** Sends other bytes under a version's key. Not recorded. */
+  Reply overwrite(String url, Saved saved, byte[] text) throws InterruptedException {
+    String path = "/v1/documents/" + saved.document() + "?format=" + saved.recipe().format();
+    var request = request(url, path).PUT(HttpRequest.BodyPublishers.ofByteArray(text));
+    return send(url, request.header("Idempotency-Key", saved.key()), INGEST_PATIENCE);
+  }
+
   /** Not recorded. */
   public Reply status(String url) throws InterruptedException {
     return send(url, request(url, "/v1/status"), PATIENCE);
@@ -274,6 +292,14 @@ public final class Api implements AutoCloseable {
     return status.path("dataAtRisk").asBoolean(true)
         ? Optional.of(url + " reports " + status)
         : Optional.empty();
+  }
+
+  /** What is still in an older format, unless the coordinator says that nothing is. */
+  public Optional<String> unconverted(String url) throws InterruptedException {
+    JsonNode conversion = status(url).body().path("conversion");
+    return conversion.path("versionsLeft").asInt(-1) == 0
+        ? Optional.empty()
+        : Optional.of(conversion.toString());
   }
 
   /** The coordinator's wall clock, from the header of a reply. */

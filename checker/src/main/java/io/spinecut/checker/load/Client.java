@@ -89,6 +89,19 @@ public final class Client {
     }
   }
 
+  /** Sends a slightly different source under a version's key, which must be refused. */
+  void overwrite(Saved saved, Shelf shelf) throws InterruptedException {
+    // Of what an earlier release stored, only the length is known.
+    byte[] text = new Text(saved.recipe()).altered(!shelf.isInherited(saved));
+    Reply reply = persist(url -> api.overwrite(url, saved, text));
+    boolean removed = reply.code().equals("UPLOAD_CLOSED") && !shelf.versions().contains(saved);
+    api.history()
+        .observe(
+            Promise.ONE_SOURCE,
+            reply.code().equals("SOURCE_CHANGED") || removed,
+            "other bytes under the key of " + saved + ": " + reply);
+  }
+
   private static String path(Reply status) {
     return "/" + status.body().path("upload").asText();
   }
@@ -126,7 +139,8 @@ public final class Client {
       throws InterruptedException {
     int lastThird = text.length * 2 / 3;
     Reply reply = range(anyUrl(), upload, path, text, 0, text.length / 3);
-    if (isOpen(reply) && reply.body().path("splittable").asBoolean()) {
+    // A very short source doesn't go on far enough past its first third for that to be saved.
+    if (isOpen(reply) && firstGap(reply) > 0 && reply.body().path("splittable").asBoolean()) {
       int middle = firstGap(reply);
       reply =
           middle < lastThird && random.nextBoolean()
@@ -182,6 +196,11 @@ public final class Client {
 
   public Reply query(Ask ask) throws InterruptedException {
     return persist(url -> api.ask(url, ask, true, 3_000));
+  }
+
+  /** Sends two queries under one new ID at the same moment, each to any coordinator. */
+  void race(Ask one, Ask other) throws InterruptedException {
+    sideBySide(url -> api.ask(url, one, true, 3_000), url -> api.ask(url, other, true, 3_000));
   }
 
   void queryByCommand(Ask ask) throws InterruptedException {

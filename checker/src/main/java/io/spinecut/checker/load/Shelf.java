@@ -1,14 +1,17 @@
 package io.spinecut.checker.load;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 
 /** What the clients share: the versions that should exist, and the queries asked so far. */
 public final class Shelf {
   private final List<Saved> versions = new ArrayList<>();
   private final List<Ask> asks = new ArrayList<>();
+  private final Set<Saved> inherited = new HashSet<>();
 
   /** The acknowledged versions that nobody has begun to remove. */
   public synchronized List<Saved> versions() {
@@ -21,6 +24,16 @@ public final class Shelf {
 
   public synchronized void add(Saved saved) {
     versions.add(saved);
+  }
+
+  synchronized void inherit(Saved saved) {
+    versions.add(saved);
+    inherited.add(saved);
+  }
+
+  /** Whether an earlier release stored it, so that its files may have been replaced since. */
+  public synchronized boolean isInherited(Saved saved) {
+    return inherited.contains(saved);
   }
 
   synchronized void add(Ask ask) {

@@ -12,13 +12,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Concurrent writers and readers. Two documents gain versions and lose old ones; a third is also
  * removed whole, at any moment, and so shows less about durability. A fourth is written with {@code
- * If-Match}, and loses its versions to retention.
+ * If-Match}, and loses its versions to retention. A fifth is so small that a query on it can end
+ * before its ID is pinned.
  */
 public final class Workload implements AutoCloseable {
+  static final int NODES = 3_000;
+
+  private static final int SMALL_NODES = 100;
   private static final int WRITERS = 3;
   private static final int READERS = 8;
   private static final int TOKEN_MAKERS = 3;
@@ -27,10 +32,12 @@ public final class Workload implements AutoCloseable {
   private enum Use {
     KEPT,
     SCRATCH,
-    GUARDED
+    GUARDED,
+    /** Written only by an earlier release. */
+    INHERITED
   }
 
-  private record Document(String name, boolean json, Use use) {}
+  private record Document(String name, boolean json, Use use, int nodes) {}
 
   private interface Step {
     void take(Client client, Random random) throws InterruptedException;
@@ -38,27 +45,32 @@ public final class Workload implements AutoCloseable {
 
   private final Api api;
   private final Duration pause;
-  private final int scale;
   private final List<Document> documents;
-  private final Shelf shelf = new Shelf();
+  private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
   private volatile boolean stopping;
 
   /**
-   * Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. A
-   * document has 3,000 to 12,000 nodes, times {@code scale}.
+   * Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. The
+   * documents grow with {@code scale}. The shelf holds what an earlier release left, if anything.
    */
-  public Workload(Api api, long seed, Duration pause, int scale) {
-    this.scale = scale;
+  public Workload(Api api, Shelf shelf, long seed, Duration pause, int scale) {
+    this.shelf = shelf;
     this.api = api;
     this.pause = pause;
     documents =
-        List.of(
-            new Document("xml-" + seed, false, Use.KEPT),
-            new Document("json-" + seed, true, Use.KEPT),
-            new Document("scratch-" + seed, false, Use.SCRATCH),
-            new Document("guarded-" + seed, true, Use.GUARDED));
+        Stream.concat(
+                Stream.of(
+                    new Document("xml-" + seed, false, Use.KEPT, NODES * scale),
+                    new Document("json-" + seed, true, Use.KEPT, NODES * scale),
+                    new Document("scratch-" + seed, false, Use.SCRATCH, NODES * scale),
+                    new Document("guarded-" + seed, true, Use.GUARDED, NODES * scale),
+                    new Document("small-" + seed, true, Use.KEPT, SMALL_NODES)),
+                shelf.versions().stream()
+                    .map(old -> new Document(old.document(), old.recipe().json(), Use.INHERITED, 0))
+                    .distinct())
+            .toList();
     Random seeds = new Random(seed);
     for (int i = 0; i < WRITERS + READERS; i++) {
       boolean writes = i < WRITERS;
@@ -67,6 +79,7 @@ public final class Workload implements AutoCloseable {
     for (int i = 0; i < TOKEN_MAKERS; i++) {
       start(new Guests(api)::take, new Random(seeds.nextLong()), 2);
     }
+    start(new Burst(api, shelf)::take, new Random(seeds.nextLong()), 50);
   }
 
   private void start(Step step, Random random, int restFactor) {
@@ -102,12 +115,15 @@ public final class Workload implements AutoCloseable {
 
   private void write(Client client, Random random) throws InterruptedException {
     Document document = any(documents, random);
+    if (document.use() == Use.INHERITED) {
+      tend(client, document, random);
+      return;
+    }
     Recipe recipe =
-        new Recipe(
-            any(List.of(Recipe.Shape.values()), random),
+        Recipe.draw(
+            random,
             document.json(),
-            random.nextInt(3_000, 12_000) * scale,
-            random.nextLong(),
+            document.nodes(),
             random.nextInt(3) == 0
                 ? Recipe.Spelling.PLAIN
                 : any(List.of(Recipe.Spelling.values()), random));
@@ -128,18 +144,36 @@ public final class Workload implements AutoCloseable {
       client.query(fresh(document, random, 0));
     }
     if (!versions.isEmpty() && random.nextInt(3) == 0) {
-      Saved earlier = any(versions, random);
-      client.ingest(earlier.document(), earlier.key(), earlier.recipe());
+      sendAgain(client, any(versions, random), random);
     }
     if (document.use() == Use.SCRATCH && random.nextInt(3) == 0) {
       client.persist(url -> api.remove(url, document.name(), 0));
     }
     if (versions.size() > KEPT_VERSIONS) {
       // The first version is never removed, so that one lives through every fault.
-      Saved old = versions.get(1);
-      if (shelf.withdraw(old)) {
-        client.persist(url -> api.remove(url, old.document(), old.version()));
-      }
+      remove(client, versions.get(1));
+    }
+  }
+
+  /** Now and then removes a version, which may be in the midst of its conversion. */
+  private void tend(Client client, Document document, Random random) throws InterruptedException {
+    List<Saved> versions = shelf.versions(document.name());
+    sendAgain(client, any(versions, random), random);
+    if (versions.size() > KEPT_VERSIONS && random.nextInt(6) == 0) {
+      remove(client, any(versions, random));
+    }
+  }
+
+  private void sendAgain(Client client, Saved earlier, Random random) throws InterruptedException {
+    if (random.nextBoolean()) {
+      client.overwrite(earlier, shelf);
+    }
+    client.ingest(earlier.document(), earlier.key(), earlier.recipe());
+  }
+
+  private void remove(Client client, Saved old) throws InterruptedException {
+    if (shelf.withdraw(old)) {
+      client.persist(url -> api.remove(url, old.document(), old.version()));
     }
   }
 
@@ -203,6 +237,8 @@ public final class Workload implements AutoCloseable {
         api.ask(client.anyUrl(), ask, true, 0);
       } else if (random.nextInt(10) == 0) {
         api.hurry(client.anyUrl(), ask, random.nextInt(1, 50));
+      } else if (random.nextInt(5) == 0) {
+        client.race(ask, random.nextBoolean() ? ask : rival(ask, random));
       }
       client.query(ask);
     }
@@ -211,12 +247,14 @@ public final class Workload implements AutoCloseable {
   private void revisit(Client client, Ask ask, Random random) throws InterruptedException {
     switch (random.nextInt(10)) {
       case 0 -> api.cancel(client.anyUrl(), ask);
-      case 1 ->
-          client.query(
-              new Ask(ask.id(), ask.document(), ask.json(), Question.draw(random), ask.version()));
+      case 1 -> client.query(rival(ask, random));
       case 2, 3, 4 -> api.ask(client.anyUrl(), ask, false, 3_000);
       default -> client.query(ask);
     }
+  }
+
+  private static Ask rival(Ask ask, Random random) {
+    return new Ask(ask.id(), ask.document(), ask.json(), Question.draw(random), ask.version());
   }
 
   private Ask fresh(Document document, Random random, long version) {

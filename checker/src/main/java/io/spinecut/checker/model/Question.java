@@ -1,5 +1,6 @@
 package io.spinecut.checker.model;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntPredicate;
@@ -30,7 +31,11 @@ public record Question(Kind kind, int threshold) {
     /** Depends on the order of children: the first is added, and the others are subtracted. */
     BALANCE(
         "declare function local:f($n) { $n/t + K + sum(for $c in $n/C return"
-            + " if ($c/preceding-sibling::N) then -local:f($c) else local:f($c)) }; local:f(R)");
+            + " if ($c/preceding-sibling::N) then -local:f($c) else local:f($c)) }; local:f(R)"),
+    /** This one and the rest read {@link Fields}. */
+    TYPED_KEYS("count(distinct-values(//N[W > K]/v))"),
+    LONG_IDS("sum(//N[W > K][id > 3000000000000000000]/id) mod 1000000007"),
+    WORD("sum(//N[W > K][contains(note, 'topic17')]/t)");
 
     private final String template;
 
@@ -97,6 +102,20 @@ public record Question(Kind kind, int threshold) {
                   .count();
           case INDEPENDENT_SET -> independentSet(tree);
           case BALANCE -> balance(tree);
+          case TYPED_KEYS ->
+              tree.keys(heavy).filter(key -> key.type() != Fields.Type.NULL).distinct().count();
+          case LONG_IDS ->
+              tree.fields(heavy)
+                  .filter(fields -> fields.id() > 3_000_000_000_000_000_000L)
+                  .map(fields -> BigInteger.valueOf(fields.id()))
+                  .reduce(BigInteger.ZERO, BigInteger::add)
+                  .mod(BigInteger.valueOf(1_000_000_007))
+                  .longValueExact();
+          case WORD ->
+              tree.fields(heavy)
+                  .filter(fields -> fields.note().contains("topic17"))
+                  .mapToLong(Fields::tail)
+                  .sum();
         };
     return Long.toString(answer);
   }

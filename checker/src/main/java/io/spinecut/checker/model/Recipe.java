@@ -1,13 +1,16 @@
 package io.spinecut.checker.model;
 
 import java.util.Objects;
+import java.util.Random;
 
 /**
  * All that is needed to make one document again.
  *
  * @param json whether it is written as JSON, and not as XML
+ * @param fields whether each node also has {@link Fields}
  */
-public record Recipe(Shape shape, boolean json, int nodes, long seed, Spelling spelling) {
+public record Recipe(
+    Shape shape, boolean json, int nodes, long seed, Spelling spelling, boolean fields) {
   /** How the nodes hang together. */
   public enum Shape {
     CHAIN,
@@ -37,7 +40,19 @@ public record Recipe(Shape shape, boolean json, int nodes, long seed, Spelling s
   }
 
   public Recipe(Shape shape, boolean json, int nodes, long seed) {
-    this(shape, json, nodes, seed, Spelling.PLAIN);
+    this(shape, json, nodes, seed, Spelling.PLAIN, false);
+  }
+
+  /** About as long as one to four times {@code nodes} without fields. Half of them have fields. */
+  public static Recipe draw(Random random, boolean json, int nodes, Spelling spelling) {
+    boolean fields = random.nextBoolean();
+    return new Recipe(
+        Shape.values()[random.nextInt(Shape.values().length)],
+        json,
+        random.nextInt(nodes, 4 * nodes) / (fields ? 3 : 1),
+        random.nextLong(),
+        spelling,
+        fields);
   }
 
   public boolean mustBeRefused() {

@@ -27,7 +27,9 @@ public record Table(Kind kind, int threshold) {
         "for $x in //N[W > K] group by $g := substring($x/t, 1, 3) order by sum($x/t) descending, $g"
             + " return [$g, sum($x/t)]"),
     /** Nodes, known by their text. */
-    NODES("//N[W > K]/t");
+    NODES("//N[W > K]/t"),
+    /** In JSON, 1 and 1.0 are one key, and "1" is another. */
+    TYPED_GROUPS("for $x in //N[W > K]/v group by $g := $x order by $g return [$g, count($x)]");
 
     private final String template;
 
@@ -81,6 +83,14 @@ public record Table(Kind kind, int threshold) {
               .map(group -> row(group.getKey(), group.getValue()))
               .toList();
       case NODES -> heavy.sorted(tree.orderOfTails()).map(node -> row(tail[node])).toList();
+      case TYPED_GROUPS ->
+          tree
+              .keys(node -> weight[node] > threshold)
+              .collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting()))
+              .entrySet()
+              .stream()
+              .map(group -> row(group.getKey().text(), group.getValue()))
+              .toList();
     };
   }
 

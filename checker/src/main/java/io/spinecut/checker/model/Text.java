@@ -60,6 +60,18 @@ public final class Text {
     };
   }
 
+  /** The source with one digit changed, or with one more. Either way it is still well formed. */
+  public byte[] altered(boolean sameLength) {
+    String marker = recipe.json() ? "\"t\":" : "<t>";
+    int digit = text.lastIndexOf(marker) + marker.length();
+    String original = text.substring(digit, digit + 1);
+    String other = (original.equals("1") ? "2" : "1") + (sameLength ? "" : original);
+    text.replace(digit, digit + 1, other);
+    byte[] source = source();
+    text.replace(digit, digit + other.length(), original);
+    return source;
+  }
+
   /** The offset of the first wrong close, if the recipe is malformed. */
   public int firstError() {
     return text.indexOf(close(), text.length() * 2 / 3);
@@ -76,11 +88,12 @@ public final class Text {
       closeUpTo(open, tree.parent[node]);
       boolean hasDecoy = recipe.spelling() == Spelling.DECOYS && node % (recipe.nodes() / 4) == 9;
       String decoy = hasDecoy ? decoy(recipe.nodes() / 3) : "";
+      String fields = recipe.fields() ? new Fields(tree.tail[node]).before(recipe.json()) : "";
       if (recipe.json()) {
         text.append(follows ? ",{" : "{").append(hasDecoy ? "\"s\":" + decoy + "," : "");
-        text.append("\"w\":").append(tree.weight[node]).append(",\"k\":[");
+        text.append(fields).append("\"w\":").append(tree.weight[node]).append(",\"k\":[");
       } else {
-        text.append("<n w=\"").append(tree.weight[node]).append("\">").append(decoy);
+        text.append("<n w=\"").append(tree.weight[node]).append("\">").append(decoy).append(fields);
       }
       open = node;
     }
@@ -90,7 +103,9 @@ public final class Text {
   private void closeUpTo(int innermost, int staysOpen) {
     for (int node = innermost; node != staysOpen; node = tree.parent[node]) {
       text.append(recipe.json() ? "],\"t\":" : "<t>").append(tree.tail[node]);
-      text.append(recipe.json() ? "}" : "</t></n>");
+      text.append(recipe.json() ? "" : "</t>");
+      text.append(recipe.fields() ? new Fields(tree.tail[node]).after(recipe.json()) : "");
+      text.append(recipe.json() ? "}" : "</n>");
     }
   }
 

@@ -3,6 +3,9 @@ package io.spinecut.checker.model;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A document as arrays in preorder. Each node has a weight, written before its children, and a
@@ -12,8 +15,10 @@ public final class Tree {
   final int[] parent;
   final long[] weight;
   final long[] tail;
+  private final Recipe recipe;
 
   public Tree(Recipe recipe) {
+    this.recipe = recipe;
     Random random = new Random(recipe.seed());
     int size = recipe.nodes();
     parent = new int[size];
@@ -34,6 +39,17 @@ public final class Tree {
       parent[node] = path[depth];
       path[++depth] = node;
     }
+  }
+
+  /** The fields of these nodes: none, if the recipe has none. */
+  Stream<Fields> fields(IntPredicate nodes) {
+    return IntStream.range(0, recipe.fields() ? tail.length : 0)
+        .filter(nodes)
+        .mapToObj(node -> new Fields(tail[node]));
+  }
+
+  Stream<Fields.Key> keys(IntPredicate nodes) {
+    return fields(nodes).flatMap(fields -> fields.key(recipe.json()).stream());
   }
 
   /** For each node, the sum of the values of its proper ancestors. */

@@ -5,6 +5,7 @@ import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Saved;
+import io.spinecut.checker.load.Shelf;
 import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Machine;
@@ -18,7 +19,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -59,7 +62,8 @@ public final class Nemesis {
     long end = history.now() + timeLimit.toNanos() / 1_000;
     for (int done = 0; done < count && history.now() < end; ) {
       List<Fault> faults = List.of(deal(), deal());
-      String round = strike(faults);
+      String conversion = conversion();
+      String round = strike(faults) + conversion;
       done += faults.size();
       progress.accept("%4d s  %s".formatted(history.now() / 1_000_000, round));
       if (!awaitWhole("after " + round)) {
@@ -67,6 +71,17 @@ public final class Nemesis {
       }
     }
     return true;
+  }
+
+  /** Says, for the record, what the next round interrupts. */
+  private String conversion() throws InterruptedException {
+    Shelf shelf = workload.shelf();
+    return shelf.versions().stream().noneMatch(shelf::isInherited)
+        ? ""
+        : rig.api()
+            .unconverted(rig.machines().getFirst().url())
+            .map(left -> ", converting " + left)
+            .orElse("");
   }
 
   private Fault deal() {
@@ -153,20 +168,21 @@ public final class Nemesis {
   public boolean awaitWhole(String when) throws IOException, InterruptedException {
     long repaired = history.now();
     return Deadline.await(history, Promise.RECOVERS_UNATTENDED, when, () -> trouble(repaired))
-        && Deadline.await(
-            history,
-            Promise.BACK_TO_THREE_COPIES,
-            when,
-            () -> {
-              List<Saved> versions = new ArrayList<>(workload.shelf().versions());
-              Copies copies = new Copies(rig.machines());
-              versions.retainAll(workload.shelf().versions());
-              Optional<String> shortage = copies.shortage(versions);
-              // The cluster's own word covers the versions that the clients don't track.
-              return shortage.isPresent()
-                  ? shortage
-                  : rig.api().risk(rig.machines().getFirst().url());
-            });
+        && Deadline.await(history, Promise.BACK_TO_THREE_COPIES, when, this::shortage);
+  }
+
+  private Optional<String> shortage() throws IOException, InterruptedException {
+    Shelf shelf = workload.shelf();
+    String url = rig.machines().getFirst().url();
+    Map<Saved, Saved> stored = new LinkedHashMap<>();
+    for (Saved saved : shelf.versions()) {
+      stored.put(saved, shelf.isInherited(saved) ? rig.api().described(url, saved) : saved);
+    }
+    Copies copies = new Copies(rig.machines());
+    stored.keySet().retainAll(shelf.versions());
+    Optional<String> shortage = copies.shortage(List.copyOf(stored.values()));
+    // The cluster's own word covers the versions that the clients don't track.
+    return shortage.isPresent() ? shortage : rig.api().risk(url);
   }
 
   private Optional<String> trouble(long repaired) throws IOException, InterruptedException {

@@ -81,7 +81,10 @@ final class Operator {
     List<Machine> others =
         rig.machines().stream().filter(machine -> !machine.equals(drained)).toList();
     Injector.Injected paused = Injector.pause(others.stream().map(Machine::worker).toList());
-    Optional<String> shortage = new Copies(others).shortage(shelf.versions());
+    Optional<String> shortage =
+        new Copies(others)
+            .shortage(
+                shelf.versions().stream().filter(saved -> !shelf.isInherited(saved)).toList());
     paused.repair().run();
     history.observe(
         Promise.DURABLE,

@@ -4,16 +4,17 @@ import io.spinecut.checker.system.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One Spinecut process, started as an operator would start it. */
 public final class Node {
   private final String id;
   private final Path dir;
-  private final ProcessBuilder command;
+  private final Supplier<ProcessBuilder> command;
   private @Nullable Process process;
 
-  Node(String id, Path dir, ProcessBuilder command) {
+  Node(String id, Path dir, Supplier<ProcessBuilder> command) {
     this.id = id;
     this.dir = dir;
     this.command = command;
@@ -26,7 +27,7 @@ public final class Node {
   /** Does nothing if it runs. */
   public synchronized void start() throws IOException {
     if (process == null || !process.isAlive()) {
-      process = command.start();
+      process = command.get().start();
     }
   }
 

@@ -48,6 +48,8 @@ public final class Rig implements AutoCloseable {
   private final Thread stopAtExit = new Thread(this::killAll, "stop-nodes");
   private final Api api;
   private int moves;
+  private volatile String classPath;
+  private volatile List<String> laterFlags = List.of();
 
   /** Makes a new cluster in the folder and starts it. {@link #trouble} tells when it is ready. */
   public Rig(Path folder, int sliceBytes, History history)
@@ -58,6 +60,13 @@ public final class Rig implements AutoCloseable {
   /** {@code voterSettings} are further lines for each voter's configuration. */
   public Rig(Path folder, int sliceBytes, String voterSettings, History history)
       throws IOException, InterruptedException {
+    this(folder, sliceBytes, voterSettings, Shell.CLASS_PATH, history);
+  }
+
+  /** {@code classPath} is that of the build that runs until {@link #upgrade}. */
+  public Rig(Path folder, int sliceBytes, String voterSettings, String classPath, History history)
+      throws IOException, InterruptedException {
+    this.classPath = classPath;
     this.dir = Files.createDirectories(folder).toAbsolutePath();
     this.sliceBytes = sliceBytes;
     if (isolated) {
@@ -119,13 +128,28 @@ public final class Rig implements AutoCloseable {
       words.add("env");
       Isolation.shiftedClock(clock).forEach((name, value) -> words.add(name + "=" + value));
     }
+    return new Node(id, dir.resolve(folder), () -> command(id, words));
+  }
+
+  private ProcessBuilder command(String id, List<String> prefix) {
+    List<String> words = new ArrayList<>(prefix);
     words.addAll(spinecut("node", "--config", config(id).toString()));
     ProcessBuilder command =
         new ProcessBuilder(words)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(id + ".log").toFile()));
     command.environment().put("MALLOC_ARENA_MAX", "2");
-    return new Node(id, dir.resolve(folder), command);
+    return command;
+  }
+
+  /** Kills every node, and starts this build on their folders. */
+  public void upgrade(long convertBytesPerSecond) throws IOException {
+    killAll();
+    classPath = Shell.CLASS_PATH;
+    laterFlags = List.of("-Dspinecut.storage.convertBytesPerSecond=" + convertBytesPerSecond);
+    for (Machine machine : machines) {
+      machine.start();
+    }
   }
 
   private Path config(String id) {
@@ -135,7 +159,8 @@ public final class Rig implements AutoCloseable {
   private List<String> spinecut(String... arguments) {
     List<String> flags = new ArrayList<>(NODE_FLAGS);
     flags.add("-Dspinecut.storage.maxSliceBytes=" + sliceBytes);
-    List<String> words = Shell.spinecut(flags);
+    flags.addAll(laterFlags);
+    List<String> words = Shell.spinecut(flags, classPath);
     words.addAll(List.of(arguments));
     return words;
   }

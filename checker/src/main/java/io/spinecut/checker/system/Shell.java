@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Runs system commands. No shell reads the words. */
 public final class Shell {
+  /** Of this build. */
+  public static final String CLASS_PATH = System.getProperty("java.class.path");
+
   private Shell() {}
 
   /** Returns the output, and throws if the command fails. */
@@ -37,17 +40,26 @@ public final class Shell {
 
   /** The words that run Spinecut's command line, to which its arguments can be added. */
   public static List<String> spinecut(List<String> flags) {
-    return java(flags, "io.spinecut.cli.Main");
+    return spinecut(flags, CLASS_PATH);
+  }
+
+  /** The same, of any build. */
+  public static List<String> spinecut(List<String> flags, String classPath) {
+    return java(flags, classPath, "io.spinecut.cli.Main");
   }
 
   /** The words that run a class of this build in a new JVM. */
   public static List<String> java(List<String> flags, String mainClass) {
+    return java(flags, CLASS_PATH, mainClass);
+  }
+
+  private static List<String> java(List<String> flags, String classPath, String mainClass) {
     List<String> words = new ArrayList<>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     words.addAll(
         List.of("--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
     words.addAll(flags);
-    words.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    words.addAll(List.of("-cp", classPath, mainClass));
     return words;
   }
 }

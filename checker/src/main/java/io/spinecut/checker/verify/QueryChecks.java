@@ -12,6 +12,9 @@ import java.util.stream.Collectors;
 
 /** Checks everything that was said about each query ID. */
 final class QueryChecks {
+  /** A query that ends so soon is pinned and answered by one write to the catalog. */
+  private static final long SHORT_MICROS = 50_000;
+
   private final Facts facts;
   private final Verdict verdict;
   private final Map<String, List<Event.Cancel>> cancels;
@@ -60,6 +63,9 @@ final class QueryChecks {
         if (answered == null) {
           answered = query;
           verdict.count(Verifier.ANSWERED);
+          if (reply.end() - submitted < SHORT_MICROS) {
+            verdict.count("queries answered within 50 ms");
+          }
         } else {
           verdict.require(
               Promise.ONCE,

@@ -227,7 +227,7 @@ class VerifierTest {
 
   @Test
   void findsAMalformedSourceThatIsStoredOrRefusedForAnotherByte() {
-    Recipe recipe = new Recipe(Recipe.Shape.CHAIN, false, 200, 3, Recipe.Spelling.MALFORMED);
+    Recipe recipe = new Recipe(Recipe.Shape.CHAIN, false, 200, 3, Recipe.Spelling.MALFORMED, false);
     int offset = new Text(recipe).firstError();
     String refusal = "'error': {'code': 'MISMATCHED_TAG', 'message': 'Line 1, byte %d: no match'}";
     events.add(new Event.Ingest("d", "key3", recipe, 0, reply(400, refusal.formatted(offset))));

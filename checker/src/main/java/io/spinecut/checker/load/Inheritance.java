@@ -1,0 +1,39 @@
+package io.spinecut.checker.load;
+
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.model.Question;
+import io.spinecut.checker.model.Recipe;
+import java.util.List;
+import java.util.Random;
+
+/** What an earlier release stores and answers before an upgrade, for the next one to keep. */
+public final class Inheritance {
+  private Inheritance() {}
+
+  /** Returns whether it ended in time. The versions and the query IDs go on the shelf. */
+  public static boolean leave(Api api, Shelf shelf, int versions, long seed, int scale)
+      throws InterruptedException {
+    Random random = new Random(seed);
+    Client client = new Client(api, random);
+    List<Recipe.Spelling> spellings =
+        List.of(Recipe.Spelling.values()).subList(0, Recipe.Spelling.MALFORMED.ordinal());
+    return Deadline.observe(
+        api.history(),
+        Promise.RECOVERS_UNATTENDED,
+        "the earlier release stores " + versions + " versions",
+        Deadline.LIMIT.multipliedBy(3),
+        () -> {
+          for (int i = 0; i < versions; i++) {
+            boolean json = i % 2 == 0;
+            String document = (json ? "old-json-" : "old-xml-") + seed;
+            Recipe.Spelling spelling = spellings.get(random.nextInt(spellings.size()));
+            Recipe recipe = Recipe.draw(random, json, scale * Workload.NODES, spelling);
+            shelf.inherit(client.ingest(document, Client.newId(), recipe).orElseThrow());
+            var question = new Question(Question.Kind.UP_AND_DOWN, random.nextInt(100));
+            Ask ask = Client.newAsk(document, json, question, 0);
+            shelf.add(ask);
+            client.query(ask);
+          }
+        });
+  }
+}
