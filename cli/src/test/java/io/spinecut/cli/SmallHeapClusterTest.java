@@ -42,7 +42,7 @@ class SmallHeapClusterTest {
   private static final int IDS = 800_000;
   private static final int TEXTS = 120;
   private static final String LIMITS =
-      "(QUERY_|WORKER_)?OUT_OF_MEMORY|TOO_MANY_(GROUPS|ITEMS|DIGITS)|STRING_TOO_LONG|(RESULT|ANSWER)_TOO_LARGE";
+      "(QUERY_|WORKER_)?OUT_OF_MEMORY|TOO_MANY_(GROUPS|ITEMS|DIGITS)|STRING_TOO_LONG|RESULT_TOO_LARGE";
 
   /** {@code answer} is null if only the nodes' survival is checked. */
   private record Trial(String document, String query, @Nullable Object answer) {}
@@ -87,7 +87,10 @@ class SmallHeapClusterTest {
       }
       return "answered: " + trial.query;
     } catch (ApiException e) {
-      assertThat(e.code()).as("%s: %s", trial.query, e.getMessage()).matches(LIMITS);
+      boolean isNumber = trial.query.matches("(count|sum|string-length)[(].*");
+      assertThat(e.code())
+          .as("%s: %s", trial.query, e.getMessage())
+          .matches(isNumber ? LIMITS : LIMITS + "|ANSWER_TOO_LARGE");
       return e.code() + ": " + trial.query;
     }
   }

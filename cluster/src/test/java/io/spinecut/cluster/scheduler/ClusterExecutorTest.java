@@ -25,6 +25,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterExecutorTest {
   private static final int TASKS = 120;
@@ -72,8 +74,9 @@ class ClusterExecutorTest {
     });
   }
 
-  @Test
-  void bundledTasksEachGetTheirOwnResultOnceThoughCopiesAreBad() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bundledTasksEachGetTheirOwnResultOnceThoughCopiesAreBad(boolean hedges) {
     int chunks = 40_001;
     var document = SimulatedCluster.Document.onTwoWorkers(chunks);
     List<Superstep.Task> tasks =
@@ -97,8 +100,7 @@ class ClusterExecutorTest {
         Dispatcher dispatcher =
             new Dispatcher(
                 id -> channels.get((id.equals("0") ? bad : good).address()),
-                HedgePolicyTest.NONE)) {
-      // With hedges, a slow handshake would move every task before any could fail.
+                hedges ? HedgePolicy.DEFAULT : HedgePolicyTest.NONE)) {
       ClusterExecutor executor = dispatcher.executor("q", document);
       int[] results = new int[chunks];
       executor.stream(
@@ -109,7 +111,9 @@ class ClusterExecutorTest {
           });
       assertThat(results).containsOnly(1);
       assertThat(filled(executor)).isLessThan(chunks / 5);
-      assertThat(executor.timeline().getFirst().getRetriedTasks()).isPositive();
+      // With hedges, a slow handshake may move every task before any can fail.
+      var stats = executor.timeline().getFirst();
+      assertThat(stats.getRetriedTasks() + (hedges ? stats.getHedgedTasks() : 0)).isPositive();
     }
   }
 

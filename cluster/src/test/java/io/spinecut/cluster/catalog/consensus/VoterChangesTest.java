@@ -204,6 +204,33 @@ class VoterChangesTest {
     }
   }
 
+  /** The change is the very entry that overwrites. The first copy has an entry out of order. */
+  @Test
+  void aChangeOfVotersThatOverwritesIsRefusedWholeOrKept() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      int follower = isolatedFollower(voters);
+      RaftEndpoint endpoint = voters.voter(follower).replica().endpoint();
+      List<RaftPeer> five = List.copyOf(division(voters, follower).getRaftConf().getCurrentPeers());
+      long term = voters.status(follower).getTerm() + 1;
+      RaftCall abandoned = batch(voters, follower, term, five, List.of());
+      RaftCall change =
+          batch(voters, follower, term + 1, without(five, voters, follower), List.of());
+      var entry = entries(change).getEntries(0);
+      var request =
+          entries(change).toBuilder().addEntries(entry.toBuilder().setIndex(entry.getIndex() + 2));
+      RaftCall broken =
+          change.toBuilder().setAppendEntries(RaftLinks.bytes(request.build())).build();
+      endpoint.handle(abandoned);
+
+      assertThatThrownBy(() -> endpoint.handle(broken)).hasMessageContaining("Unexpected Index");
+      assertThat(lastEntry(voters, follower).getTerm()).isEqualTo(term);
+      assertThat(voters.status(follower).getVotersList()).hasSize(5);
+
+      endpoint.handle(change);
+      assertNoElectionUntilItHasFour(voters, follower);
+    }
+  }
+
   /** A leader adds an entry of its own at the last instant before its successor's batch lands. */
   @Test
   void aLeaderThatIsDeposedByAChangeOfVotersNeverLeadsTheOldOnesAgain() throws IOException {
