@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,17 +204,27 @@ public final class Brackets {
 
   public static Brackets read(int keyCount, DataInput in) throws IOException {
     Brackets brackets = new Brackets(keyCount);
-    brackets.groups.addAll(in);
+    int[] ids = brackets.groups.addWritten(in);
+    IntUnaryOperator idOf = written -> keyCount == 0 ? 0 : ids[written];
     brackets.shift = Wire.readInt(in);
-    brackets.lows = PackedLongs.read(in);
-    brackets.highs = PackedLongs.read(in);
+    brackets.lows = readLongs(in, idOf);
+    brackets.highs = readLongs(in, idOf);
     if (in.readBoolean()) {
       BigDecimal[] quantiles = new BigDecimal[brackets.lows.length];
       for (int id = 0; id < quantiles.length; id++) {
-        quantiles[id] = Wire.readNumber(in);
+        quantiles[idOf.applyAsInt(id)] = Wire.readNumber(in);
       }
       brackets.quantiles = quantiles;
     }
     return brackets;
+  }
+
+  private static long[] readLongs(DataInput in, IntUnaryOperator idOf) throws IOException {
+    long[] written = PackedLongs.read(in);
+    long[] byId = new long[written.length];
+    for (int at = 0; at < written.length; at++) {
+      byId[idOf.applyAsInt(at)] = written[at];
+    }
+    return byId;
   }
 }

@@ -220,19 +220,25 @@ public final class GroupTable {
 
   /** Adds the groups of a table that was written. */
   public void addAll(DataInput in) throws IOException {
-    int[] groups = keys[0].number(KeyList.read(in), true);
+    var _ = addWritten(in);
+  }
+
+  /** The same, giving each group's number here by its number there. */
+  int[] addWritten(DataInput in) throws IOException {
+    int[] groups = keys[0].merge(KeyList.read(in));
     for (int key = 1; key < keys.length; key++) {
-      int[] values = keys[key].number(KeyList.read(in), true);
+      int[] values = keys[key].merge(KeyList.read(in));
       KeyList written = KeyList.read(in);
       arriving.clear();
       for (int id = 0; id < written.size(); id++) {
         arriving.addPair(groups[written.left(id)], values[written.right(id)]);
       }
-      groups = pairs[key - 1].number(arriving, true);
+      groups = pairs[key - 1].merge(arriving);
     }
     admitNewGroups();
     for (GroupTotals each : totals) {
       each.addAll(in, groups);
     }
+    return groups;
   }
 }

@@ -25,6 +25,9 @@ public final class GroupTotals {
 
   private static final int MAX_SCALE = 18;
 
+  /** A sum of larger numbers is set aside every few rows. */
+  private static final long LARGEST_ADDED = 1L << 52;
+
   /** 0 for sums, 1 for maxima and -1 for minima, which are held negated. */
   private final int sign;
 
@@ -56,7 +59,8 @@ public final class GroupTotals {
       raiseScale(own.scale());
       narrow = own.atScale(scale);
     }
-    if (narrow == null && unscaled.length < count / 2) {
+    boolean overflows = narrow == null || (sign == 0 && narrow.bound() > LARGEST_ADDED);
+    if (overflows && unscaled.length < count / 2) {
       addByGroup(numbers, rows, groups, count);
       return;
     }

@@ -12,7 +12,10 @@ final class KeyIndex {
   private static final int FIRST_SLOTS = 64;
 
   /** A table that fits the cache is kept emptier, since each collision is a mispredicted branch. */
-  private static final int CACHED_SLOTS = 1 << 16;
+  private static final int CACHED_VALUES = 1 << 14;
+
+  private static final int LEAST_STREAMED = 1 << 14;
+  private static final int STREAM_BITS = 13;
 
   private final KeyList values = new KeyList();
 
@@ -50,6 +53,43 @@ final class KeyIndex {
       }
     }
     return ids;
+  }
+
+  /**
+   * Adds a long list in the order of the slots, so that the table is read as a stream and not at
+   * random. The numbers of new values then differ from process to process.
+   */
+  int[] merge(KeyList list) {
+    if (list.size() < LEAST_STREAMED) {
+      return number(list, true);
+    }
+    // Values in this order would crowd one end of a table that grew on the way.
+    makeRoom(size() + list.size());
+    int[] places = placesBySlot(list);
+    int[] ids = number(list.rearranged(places), true);
+    for (int at = 0; at < places.length; at++) {
+      places[at] = ids[places[at]];
+    }
+    return places;
+  }
+
+  /** Where each value goes if they are sorted by the first bits of their slots. */
+  private static int[] placesBySlot(KeyList list) {
+    Heap.expect((long) Integer.BYTES * list.size());
+    long[] words = list.words();
+    int[] places = new int[list.size()];
+    int[] starts = new int[(1 << STREAM_BITS) + 1];
+    for (int at = 0; at < places.length; at++) {
+      places[at] = (int) (ByteTable.hash(words[at]) >>> Long.SIZE - STREAM_BITS);
+      starts[places[at] + 1]++;
+    }
+    for (int region = 1; region < starts.length; region++) {
+      starts[region] += starts[region - 1];
+    }
+    for (int at = 0; at < places.length; at++) {
+      places[at] = starts[places[at]]++;
+    }
+    return places;
   }
 
   /** Writes the number in each word's own slot, and lists those that may not be its value's. */
@@ -92,11 +132,11 @@ final class KeyIndex {
   }
 
   private void makeRoom(int count) {
-    boolean cached = slots.length <= CACHED_SLOTS;
-    if ((cached ? 4L : 2L) * count <= slots.length) {
+    boolean cached = count <= CACHED_VALUES;
+    if ((cached ? 4L * count : 3L * count / 2) <= slots.length) {
       return;
     }
-    int length = Integer.highestOneBit(count) << (cached ? 4 : 2);
+    int length = Integer.highestOneBit(count) << (cached ? 3 : 2);
     Heap.expect((long) Integer.BYTES * length);
     slots = new int[length];
     shift = Long.numberOfLeadingZeros(length - 1L);

@@ -160,6 +160,23 @@ public final class KeyList {
     add(word);
   }
 
+  /** A list to be read, with each value at the place given for it. */
+  KeyList rearranged(int[] places) {
+    Heap.expect(12L * size);
+    KeyList list = new KeyList();
+    list.size = size;
+    list.bytes = bytes;
+    list.words = new long[size];
+    list.starts = new int[used > 0 ? size : 0];
+    for (int at = 0; at < size; at++) {
+      list.words[places[at]] = words[at];
+      if (words[at] < 0) {
+        list.starts[places[at]] = starts[at];
+      }
+    }
+    return list;
+  }
+
   private static long word(int form, long payload) {
     return (long) form << FORM_SHIFT | payload;
   }

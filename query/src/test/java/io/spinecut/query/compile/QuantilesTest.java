@@ -62,6 +62,22 @@ class QuantilesTest {
   }
 
   @Test
+  void eachOfManyGroupsGetsItsOwn() {
+    int groups = 20_000;
+    String xml =
+        IntStream.range(0, 3 * groups)
+            .mapToObj(at ->
+                "<a k='key %05d' v='%d.%d'/>".formatted(at % groups, at % groups, 3 - at / groups))
+            .collect(joining("", "<r>", "</r>"));
+    LocalDocument document =
+        LocalIngest.inMemory(xml, IngestOptions.of(Format.XML).withChunkBytes(1 << 20));
+    String query =
+        "count(for $a in /r/a group by $k := $a/@k"
+            + " where median($a/@v) = number(substring($k, 5)) + 0.2 return $k)";
+    assertThat(Answers.of(query, document)).isEqualTo("" + groups);
+  }
+
+  @Test
   void skipMissingValuesAndRefuseWhatTheyCannotDo() {
     LocalDocument document =
         LocalIngest.inMemory(
