@@ -49,7 +49,7 @@ and so gives wrong answers. No query gained a superstep.
 - A top ten ruled out rows only by the first case of its key. Now it does so for each type, and for rows without a key.
 
 Grouping by many numbers still costs up to 1.4 times what strings did, and Booleans 1.5 times. A stored number is printed and read
-back, and a Boolean is a test on text. Typed columns would end both.
+back, and a Boolean is a test on text. Typed columns would end both. Numbers have since gone that way: see [keys-as-words.md](keys-as-words.md).
 
 ## Whole values
 

@@ -166,7 +166,7 @@ public final class Grouping extends Sink<GroupTable> {
   private static boolean isOne(Numbers numbers, long[] rows, Scratch scratch) {
     return numbers.isConstant()
         && scratch.isSame(numbers.valid(), rows)
-        && numbers.get(scratch.next(rows, 0)).equals(BigDecimal.ONE);
+        && numbers.get(scratch.next(rows, 0)).compareTo(BigDecimal.ONE) == 0;
   }
 
   @Override
