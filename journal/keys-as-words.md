@@ -30,7 +30,16 @@ Hashes aren't sent: they are seeded in each process, so that no document can cho
 Sorting those 189,000 keys takes 3 to 7 ms.
 
 **The roofline.** C4 chooses 0.4 million rows in a GB. At 5 ns to read a key, 5 to number it and 3 ms for the filter, that is 7 ms a GB.
-RESULTS
+It costs 43, so the budget of 20 for a group is missed. These are task ms a GB from `bench matrix` on 256 MB, one run of each build in turn.
+They include the gains of fields as columns. What remains is spread over finding the rows, reading and checking sections, and numbering keys.
+
+| | T9 | W6 | C4 | C7 | M5 | G7 | P5 | E5 | E6 | L6 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Release 0efdcc4 | 351 | 191 | 162 | 205 | 131 | 699 | 31 | 975 | 438 | 454 |
+| Now | 88 | 38 | 43 | 77 | 95 | 105 | 24 | 60 | 52 | 160 |
+
+On 2 GB, with four workers on 8 of those busy cores, C4's median wait was 119 ms and its least 75, before merging went by slots.
+The filter alone then waited 55 to 83 ms. It wasn't measured on a quiet machine.
 
 ## What failed
 
