@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan on one version: sends out each pass, then solves the skeleton with what comes back.
  */
 public final class Driver {
+  @SuppressWarnings("UnnecessaryLambda") // It is recognized by its identity.
   private static final IntPredicate EVERY_PIECE = _ -> true;
 
   private final Plan plan;

@@ -82,23 +82,21 @@ final class KeyOrder {
 
   /** The first long starts with two bits for the type. */
   private long part(int id, int level) {
-    switch (values.form(id)) {
+    return switch (values.form(id)) {
       case KeyList.SPECIAL -> {
         long word = values.words()[id];
-        return word < KeyList.FALSE ? word : 2L << 62 | word;
+        yield word < KeyList.FALSE ? word : 2L << 62 | word;
       }
       case KeyList.SHORT_STRING -> {
         int length = Bytes.keyLength(values.string(id));
-        return 3L << 62 | part(values.string(id), length);
+        yield 3L << 62 | part(values.string(id), length);
       }
       case KeyList.LONG_STRING -> {
         values.text(id, text);
-        return 3L << 62 | partOfText(PART_BYTES * level);
+        yield 3L << 62 | partOfText(PART_BYTES * level);
       }
-      default -> {
-        return level == 0 ? 1L << 62 | nearest(id) >>> 2 : partOfNumber(id, level - 1);
-      }
-    }
+      default -> level == 0 ? 1L << 62 | nearest(id) >>> 2 : partOfNumber(id, level - 1);
+    };
   }
 
   /** Seven bytes, then how many there are, or 8 if more follow. */

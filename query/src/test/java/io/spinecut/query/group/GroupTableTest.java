@@ -168,7 +168,7 @@ class GroupTableTest {
   @Test
   void findingAddsNothing() {
     GroupTable table = new GroupTable(2, new int[0]);
-    table.add(2, each(2, (key, row, into) -> into.addNumber(row * (key + 1), 0)));
+    table.add(2, each(2, (key, row, into) -> into.addNumber(row * (key + 1L), 0)));
     long[][] tenths = {{10, 20}, {10, 0}, {70, 20}, {0, 70}};
     int[] found = table.find(4, each(4, (key, row, into) -> into.addNumber(tenths[row][key], 1)));
     assertThat(found).containsExactly(1, GroupTable.ABSENT, GroupTable.ABSENT, GroupTable.ABSENT);

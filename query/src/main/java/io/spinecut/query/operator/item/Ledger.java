@@ -6,7 +6,6 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.RowOrder;
 import io.spinecut.query.kernel.Lazy;
-import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
@@ -184,7 +183,6 @@ public sealed interface Ledger<V> {
   final class Extremes implements Ledger<BigDecimal> {
     private static final long NOTHING = Integer.MIN_VALUE;
 
-    private final Scratch scratch;
     private final int sign;
     private final Numbers numbers;
     private final RowOrder order;
@@ -192,8 +190,7 @@ public sealed interface Ledger<V> {
     /** An entry is a row, or the complement of an index here. */
     private final List<BigDecimal> visitors = new ArrayList<>();
 
-    Extremes(Scratch scratch, int sign, Numbers numbers) {
-      this.scratch = scratch;
+    Extremes(int sign, Numbers numbers) {
       this.sign = sign;
       this.numbers = Limbs.of(numbers);
       this.order = new RowOrder(this.numbers);

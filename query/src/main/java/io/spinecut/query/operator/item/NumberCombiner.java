@@ -38,7 +38,7 @@ public enum NumberCombiner implements Combiner<BigDecimal> {
             ? numbers.ledger(scratch, sign(), cells.valid(), visitors)
             : null;
     if (ledger == null && this != SUM && cells.values() instanceof NumberCells(Numbers numbers)) {
-      return new Ledger.Extremes(scratch, sign(), numbers.where(cells.valid()));
+      return new Ledger.Extremes(sign(), numbers.where(cells.valid()));
     }
     return ledger != null ? ledger : Combiner.super.ledger(scratch, cells, visitors);
   }

@@ -19,14 +19,12 @@ import org.jspecify.annotations.Nullable;
  * The strings that picked nodes carry. They keep the dictionary of the column that they come from.
  */
 final class PickedTexts extends Texts {
-  private final Frame frame;
   private final Picks picks;
   private final boolean constant;
   private @Nullable Sources sources;
 
   PickedTexts(Frame frame, Picks picks, boolean constant) {
     super(frame.scratch());
-    this.frame = frame;
     this.picks = picks;
     this.constant = constant;
   }

@@ -124,7 +124,7 @@ public final class Picking {
                 ? Numbers.none(scratch)
                 : Numbers.constant(scratch, number).where(rows);
           }
-          Numbers copied = scratch.isEmpty(rows) ? null : copyNumbers(frame, picks, rows);
+          Numbers copied = scratch.isEmpty(rows) ? null : copyNumbers(picks, rows);
           return copied != null
               ? copied
               : NumberMath.compute(scratch, rows, row -> picks.get(row).number());
@@ -132,7 +132,7 @@ public final class Picking {
   }
 
   /** Null unless the numbers are known to be in one column, and fit in longs. */
-  private static @Nullable Numbers copyNumbers(Frame frame, Picks picks, long[] rows) {
+  private static @Nullable Numbers copyNumbers(Picks picks, long[] rows) {
     if (!(picks.provenance() instanceof Picks.Provenance provenance
         && sources(picks, provenance) instanceof IntUnaryOperator sources)) {
       return null;
