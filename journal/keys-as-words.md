@@ -41,6 +41,17 @@ They include the gains of fields as columns. What remains is spread over finding
 On 2 GB, with four workers on 8 of those busy cores, C4's median wait was 119 ms and its least 75, before merging went by slots.
 The filter alone then waited 55 to 83 ms. It wasn't measured on a quiet machine.
 
+## A cold coordinator
+
+On 16 machines, C4 and C7 were the whole of the busy hour's p99 of 1 s, and C7 spent 200 to 500 ms in the driver after its superstep.
+A coordinator's warm-up used documents of 120 elements, in the belief that it runs no kernel. But groups are rows there, and vector
+code is slow until it is fully compiled. It now merges and ranks 36,000 rows' groups in each round, from outputs that are played back.
+
+| The driver's CPU ms for a page of 1,000 out of 200,000 groups, in a new JVM with a node's flags | 1st | 2nd | 3rd | 4th | 5th |
+|---|---|---|---|---|---|
+| After 20 runs on a tiny document | 414 | 139 | 122 | 101 | 96 |
+| After the rehearsal too, which takes 2.2 CPU seconds in the background | 74 | 66 | 64 | 72 | 61 |
+
 ## What failed
 
 - **We expected a branch-free first probe to hide the cache misses.** It does in a task's small table. The driver's 6 MB table still cost 30 to 65 ns

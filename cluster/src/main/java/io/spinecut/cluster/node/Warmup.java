@@ -207,10 +207,15 @@ final class Warmup implements AutoCloseable {
                 ? null
                 : new ApiRehearsal(makers.size(), evaluator(dispatcher, documents), scratch)) {
       int round = 0;
+      GroupRehearsal groups = null;
       do {
         if (round > 0) {
           repeats.set(course.repeats);
           rehearseUpload(round % makers.size(), samples, course);
+        }
+        if (round > 0 && course == Course.COORDINATOR) {
+          groups = groups == null ? new GroupRehearsal() : groups;
+          groups.run();
         }
         for (int sample = 0; sample < makers.size(); sample++) {
           if (sample == FIRST_SAMPLES) {
