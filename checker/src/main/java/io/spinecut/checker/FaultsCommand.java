@@ -28,8 +28,10 @@ import picocli.CommandLine.Option;
     name = "faults",
     description = "Ingest and query on five machines while two at a time fail.")
 final class FaultsCommand extends RecordingCommand {
-  /** So slow that a conversion lasts through many rounds. */
+  /** So slow that a version takes about as long as a fault. */
   private static final long CONVERT_BYTES_PER_SECOND = 4_096;
+
+  private static final int MOST_OLD_VERSIONS = 40;
 
   @Option(names = "--faults", description = "How many to inject. Default: 40.")
   int count = 40;
@@ -130,7 +132,7 @@ final class FaultsCommand extends RecordingCommand {
   }
 
   private boolean upgrade(Rig rig, Shelf shelf) throws IOException, InterruptedException {
-    if (!Inheritance.leave(rig.api(), shelf, 2 * count, seed, scale)) {
+    if (!Inheritance.leave(rig.api(), shelf, Math.min(count, MOST_OLD_VERSIONS), seed, scale)) {
       return false;
     }
     rig.upgrade(CONVERT_BYTES_PER_SECOND * scale);
