@@ -32,9 +32,22 @@ The checksum is of unpacked bytes, so the same document packed again is the same
   them. They skip it if the upload was begun no more often than there are uploaders and their own part was saved before the commit.
   So a rerun, a resume or a rival all lead to a full comparison.
 
+## Before the commit
+
+Comparing after the commit told two rival clients that they had been spliced, but the version stayed, and queries read it. So a complete
+upload's status now has the joined checksum too, and the client makes the same comparison before it commits. A range may land between
+the two, so the commit names the checksum that was compared. The usual upload, begun once, reads nothing more.
+
+That doesn't help `--part`, where several beginnings are expected. Two ways were weighed, neither measured:
+
+| Way | Tells | Costs |
+|---|---|---|
+| the uploader that commits reads all of its file | every difference | a sequential read of the whole source, which is what parts exist to avoid: over half an hour for 4 TB at 2 GB/s |
+| **each gives a CRC of its length and 256 samples when it begins** | another dump, another day's export, a copy cut short, any edit that shifts bytes; and before anything is sent | 1 MiB of reading |
+
 ## What is left
 
-- Uploaders of one `--part` run that hold different files of one length make a spliced version, and aren't told. Running any of them again tells.
-- Two clients that send different ranges under one ID at the same time may be spliced too. Both are then refused, but the version stays.
+- Uploaders of one `--part` run whose files have one length, and differ only between the samples, make a spliced version and aren't told. Running any of them again tells.
+- A client of the first release, or one's own, may commit without comparing.
 - The first release kept only the length, format and DTD. To compare more, a coordinator would have to tokenize the body and walk the
   stored version beside it. Refusing all such IDs would break the retry of an upload that committed just before an upgrade.

@@ -95,6 +95,11 @@ final class StorageRig implements AutoCloseable {
     return new SpinecutClient(ClientSettings.of(urls, token));
   }
 
+  /** A client that knows only one of the coordinators. */
+  SpinecutClient clientOf(int coordinator) {
+    return new SpinecutClient(ClientSettings.of(List.of(urls.get(coordinator)), TOKEN));
+  }
+
   Shell shell() {
     return new Shell(Map.of("SPINECUT_URL", String.join(",", urls), "SPINECUT_TOKEN", TOKEN), "");
   }

@@ -26,11 +26,14 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -38,11 +41,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,7 +120,8 @@ final class UploadTest {
     JsonObject status = client.call(range.parameter("offset", 5 * MB).bytes(body));
 
     JsonObject last = status.objects("saved").getLast();
-    assertThat(last.number("start")).isBetween((long) before.length(), before.length() + 20L);
+    long seamBytes = 32 << 10; // A range chooses its first cut within a sixteenth of a slice.
+    assertThat(last.number("start") - before.length()).isBetween(0L, seamBytes + 20);
     assertThat(last.number("end")).isEqualTo(source.length);
     client.ingest(Upload.of("d", "xml", new Counted(source, _ -> {})).withId("key"));
     assertStored(source, Format.XML);
@@ -201,6 +207,138 @@ final class UploadTest {
           }
         };
     assertChanged(() -> again(new Counted(source, rival), new Parts(0, 1, connections)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void rangesOfTwoSourcesMakeNoVersion(int connections) {
+    byte[] source = ("<r>" + ITEMS + ITEMS + ITEMS + "a</r>").getBytes(UTF_8);
+    byte[] other = ("<r>" + ITEMS + ITEMS + ITEMS + "b</r>").getBytes(UTF_8);
+    AtomicBoolean fired = new AtomicBoolean();
+    LongConsumer rival =
+        _ -> {
+          if (!fired.getAndSet(true)) {
+            Request tail = new Request("PUT", "uploads", interrupt(other, 4 * MB));
+            byte[] body = Arrays.copyOfRange(other, 7 * MB, other.length);
+            client.call(tail.parameter("offset", 7 * MB).bytes(body));
+          }
+        };
+    assertChanged(() -> again(new Counted(source, rival), new Parts(0, 1, connections)));
+    assertThat(rig.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void aCommitMayInsistOnItsSource() {
+    byte[] source = ("<r>" + ITEMS + "</r>").getBytes(UTF_8);
+    String id = interrupt(source, MB);
+    long checksum =
+        client.call(new Request("PUT", "uploads", id).bytes(source)).number("sourceCrc32c");
+    LongFunction<DocumentVersion> commit =
+        expected -> {
+          Request request = new Request("POST", "uploads", id, "commit").bytes(new byte[0]);
+          return new DocumentVersion(client.call(request.parameter("sourceCrc32c", expected)));
+        };
+    assertChanged(() -> commit.apply(checksum ^ 1));
+    assertThat(commit.apply(checksum).version()).isEqualTo(1);
+  }
+
+  @Test
+  void anUploaderWithAnotherFileIsRefusedBeforeItSends() throws IOException {
+    byte[] source = ("<r>" + ITEMS + ITEMS + "</r>").getBytes(UTF_8);
+    byte[] other = ("<r>" + ITEMS + ITEMS.replace('1', '2') + "</r>").getBytes(UTF_8);
+    Upload first = Upload.of("d", "xml", new Counted(source, _ -> {})).withId("key");
+    assertThatThrownBy(() ->
+            client.ingest(
+                first.withParts(new Parts(0, 2, 1)),
+                _ -> {
+                  throw new IllegalStateException("the first uploader dies");
+                }))
+        .hasMessageContaining("dies");
+    assertChanged(() -> again(new Counted(other, _ -> {}), new Parts(1, 2, 1)));
+    client.ingest(first);
+    assertStored(source, Format.XML);
+  }
+
+  /** The pipe flows until it is seen on the coordinator that was busy when it began. */
+  @Test
+  @Timeout(120)
+  void aPipeTakesTheIdleCoordinatorAndLeavesItWhenItGetsCrowded() throws Exception {
+    String id = interrupt(("<r>" + ITEMS).getBytes(UTF_8), MB);
+    byte[] block = ("<a>" + "x".repeat(MB) + "</a>").getBytes(UTF_8);
+    AtomicBoolean flowing = new AtomicBoolean(true);
+    AtomicLong blocks = new AtomicLong();
+    Stream<byte[]> pieces =
+        Stream.iterate(block, _ -> flowing.get() && blocks.incrementAndGet() > 0, same -> same);
+    var rest = pieces.iterator();
+    InputStream endless =
+        new SequenceInputStream(
+            new Enumeration<InputStream>() {
+              @Override
+              public boolean hasMoreElements() {
+                return rest.hasNext();
+              }
+
+              @Override
+              public InputStream nextElement() {
+                return new ByteArrayInputStream(rest.next());
+              }
+            });
+    Upload piped = Upload.of("piped", "xml", Source.of(inRoot(endless)));
+
+    CompletableFuture<Void> firstCrowd = crowd(0, id);
+    awaitTransfers(0, id, 2);
+    var upload =
+        CompletableFuture.supplyAsync(() -> client.ingest(piped), Thread::startVirtualThread);
+    while (blocks.get() < 8 && !upload.isDone()) {
+      Thread.sleep(20);
+    }
+    awaitTransfers(1, id, 1);
+    firstCrowd.complete(null);
+    awaitTransfers(0, id, 0);
+    CompletableFuture<Void> secondCrowd = crowd(1, id);
+    awaitTransfers(0, id, 1);
+    flowing.set(false);
+    secondCrowd.complete(null);
+
+    assertThat(upload.join().version()).isEqualTo(1);
+    try (InputStream stored = client.export("piped", null)) {
+      assertThat(stored.transferTo(OutputStream.nullOutputStream()))
+          .isEqualTo(blocks.get() * block.length + "<r></r>\n".length());
+    }
+  }
+
+  private static InputStream inRoot(InputStream content) {
+    return new SequenceInputStream(
+        new ByteArrayInputStream("<r>".getBytes(UTF_8)),
+        new SequenceInputStream(content, new ByteArrayInputStream("</r>".getBytes(UTF_8))));
+  }
+
+  /** Holds two transfers open on a coordinator until the result is completed. */
+  private CompletableFuture<Void> crowd(int coordinator, String id) {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    byte[] head = ("<r>" + ITEMS).getBytes(UTF_8);
+    InputStream held =
+        new InputStream() {
+          @Override
+          public int read() {
+            over.join();
+            return -1;
+          }
+        };
+    for (int count = 0; count < 2; count++) {
+      Request range = new Request("PUT", "uploads", id).parameter("stop", 2L * head.length);
+      range.stream(() -> new SequenceInputStream(new ByteArrayInputStream(head), held));
+      Thread.startVirtualThread(() -> rig.clientOf(coordinator).call(range));
+    }
+    return over;
+  }
+
+  private void awaitTransfers(int coordinator, String id, int count) throws InterruptedException {
+    SpinecutClient only = rig.clientOf(coordinator);
+    Request status = new Request("GET", "uploads", id);
+    while (only.call(status).object("coordinator").number("transfers") != count) {
+      Thread.sleep(20);
+    }
   }
 
   private DocumentVersion again(Source source, Parts parts) {

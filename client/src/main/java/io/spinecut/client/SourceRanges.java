@@ -5,12 +5,16 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /** Reads ranges of a source, and keeps a checksum of as much as has been read from its start. */
 final class SourceRanges {
+  private static final int SAMPLES = 256;
+  private static final int SAMPLE_BYTES = 4 << 10;
+
   private final Source source;
   private final CRC32C prefix = new CRC32C();
   private long prefixBytes;
@@ -69,6 +73,23 @@ final class SourceRanges {
     synchronized (this) {
       return prefixBytes == length && checksum.orElse(prefix.getValue()) == prefix.getValue();
     }
+  }
+
+  /** A checksum of the length and of evenly spread samples. The source must have a size. */
+  long fingerprint() {
+    long size = source.size().orElseThrow();
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, size));
+    long step = Math.max(SAMPLE_BYTES, Math.ceilDiv(size, SAMPLES));
+    for (long end = size; end > 0; end -= step) {
+      long start = Math.max(0, end - SAMPLE_BYTES);
+      try (InputStream in = source.open(start)) {
+        checksum.update(in.readNBytes((int) (end - start)));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return checksum.getValue();
   }
 
   boolean hasByteAt(long offset) {

@@ -2,12 +2,16 @@ package io.spinecut.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -58,21 +62,44 @@ final class Transport {
    * @param errorNanos when a coordinator first replied with each code
    */
   JsonObject call(Request request, Map<String, Long> errorNanos) {
-    return new Call<>(
-            request,
-            errorNanos,
-            body -> {
-              try (body) {
-                byte[] json = body.readAllBytes();
-                return json.length == 0 ? JsonObject.EMPTY : JsonObject.parse(json);
-              }
-            })
-        .run();
+    return new Call<>(request, errorNanos, Transport::json).run();
   }
 
   /** Fails over only until the reply begins. The caller closes the stream. */
   InputStream download(Request request) {
     return new Call<>(request, new HashMap<>(), body -> body).run();
+  }
+
+  /** Asks every coordinator once, and gives the replies that have come when the wait is over. */
+  Map<Endpoint, JsonObject> askAll(Request request, Duration wait) {
+    Map<Endpoint, JsonObject> replies = new ConcurrentHashMap<>();
+    List<Attempt> attempts =
+        endpoints.stream().map(each -> new Attempt(each, request, settings.token())).toList();
+    var asked = new CompletableFuture<?>[attempts.size()];
+    for (int at = 0; at < asked.length; at++) {
+      Attempt attempt = attempts.get(at);
+      Runnable ask = () -> replies.put(attempt.endpoint, attempt.run(Transport::json));
+      asked[at] = CompletableFuture.runAsync(ask, threads);
+    }
+    CompletableFuture.allOf(asked)
+        .orTimeout(wait.toMillis(), MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
+    attempts.stream()
+        .filter(attempt -> !replies.containsKey(attempt.endpoint))
+        .forEach(attempt -> threads.execute(attempt::abort));
+    return Map.copyOf(replies);
+  }
+
+  int coordinators() {
+    return endpoints.size();
+  }
+
+  private static JsonObject json(InputStream body) throws IOException {
+    try (body) {
+      byte[] json = body.readAllBytes();
+      return json.length == 0 ? JsonObject.EMPTY : JsonObject.parse(json);
+    }
   }
 
   private record Outcome<T>(Attempt attempt, Supplier<T> result) {}

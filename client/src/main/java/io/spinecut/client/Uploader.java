@@ -35,6 +35,11 @@ final class Uploader {
    */
   private static final Range HEAD = new Range(0, 1 << 20);
 
+  private static final Range ALL = new Range(0, END);
+
+  /** Beyond this a slice may be longer than a pipe can go back, so its upload stays where it is. */
+  private static final long STEERED_BYTES = 128L << 30;
+
   /** How far past its stop a range is sent, to reach a cut. The last exceeds the longest token. */
   private static final long[] OVERRUNS = {2 << 20, 10 << 20, 50 << 20};
 
@@ -83,6 +88,9 @@ final class Uploader {
       checksum.update(upload.dtd());
       begin.parameter("dtdCrc32c", checksum.getValue());
     }
+    if (parts.uploaders() > 1) {
+      begin.parameter("fingerprint", source.fingerprint());
+    }
     SavedRanges begun = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
     SavedRanges saved;
     try {
@@ -99,7 +107,7 @@ final class Uploader {
     }
     saved = sendPart(saved);
     SavedRanges committed = finish(saved);
-    verifyVersion(committed, !saved.committed());
+    verifyWhole(committed, !saved.committed());
     return new DocumentVersion(committed.json().object("version"));
   }
 
@@ -110,13 +118,14 @@ final class Uploader {
   }
 
   /**
-   * Refuses a version that was made from other bytes. One connection has the checksum at hand.
-   * Several would have to read the source again, which they spare if nobody else can have sent it.
+   * Refuses a version that was made from other bytes, or would be. One connection has the checksum
+   * at hand. Several would have to read the source again, which they spare if nobody else can have
+   * sent it.
    */
-  private void verifyVersion(SavedRanges committed, boolean sentOwnPart) {
-    JsonObject json = committed.json();
+  private void verifyWhole(SavedRanges saved, boolean sentOwnPart) {
+    JsonObject json = saved.json();
     if (!json.has("sourceBytes")) {
-      return; // A coordinator of the first release says nothing of the source.
+      return; // The source has an error, or the coordinator is of the first release.
     }
     long length = json.number("sourceBytes");
     boolean undisturbed = sentOwnPart && json.number("attempts") <= parts.uploaders();
@@ -129,8 +138,12 @@ final class Uploader {
             ? parts.uploaders() == 1 || upload.source().size().orElse(length) == length
             : source.isWhole(length, checksum);
     if (!same) {
-      long version = json.object("version").number("version");
-      throw sourceChanged("this ID made version " + version + " from other bytes");
+      throw sourceChanged(
+          saved.committed()
+              ? "this ID made version "
+                  + json.object("version").number("version")
+                  + " from other bytes"
+              : "other bytes were saved under this ID");
     }
   }
 
@@ -199,10 +212,47 @@ final class Uploader {
       return saved;
     }
     if (parts.equals(Parts.WHOLE) || !saved.splittable()) {
-      return parts.index() == 0 ? advance(saved, new Range(0, END), sentBytes) : saved;
+      return parts.index() == 0 ? advance(steer(saved), ALL, sentBytes) : saved;
     }
     List<Range> ranges = IntStream.range(0, parts.connections()).mapToObj(this::range).toList();
     return advanceAtOnce(saved, ranges, this::report);
+  }
+
+  /**
+   * Sends a pipe in legs, each through the least busy coordinator, but for its last slice. A leg's
+   * body ends short of its stop, so it may end at any byte. After a failure the coordinators take
+   * turns again: one that fails is idle, and would be picked for ever.
+   */
+  private SavedRanges steer(SavedRanges known) {
+    long from = known.resumePoint(ALL);
+    if (upload.source().repeatable()
+        || upload.source().size().orElse(0) > STEERED_BYTES
+        || transport.coordinators() == 1
+        || !known.splittable()
+        || from == 0
+        || !source.hasByteAt(from)) {
+      return known;
+    }
+    SavedRanges saved = known;
+    Steering steering = new Steering(transport, saved.upload());
+    for (Endpoint next = steering.first();
+        next != null && (from = saved.resumePoint(ALL)) < STEERED_BYTES;
+        next = steering.next()) {
+      long start = from;
+      Endpoint through = next;
+      Request leg =
+          new Request("PUT", "uploads", saved.upload())
+              .parameter("offset", start).parameter("stop", 2 * STEERED_BYTES).stream(
+                  () -> steering.leg(source.open(start, STEERED_BYTES, sentBytes), through));
+      leg.answeredBy = through;
+      try {
+        saved = new SavedRanges(transport.call(leg.once()));
+      } catch (ApiException e) {
+        new Retries().allow(e, start);
+        return status(saved);
+      }
+    }
+    return saved;
   }
 
   /** A connection that fails, or learns that nothing more is needed, stops the others. */
@@ -280,8 +330,12 @@ final class Uploader {
     while (!saved.committed()) {
       List<Range> gaps = saved.gaps();
       if (gaps.isEmpty()) {
+        verifyWhole(saved, true);
         try {
           Request commit = new Request("POST", "uploads", saved.upload(), "commit");
+          if (saved.json().has("sourceCrc32c")) {
+            commit.parameter("sourceCrc32c", saved.json().number("sourceCrc32c"));
+          }
           transport.call(commit.bytes(new byte[0]).once());
         } catch (ApiException e) {
           // Saved slices stop counting when all three of their workers die.

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class UploadRoutes {
   private static final Pattern VERSION = Pattern.compile("\"?([0-9]{1,18})\"?");
   private static final long MAX_OFFSET = 1L << 56;
+  private static final long MAX_CHECKSUM = 0xffff_ffffL;
 
   /** Many clients see no reply until they have sent their whole body, so this much is read out. */
   private static final long DRAIN_BYTES = 64 << 20;
@@ -52,8 +53,10 @@ public final class UploadRoutes {
 
   private void begin(Context context, Caller caller) {
     String document = Requests.parameter(context, "document").orElse("");
-    int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", 0xffff_ffffL).orElse(0);
-    UploadStatus status = uploads.begin(request(context, caller, document, 0), dtdChecksum);
+    int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", MAX_CHECKSUM).orElse(0);
+    int fingerprint = (int) Requests.number(context, "fingerprint", MAX_CHECKSUM).orElse(0);
+    UploadStatus status =
+        uploads.begin(request(context, caller, document, 0), dtdChecksum, fingerprint);
     Guard.audit(context, "document", document);
     Guard.audit(context, "upload", status.upload());
     Json.reply(context, 200, json(status));
@@ -77,7 +80,8 @@ public final class UploadRoutes {
   }
 
   private void commit(Context context, Caller caller) {
-    replySaved(context, uploads.commit(caller.user(), id(context)));
+    OptionalLong checksum = Requests.number(context, "sourceCrc32c", MAX_CHECKSUM);
+    replySaved(context, uploads.commit(caller.user(), id(context), checksum));
   }
 
   private void abort(Context context, Caller caller) {
@@ -151,19 +155,26 @@ public final class UploadRoutes {
     Json.reply(context, 201, Json.of(version));
   }
 
-  private static ObjectNode json(UploadStatus status) {
-    ObjectNode json = Json.object().put("upload", status.upload());
+  private ObjectNode json(UploadStatus status) {
+    ObjectNode json =
+        Json.object().put("upload", status.upload()).put("attempts", status.attempts());
     if (status.version().isPresent()) {
       VersionInfo info = VersionInfo.of(status.version().get());
-      json.put("state", "committed")
-          .put("attempts", status.attempts())
-          .put("sourceBytes", info.sourceBytes());
+      json.put("state", "committed").put("sourceBytes", info.sourceBytes());
       info.sourceChecksum().ifPresent(crc -> json.put("sourceCrc32c", Integer.toUnsignedLong(crc)));
       return json.set("version", Json.of(status.version().get()));
     }
     json.put("state", status.complete() ? "complete" : "open")
         .put("splittable", status.splittable())
         .put("activity", status.activity());
+    json.putObject("coordinator")
+        .put("transfers", uploads.transfers())
+        .put("cores", Runtime.getRuntime().availableProcessors());
+    if (status.whole().isPresent()) {
+      UploadStatus.Check whole = status.whole().get();
+      json.put("sourceBytes", whole.end())
+          .put("sourceCrc32c", Integer.toUnsignedLong(whole.checksum()));
+    }
     ArrayNode saved = json.putArray("saved");
     for (UploadStatus.Range range : status.saved()) {
       ObjectNode item = saved.addObject().put("start", range.start()).put("end", range.end());

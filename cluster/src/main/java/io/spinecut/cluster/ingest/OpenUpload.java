@@ -48,6 +48,15 @@ final class OpenUpload {
     return source.getDtdChecksum();
   }
 
+  int fingerprint() {
+    return source.getFingerprint();
+  }
+
+  /** How often it had been begun when its record was read. */
+  int attempts() {
+    return ownAttempt;
+  }
+
   long sizeHint() {
     return source.getSizeHint();
   }

@@ -37,6 +37,7 @@ final class SavedWork {
   private final String upload;
   private final int series;
   private final int activity;
+  private final int attempts;
   private final List<Request> requests;
   private final NavigableMap<Long, List<Link>> byStart = new TreeMap<>();
   private final Set<Integer> refuted = new HashSet<>();
@@ -47,6 +48,7 @@ final class SavedWork {
     this.upload = upload.id();
     this.series = series;
     this.activity = activity;
+    this.attempts = upload.attempts();
     this.requests = requests;
     this.chain = new SliceChain(upload.format());
     link();
@@ -128,6 +130,16 @@ final class SavedWork {
     return OptionalInt.of(checksum);
   }
 
+  /** The length and checksum of the source, if the chain reaches its end. */
+  Optional<UploadStatus.Check> whole() {
+    boolean ends =
+        !proven.isEmpty() && ending(report(proven.getLast())) == UploadStatus.Ending.SOURCE;
+    OptionalInt checksum = ends ? checksum() : OptionalInt.empty();
+    return checksum.isPresent()
+        ? Optional.of(new UploadStatus.Check(0, chain.boundary().offset(), checksum.getAsInt()))
+        : Optional.empty();
+  }
+
   Optional<Prolog> prolog() {
     return requests.stream().map(Request::prolog).findFirst();
   }
@@ -186,6 +198,7 @@ final class SavedWork {
         chain.isComplete(),
         prolog().map(Prolog::allowsGuessing).orElse(true),
         activity,
-        0);
+        attempts,
+        whole());
   }
 }

@@ -26,6 +26,7 @@ final class SliceMemory {
   private final Deque<ByteBuffer> idlePages = new ConcurrentLinkedDeque<>();
   private long sliceBytes;
   private long requestBytes;
+  private int transfers;
 
   /** Memory that is given back by closing it, once. */
   interface Held extends AutoCloseable {
@@ -51,7 +52,13 @@ final class SliceMemory {
           "this coordinator has no memory for another upload or export");
     }
     requestBytes += bytes;
-    return () -> release(bytes, 0);
+    transfers++;
+    return () -> leave(bytes);
+  }
+
+  /** How many requests have been admitted and haven't ended. */
+  synchronized int transfers() {
+    return transfers;
   }
 
   /** Waits until there is room. */
@@ -63,7 +70,7 @@ final class SliceMemory {
         () -> {
           copy.stream().filter(ByteBuffer::isDirect).forEach(idlePages::addFirst);
           copy.clear();
-          release(0, bytes);
+          release(bytes);
         };
     try {
       while (source.hasRemaining()) {
@@ -92,8 +99,12 @@ final class SliceMemory {
     return fits;
   }
 
-  private synchronized void release(long request, long slice) {
-    requestBytes -= request;
-    sliceBytes -= slice;
+  private synchronized void leave(long bytes) {
+    requestBytes -= bytes;
+    transfers--;
+  }
+
+  private synchronized void release(long bytes) {
+    sliceBytes -= bytes;
   }
 }

@@ -15,7 +15,8 @@ import java.util.Optional;
  * @param complete whether nothing more need be sent before the commit
  * @param splittable false once it is known that a range can't start at an arbitrary byte
  * @param activity changes every few seconds while anybody is sending or committing
- * @param attempts once it has committed, how often it was begun
+ * @param attempts how often it was begun
+ * @param whole what a commit would make the version from, once the source is saved to its end
  */
 public record UploadStatus(
     String upload,
@@ -25,7 +26,8 @@ public record UploadStatus(
     boolean complete,
     boolean splittable,
     int activity,
-    int attempts) {
+    int attempts,
+    Optional<Check> whole) {
 
   /** Bytes of the source. */
   public record Range(long start, long end, Ending ending) {}
@@ -49,6 +51,7 @@ public record UploadStatus(
         true,
         false,
         0,
-        record.getAttempt());
+        record.getAttempt(),
+        Optional.empty());
   }
 }

@@ -93,7 +93,7 @@ public final class Uploads {
    * has a version, or gets one from another request meanwhile, this must be that version's source.
    */
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
-    Upload record = open(request, dtd == null ? 0 : Envelope.checksum(dtd));
+    Upload record = open(request, dtd == null ? 0 : Envelope.checksum(dtd), 0);
     try (var share = decoders.share();
         InputStream unpacked = Compression.unpack(body, share)) {
       RangeInput input = new RangeInput(unpacked, 0, true);
@@ -160,15 +160,26 @@ public final class Uploads {
    * @param dtdChecksum the CRC-32C of the external DTD, so that a resume can't bring another; or 0
    */
   public UploadStatus begin(Request request, int dtdChecksum) {
-    return status(open(request, dtdChecksum));
+    return begin(request, dtdChecksum, 0);
   }
 
-  private Upload open(Request request, int dtdChecksum) {
+  /** The same for one of several uploaders, who must all give one fingerprint of their source. */
+  public UploadStatus begin(Request request, int dtdChecksum, int fingerprint) {
+    return status(open(request, dtdChecksum, fingerprint));
+  }
+
+  /** How many uploads and exports are passing through this coordinator. */
+  public int transfers() {
+    return services.memory().transfers();
+  }
+
+  private Upload open(Request request, int dtdChecksum, int fingerprint) {
     var source =
         SourceDescription.newBuilder()
             .setFormat(request.format().toString())
             .setSizeHint(request.sizeHint())
-            .setDtdChecksum(dtdChecksum);
+            .setDtdChecksum(dtdChecksum)
+            .setFingerprint(fingerprint);
     Upload record =
         catalog.beginUpload(
             request.user(),
@@ -180,6 +191,9 @@ public final class Uploads {
     OpenUpload first = new OpenUpload(catalog, record);
     if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum) {
       throw sourceChanged("this ID was begun with another format or DTD");
+    }
+    if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
+      throw sourceChanged("another uploader began this ID with a different file");
     }
     if (!record.hasVersion()) {
       services.peers().view().refresh();
@@ -319,13 +333,23 @@ public final class Uploads {
 
   /** Makes the version, once the status is complete. Repeating it returns the same version. */
   public Version commit(String user, String id) {
+    return commit(user, id, OptionalLong.empty());
+  }
+
+  /** The same, but it makes no version of a source with another CRC-32C than the one given. */
+  public Version commit(String user, String id, OptionalLong checksum) {
     Upload record = find(user, id);
     if (record.hasVersion()) {
       return record.getVersion();
     }
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      return finish(upload, load(upload));
+      SavedWork work = load(upload);
+      if (checksum.isPresent()
+          && work.whole().filter(it -> it.checksum() != (int) checksum.getAsLong()).isPresent()) {
+        throw sourceChanged("other bytes were saved under this ID");
+      }
+      return finish(upload, work);
     } catch (SpinecutException e) {
       return settle(upload, e).getVersion();
     }
