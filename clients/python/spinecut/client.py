@@ -1,6 +1,5 @@
 """The operations that a user calls."""
 
-import json
 import os
 import secrets
 import ssl
@@ -16,6 +15,7 @@ from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_resul
 from .coordinator import Coordinator, Request
 from .errors import SpinecutError
 from .failover import Failover
+from .parameters import Parameters, to_json
 from .source import Source
 
 if TYPE_CHECKING:
@@ -90,6 +90,7 @@ class Client:
         text: str,
         *,
         version: int | None = None,
+        parameters: Parameters | None = None,
         id: str | None = None,
         limit: int = 1000,
         timeout: float | None = None,
@@ -98,11 +99,14 @@ class Client:
         """Waits for a scalar, or for the first page of a table. Ctrl-C cancels the query.
 
         `timeout` is in seconds. `on_progress` is given the API's progress about once a second.
+        `parameters` has the values of the external variables.
         """
         id = _new_id() if id is None else id
         body: Json = {"document": document, "query": text, "limit": limit}
         if version is not None:
             body["version"] = version
+        if parameters:
+            body["parameters"] = parameters
         if timeout is not None:
             body["timeoutMillis"] = max(1, round(timeout * 1000))
         request = _with_json("PUT", _path("queries", id, wait=_WAIT_MILLIS), body)
@@ -113,9 +117,16 @@ class Client:
                 self._cluster.send(Request("DELETE", _path("queries", id)), patience=0)
             raise
 
-    def scalar(self, document: str, text: str, *, version: int | None = None) -> Scalar:
+    def scalar(
+        self,
+        document: str,
+        text: str,
+        *,
+        version: int | None = None,
+        parameters: Parameters | None = None,
+    ) -> Scalar:
         """The answer to a query that gives at most one value, such as a count."""
-        answer = self.query(document, text, version=version, limit=1).answer
+        answer = self.query(document, text, version=version, parameters=parameters, limit=1).answer
         if isinstance(answer, Table):
             raise TypeError("the query gives a sequence: read it with rows()")
         return answer
@@ -126,6 +137,7 @@ class Client:
         text: str,
         *,
         version: int | None = None,
+        parameters: Parameters | None = None,
         page_size: int = _PAGE_ROWS,
         whole: bool = False,
     ) -> Iterator[Row]:
@@ -136,16 +148,25 @@ class Client:
         """
         if page_size < 1:
             raise ValueError("page_size is at least 1")
-        result = self.query(document, text, version=version, limit=page_size)
+        result = self.query(document, text, version=version, parameters=parameters, limit=page_size)
         if isinstance(result.answer, Table):
             return self._rows_from(result.answer, result.id, page_size, whole)
         return iter([] if result.answer is None else [{"value": result.answer}])
 
-    def frame(self, document: str, text: str, *, version: int | None = None) -> "DataFrame":
+    def frame(
+        self,
+        document: str,
+        text: str,
+        *,
+        version: int | None = None,
+        parameters: Parameters | None = None,
+    ) -> "DataFrame":
         """Every row in a pandas DataFrame, with whole values and numeric and Boolean columns."""
         from .frames import to_frame
 
-        result = self.query(document, text, version=version, limit=_PAGE_ROWS)
+        result = self.query(
+            document, text, version=version, parameters=parameters, limit=_PAGE_ROWS
+        )
         if isinstance(table := result.answer, Table):
             return to_frame(table.columns, self._rows_from(table, result.id, _PAGE_ROWS, True))
         return to_frame(["value"], [] if table is None else [{"value": table}])
@@ -163,9 +184,10 @@ class Client:
         reply = self._cluster.send(Request("DELETE", _path("queries", id)))
         return bool(reply["state"] == "cancelled")
 
-    def explain(self, text: str) -> str:
+    def explain(self, text: str, *, parameters: Parameters | None = None) -> str:
         """The plan of a query, without running it."""
-        return str(self._cluster.send(_with_json("POST", "/v1/explain", {"query": text}))["plan"])
+        body: Json = {"query": text, "parameters": parameters} if parameters else {"query": text}
+        return str(self._cluster.send(_with_json("POST", "/v1/explain", body))["plan"])
 
     def documents(self) -> list[Version]:
         """The latest version of each document."""
@@ -212,4 +234,4 @@ def _path(collection: str, name: str, **parameters: str | int | None) -> str:
 
 
 def _with_json(method: str, path: str, body: Json) -> Request:
-    return Request(method, path, {"Content-Type": "application/json"}, json.dumps(body).encode)
+    return Request(method, path, {"Content-Type": "application/json"}, to_json(body).encode)

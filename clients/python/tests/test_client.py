@@ -30,6 +30,17 @@ class ClientTest(unittest.TestCase):
         cls.client = Client(cluster().urls, cluster().token)
         cls.client.ingest("shop", SHOP)
 
+    def test_parameters_keep_every_digit_and_may_be_columns(self) -> None:
+        text = "declare variable $v external; count(//item[@price = $v])"
+        for value, expected in [
+            (DEAREST, 1),
+            (0.1, 1),
+            ({0.1, 0.2}, 2),
+            (pd.Series(range(100_000)) / 10, 2),
+            (None, 0),
+        ]:
+            self.assertEqual(self.client.scalar("shop", text, parameters={"v": value}), expected)
+
     def test_scalars_keep_their_type_and_every_digit(self) -> None:
         for text, expected in {
             "sum(//@price)": Decimal("12345678901234567890123456789012345.300000001"),

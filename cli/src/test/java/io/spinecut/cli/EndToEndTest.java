@@ -102,6 +102,11 @@ class EndToEndTest {
     assertThat(shell().error(TRY_AGAIN, "ls")).contains("is down");
     shell().output("up", QUICK_START);
     assertThat(shell().output("export", "list").strip()).isEqualTo("[1,2]");
+    String items = "declare variable $n external; //_[. = $n]";
+    assertThat(shell().output("export", "list", "--path", items, "--param", "n=2"))
+        .isEqualTo("2\n");
+    assertThat(shell().output("query", "list", items + "/number()", "--param", "n=[1]"))
+        .isEqualTo("1\n");
   }
 
   @Test

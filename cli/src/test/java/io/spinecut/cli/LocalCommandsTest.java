@@ -63,6 +63,26 @@ class LocalCommandsTest {
   }
 
   @Test
+  void takesParametersFromArgumentsAndFromAFileWithAByteOrderMark() throws IOException {
+    Path file = Files.writeString(folder.resolve("p.json"), "\uFEFF{\"ids\": [1, 3]}\r\n");
+    String query =
+        "declare variable $ids external; declare variable $x external; sum(//_[. = $ids]) + $x";
+    Shell shell = shell().withInput("[1, 2, 3]");
+    assertThat(
+            shell.output(
+                "eval",
+                "-",
+                query,
+                "--format=json",
+                "--params=" + file,
+                "--param=x=0.10000000000000000001"))
+        .isEqualTo("4.10000000000000000001\n");
+    assertThat(shell.run("eval", "-", query, "--param", "x=ada").err()).contains("'x=\"text\"'");
+    assertThat(shell.run("eval", "-", query, "--param", "x=1 2").err()).contains("is not JSON");
+    assertThat(shell.run("eval", "-", query, "--param", "x=").err()).contains("is not JSON");
+  }
+
+  @Test
   void printsEveryRowOfALongAnswerOrThoseAskedFor() {
     List<String> numbers = IntStream.range(0, 25_000).mapToObj(Integer::toString).toList();
     Shell shell = shell().withInput("<r><n>" + String.join("</n><n>", numbers) + "</n></r>");

@@ -1,5 +1,6 @@
 package io.spinecut.client;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A JSON object of the API, with typed access to its members, which keep their order. */
 public record JsonObject(Map<String, ?> members) {
@@ -22,6 +24,20 @@ public record JsonObject(Map<String, ?> members) {
       throw new IOException("expected a JSON object, found null");
     }
     return new JsonObject(members);
+  }
+
+  /** Reads exactly one value of any type, with exact numbers. */
+  public static @Nullable Object parseValue(byte[] json) throws IOException {
+    try (JsonParser parser = CODEC.createParser(json)) {
+      if (parser.nextToken() == null) {
+        throw new IOException("there is no value");
+      }
+      Object value = CODEC.anyFrom(parser);
+      if (parser.nextToken() != null) {
+        throw new IOException("more follows the first value");
+      }
+      return value;
+    }
   }
 
   /** Wraps a member's or an array item's value, which must be an object. */

@@ -1,5 +1,6 @@
 package io.spinecut.client;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +9,21 @@ import org.jspecify.annotations.Nullable;
  * @param id yields at most one answer, however often and wherever it is sent
  * @param version null for the latest when the ID is first seen
  * @param limit how many rows of a table come with the answer; null for the cluster's default
+ * @param parameters the values of the external variables: strings, numbers, Booleans or lists of
+ *     them
  */
 public record QueryRequest(
-    String id, String document, String query, @Nullable Long version, @Nullable Integer limit) {
+    String id,
+    String document,
+    String query,
+    @Nullable Long version,
+    @Nullable Integer limit,
+    Map<String, ?> parameters) {
+  /** A query with no external variables. */
+  public QueryRequest(
+      String id, String document, String query, @Nullable Long version, @Nullable Integer limit) {
+    this(id, document, query, version, limit, Map.of());
+  }
 
   /** A query of the latest version, under a new ID. */
   public static QueryRequest of(String document, String query) {
@@ -18,14 +31,18 @@ public record QueryRequest(
   }
 
   public QueryRequest withId(String newId) {
-    return new QueryRequest(newId, document, query, version, limit);
+    return new QueryRequest(newId, document, query, version, limit, parameters);
   }
 
   public QueryRequest withVersion(long newVersion) {
-    return new QueryRequest(id, document, query, newVersion, limit);
+    return new QueryRequest(id, document, query, newVersion, limit, parameters);
   }
 
   public QueryRequest withLimit(int newLimit) {
-    return new QueryRequest(id, document, query, version, newLimit);
+    return new QueryRequest(id, document, query, version, newLimit, parameters);
+  }
+
+  public QueryRequest withParameters(Map<String, ?> values) {
+    return new QueryRequest(id, document, query, version, limit, values);
   }
 }

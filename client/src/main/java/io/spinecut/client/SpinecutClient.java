@@ -44,16 +44,24 @@ public final class SpinecutClient {
 
   /** Waits for the answer, and reports progress about once a second. */
   public QueryResult query(QueryRequest query, Consumer<Progress> progress) {
+    Map<String, Object> body = body(query);
+    if (query.limit() != null) {
+      body.put("limit", query.limit());
+    }
+    return await(new Request("PUT", "queries", query.id()).json(body), progress);
+  }
+
+  private static Map<String, Object> body(QueryRequest query) {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("document", query.document());
     body.put("query", query.query());
     if (query.version() != null) {
       body.put("version", query.version());
     }
-    if (query.limit() != null) {
-      body.put("limit", query.limit());
+    if (!query.parameters().isEmpty()) {
+      body.put("parameters", query.parameters());
     }
-    return await(new Request("PUT", "queries", query.id()).json(body), progress);
+    return body;
   }
 
   /** Another page of a finished query's table, from the same version. */
@@ -113,15 +121,26 @@ public final class SpinecutClient {
 
   /** The plan that a query has on a document's latest version, in words. */
   public String explain(String document, String query) {
-    return transport
-        .call(new Request("POST", "explain").json(Map.of("document", document, "query", query)))
-        .text("plan");
+    return explain(document, query, Map.of());
+  }
+
+  /** The same, with values for its external variables. */
+  public String explain(String document, String query, Map<String, ?> parameters) {
+    QueryRequest request = QueryRequest.of(document, query).withParameters(parameters);
+    return transport.call(new Request("POST", "explain").json(body(request))).text("plan");
   }
 
   /** The text of a version, or of the latest. Reading fails if it is cut short. */
   public InputStream export(String document, @Nullable Long version) {
     return download(
         new Request("GET", "documents", document, "content").parameter("version", version));
+  }
+
+  /**
+   * The elements that a query selects, each whole and then a newline. Its ID and limit aren't used.
+   */
+  public InputStream exportSubtrees(QueryRequest query) {
+    return download(new Request("POST", "export").json(body(query)));
   }
 
   /** Removes every version. It isn't repeated, since that could remove one stored meanwhile. */

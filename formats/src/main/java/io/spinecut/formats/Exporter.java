@@ -4,12 +4,15 @@ import io.spinecut.formats.json.JsonWriter;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.format.v3.DocumentWalk;
 import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.PrimitiveIterator;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Streams a version back as UTF-8 text that is equal in the data model to what went in. */
@@ -34,14 +37,41 @@ public final class Exporter {
       throw SpinecutException.invalid(
           "WRONG_FORMAT", "A document in " + manifest.format() + " can't be exported as " + format);
     }
+    write(
+        manifest,
+        chunks,
+        out,
+        output ->
+            format == Format.XML
+                ? new XmlWriter(output)
+                : new JsonWriter(output, format == Format.JSONL));
+  }
+
+  /**
+   * Writes some elements whole, each followed by a newline, and flushes. It reads only the chunks
+   * that hold them or their ancestors.
+   *
+   * @param roots their positions, in document order. None is inside another
+   */
+  public static void exportSubtrees(
+      Manifest manifest,
+      IntFunction<? extends Chunk> chunks,
+      PrimitiveIterator.OfLong roots,
+      OutputStream out)
+      throws IOException {
+    boolean xml = Format.parse(manifest.format()) == Format.XML;
+    write(manifest, chunks, out, output -> new SubtreeFilter(roots, output, xml));
+  }
+
+  private static void write(
+      Manifest manifest,
+      IntFunction<? extends Chunk> chunks,
+      OutputStream out,
+      Function<Output, DocumentVisitor> writer)
+      throws IOException {
     var output = new Output(out);
     try {
-      DocumentWalk.walk(
-          manifest,
-          chunks,
-          format == Format.XML
-              ? new XmlWriter(output)
-              : new JsonWriter(output, format == Format.JSONL));
+      DocumentWalk.walk(manifest, chunks, writer.apply(output));
       output.drain();
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -8,6 +8,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.SpinecutException;
@@ -20,16 +21,23 @@ public final class Query {
   public record Result(Answer answer, int supersteps, Reading reading, List<String> hints) {}
 
   private final String text;
+  private final Parameters parameters;
   private final Compiler compiler;
 
-  private Query(String text) {
+  private Query(String text, Parameters parameters) {
+    this.parameters = parameters;
     this.text = text;
-    this.compiler = Compiler.of(text);
+    this.compiler = Compiler.of(text, parameters);
   }
 
   /** Throws if the query is malformed, past a limit, or can't run in linear time. */
   public static Query parse(String text) {
-    Query query = new Query(text);
+    return parse(text, Parameters.NONE);
+  }
+
+  /** The same, with values for its external variables. */
+  public static Query parse(String text, Parameters parameters) {
+    Query query = new Query(text, parameters);
     var _ = new Plan(query.compiler.forAnyDocument(), Page.FIRST);
     return query;
   }
@@ -77,6 +85,10 @@ public final class Query {
     }
     return new Result(
         driver.answer(), driver.supersteps(), driver.reading(), recipe.plan().hints());
+  }
+
+  Parameters parameters() {
+    return parameters;
   }
 
   boolean givesScalar() {

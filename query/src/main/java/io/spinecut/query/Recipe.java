@@ -6,6 +6,7 @@ import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Layout;
@@ -18,13 +19,13 @@ import java.io.IOException;
 import java.util.function.Predicate;
 
 /**
- * A plan, and the few bytes from which a worker makes the same one: the query's text and form, the
- * page, the answers that the document's profile gave the compiler, in the order it asked, and the
- * shortcuts.
+ * A plan, and the few bytes from which a worker makes the same one: the query's text, parameters
+ * and form, the page, the answers that the document's profile gave the compiler, in the order it
+ * asked, and the shortcuts.
  */
 record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 5;
+  private static final int ENGINE_VERSION = 6;
 
   static Recipe write(Query query, Profile profile, Layout layout, Page page) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
@@ -40,6 +41,7 @@ record Recipe(Plan plan, byte[] bytes) {
         Messages.encode(out -> {
           Wire.writeLong(out, ENGINE_VERSION);
           Wire.writeString(out, query.text());
+          Wire.writeBytes(out, query.parameters().bytes());
           out.writeBoolean(query.givesScalar());
           Wire.writeLong(out, page.offset());
           Wire.writeLong(out, page.limit());
@@ -55,11 +57,13 @@ record Recipe(Plan plan, byte[] bytes) {
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
     }
     String text = Wire.readString(in);
+    Parameters parameters = Parameters.fromBytes(Wire.readBytes(in));
     boolean scalar = in.readBoolean();
     Page page = new Page(Wire.readLong(in), Wire.readInt(in), in.readBoolean());
     ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
     return new Plan(
-        Compiler.compileAccepted(text, scalar, page.whole(), profile(_ -> answers.read() == 1)),
+        Compiler.compileAccepted(
+            text, parameters, scalar, page.whole(), profile(_ -> answers.read() == 1)),
         page,
         Shortcuts.read(in));
   }

@@ -17,4 +17,16 @@ public interface DocumentVisitor {
   void content(Slice part);
 
   void close(Label label);
+
+  /**
+   * Whether to pass over the next whole subtrees, which have so many nodes, without reading them.
+   */
+  default boolean skips(long nodes) {
+    return false;
+  }
+
+  /** Whether it wants nothing more. The walk may go on to the end of a tile. */
+  default boolean isDone() {
+    return false;
+  }
 }

@@ -32,6 +32,8 @@ final class EvalCommand extends BaseCommand {
   @Parameters(index = "1", paramLabel = "QUERY", description = QueryText.HELP)
   String text;
 
+  @Mixin ParameterOptions parameters = new ParameterOptions();
+
   @Mixin SourceOptions input;
 
   @Option(
@@ -60,7 +62,7 @@ final class EvalCommand extends BaseCommand {
     }
     int pageRows = rows.firstPageRows();
     boolean whole = rows.needsWholeValues();
-    Query query = Query.parse(QueryText.resolve(text, terminal));
+    Query query = Query.parse(QueryText.resolve(text, terminal), parameters.encoded());
     IngestOptions options =
         IngestOptions.of(input.format(file))
             .withDtd(input.dtd())

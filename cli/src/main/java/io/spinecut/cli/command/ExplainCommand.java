@@ -5,6 +5,7 @@ import io.spinecut.query.Query;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -22,6 +23,8 @@ final class ExplainCommand extends ClientCommand {
       })
   List<String> arguments;
 
+  @Mixin ParameterOptions parameters = new ParameterOptions();
+
   ExplainCommand(Terminal terminal) {
     super(terminal);
   }
@@ -31,8 +34,8 @@ final class ExplainCommand extends ClientCommand {
     String text = QueryText.resolve(arguments.getLast(), terminal);
     String plan =
         arguments.size() == 1
-            ? Query.parse(text).explain()
-            : client().explain(arguments.getFirst(), text);
+            ? Query.parse(text, parameters.encoded()).explain()
+            : client().explain(arguments.getFirst(), text, parameters.values());
     terminal.println(plan.stripTrailing());
   }
 }

@@ -40,6 +40,8 @@ final class QueryCommand extends ClientCommand {
   @Option(names = "--version", paramLabel = "N", description = "Default: the latest.")
   @Nullable Long version;
 
+  @Mixin ParameterOptions parameters = new ParameterOptions();
+
   @Mixin RowOptions rows = new RowOptions();
 
   @Option(names = "--json", description = "Print the API's whole reply, with one page of rows.")
@@ -53,7 +55,9 @@ final class QueryCommand extends ClientCommand {
   protected void run() throws IOException {
     int pageRows = rows.firstPageRows();
     String text = QueryText.resolve(query, terminal);
-    var request = new QueryRequest(id != null ? id : Ids.next(), document, text, version, pageRows);
+    var request =
+        new QueryRequest(
+            id != null ? id : Ids.next(), document, text, version, pageRows, parameters.values());
     ClientSettings settings = settings();
     SpinecutClient client = new SpinecutClient(settings);
     QueryResult result = await(client, request, settings);

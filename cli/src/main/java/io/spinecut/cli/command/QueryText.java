@@ -17,14 +17,19 @@ final class QueryText {
 
   private QueryText() {}
 
-  static String resolve(String argument, Terminal terminal) throws IOException {
+  /** Returns an argument, unless it was damaged on the way in. */
+  static String decoded(String argument) {
     // The JVM puts this character wherever it could not decode an argument.
     if (argument.indexOf('\uFFFD') >= 0) {
       throw SpinecutException.invalid(
           "BAD_ENCODING",
-          "the query is not in this locale's encoding; pass - and pipe it as UTF-8");
+          "the query is not in this locale's encoding; pass - and pipe it as UTF-8, or use --params");
     }
-    if (!argument.equals("-")) {
+    return argument;
+  }
+
+  static String resolve(String argument, Terminal terminal) throws IOException {
+    if (!decoded(argument).equals("-")) {
       return argument;
     }
     ByteBuffer bytes = ByteBuffer.wrap(terminal.in().readNBytes(MOST_BYTES + 1));

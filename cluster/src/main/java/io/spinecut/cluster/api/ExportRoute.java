@@ -9,6 +9,7 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import java.io.IOException;
+import java.io.OutputStream;
 
 /** Streams a version's text. */
 public final class ExportRoute {
@@ -33,9 +34,14 @@ public final class ExportRoute {
     Format format =
         Format.parse(
             Requests.parameter(context, "format").orElse(VersionInfo.of(version).format()));
+    exports.export(version, format, download(context, version, format));
+  }
+
+  /** Starts a reply with text of a version. */
+  static OutputStream download(Context context, Version version, Format format) throws IOException {
     context
         .header("Content-Disposition", "attachment")
         .header("Spinecut-Version", Long.toString(version.getNumber()));
-    exports.export(version, format, ApiServer.stream(context, "application/" + format));
+    return ApiServer.stream(context, "application/" + format);
   }
 }

@@ -52,12 +52,14 @@ public final class QueryRoutes {
 
   private void submit(Context context, Caller caller) throws IOException {
     JsonNode body =
-        Requests.body(context, "document", "query", "version", "limit", "timeoutMillis");
+        Requests.body(
+            context, "document", "query", "version", "limit", "timeoutMillis", Requests.PARAMETERS);
     QueryService.Request request =
         new QueryService.Request(
             document(body),
             Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Catalog.LATEST),
             text(body),
+            Requests.queryParameters(body),
             (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
             Duration.ofMillis(
                 Requests.number(body, "timeoutMillis", 1, MAX_TIMEOUT_MILLIS)
@@ -97,8 +99,8 @@ public final class QueryRoutes {
   }
 
   private void explain(Context context) throws IOException {
-    JsonNode body = Requests.body(context, "query", "document");
-    Query query = Query.parse(text(body));
+    JsonNode body = Requests.body(context, "query", "document", Requests.PARAMETERS);
+    Query query = Query.parse(text(body), Requests.queryParameters(body));
     String plan;
     if (body.hasNonNull("document")) {
       Version version = catalog.resolve(document(body), Catalog.LATEST, Duration.ZERO);
@@ -109,7 +111,7 @@ public final class QueryRoutes {
     Json.reply(context, 200, Json.object().put("plan", plan));
   }
 
-  private static String document(JsonNode body) {
+  static String document(JsonNode body) {
     return Requests.document(Requests.text(body, "document"));
   }
 
@@ -123,7 +125,7 @@ public final class QueryRoutes {
   }
 
   /** The ledger keeps UTF-8, and an adopting coordinator must run the very same text. */
-  private static String text(JsonNode body) {
+  static String text(JsonNode body) {
     String text = Requests.text(body, "query");
     if (!UTF_8.newEncoder().canEncode(text)) {
       throw SpinecutException.invalid("BAD_REQUEST", "the query has half of a surrogate pair");

@@ -1,11 +1,18 @@
 package io.spinecut.cluster.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.memory.Heap;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,6 +23,15 @@ import org.eclipse.jetty.util.UrlEncoded;
 /** Reads and checks the parts of a request. */
 final class Requests {
   static final int MAX_BODY_BYTES = 256 << 10;
+
+  /** The field with the values of a query's external variables. */
+  static final String PARAMETERS = "parameters";
+
+  /** For a body that may have that field, with room for quotes, commas and escapes. */
+  static final int MAX_BODY_BYTES_WITH_PARAMETERS = 8 << 20;
+
+  /** About what a byte of a list of ids takes once it is a tree. */
+  private static final long TREE_BYTES = 10;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
@@ -98,19 +114,23 @@ final class Requests {
 
   /** The body, which must be a JSON object with no fields but these. */
   static JsonNode body(Context context, String... fields) throws IOException {
-    byte[] bytes = context.bodyInputStream().readNBytes(MAX_BODY_BYTES + 1);
-    if (bytes.length > MAX_BODY_BYTES) {
-      throw SpinecutException.invalid(
-          "REQUEST_TOO_LARGE", "a JSON body has at most " + MAX_BODY_BYTES + " bytes");
-    }
+    int most =
+        List.of(fields).contains(PARAMETERS) ? MAX_BODY_BYTES_WITH_PARAMETERS : MAX_BODY_BYTES;
+    byte[] bytes = read(context.bodyInputStream(), most);
+    Heap.expect(TREE_BYTES * bytes.length);
     JsonNode body;
     try {
       body = Json.MAPPER.readTree(bytes);
+    } catch (StreamConstraintsException e) {
+      throw bad("the body is past a limit: " + e.getOriginalMessage());
     } catch (JsonProcessingException e) {
       throw bad("the body is not JSON: " + e.getOriginalMessage());
     }
     if (!body.isObject()) {
       throw bad("the body must be a JSON object");
+    }
+    if (bytes.length > MAX_BODY_BYTES && !body.has(PARAMETERS)) {
+      throw tooLarge();
     }
     for (var field : body.properties()) {
       if (!List.of(fields).contains(field.getKey())) {
@@ -118,6 +138,31 @@ final class Requests {
       }
     }
     return body;
+  }
+
+  /** Reserves heap as the bytes arrive, so that many large bodies at once can't fill it. */
+  private static byte[] read(InputStream in, int most) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (byte[] part; (part = in.readNBytes(MAX_BODY_BYTES)).length > 0; bytes.writeBytes(part)) {
+      if (bytes.size() + part.length > most) {
+        throw tooLarge();
+      }
+      Heap.expect(2L * (bytes.size() + part.length));
+    }
+    return bytes.toByteArray();
+  }
+
+  /** The values of a query's external variables, if it has any. */
+  static Parameters queryParameters(JsonNode body) {
+    if (!body.hasNonNull(PARAMETERS)) {
+      return Parameters.NONE;
+    }
+    if (!body.path(PARAMETERS).isObject()) {
+      throw bad("'" + PARAMETERS + "' must be an object of names and values");
+    }
+    return Parameters.of(
+        Json.MAPPER.convertValue(
+            body.path(PARAMETERS), new TypeReference<Map<String, Object>>() {}));
   }
 
   /** A required string field. */
@@ -143,6 +188,13 @@ final class Requests {
       throw bad("'" + name + "' must be a whole number from " + least + " to " + most);
     }
     return OptionalLong.of(value);
+  }
+
+  private static SpinecutException tooLarge() {
+    return SpinecutException.invalid(
+        "REQUEST_TOO_LARGE",
+        "a JSON body has at most %d bytes, or %d with a query's parameters"
+            .formatted(MAX_BODY_BYTES, MAX_BODY_BYTES_WITH_PARAMETERS));
   }
 
   private static SpinecutException bad(String message) {

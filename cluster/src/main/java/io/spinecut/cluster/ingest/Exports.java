@@ -19,6 +19,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 
 /** Ingest in reverse: streams a version back as text, reading its chunks from the workers. */
@@ -51,11 +52,23 @@ public final class Exports {
    */
   public void export(Version version, Format format, OutputStream out) throws IOException {
     Manifest manifest = manifests.load(version);
-    long largest =
-        IntStream.range(0, manifest.chunkCount()).mapToLong(manifest::chunkBytes).max().orElse(0);
-    try (var _ = services.memory().admit((KEPT_CHUNKS + 1) * largest)) {
+    try (var _ = services.memory().admit(readerBytes(manifest))) {
       Exporter.export(manifest, new Reader(version, manifest)::chunk, format, out);
     }
+  }
+
+  /** The same for the subtrees at some positions. */
+  public void export(Version version, PrimitiveIterator.OfLong roots, OutputStream out)
+      throws IOException {
+    Manifest manifest = manifests.load(version);
+    try (var _ = services.memory().admit(readerBytes(manifest))) {
+      Exporter.exportSubtrees(manifest, new Reader(version, manifest)::chunk, roots, out);
+    }
+  }
+
+  private static long readerBytes(Manifest manifest) {
+    return (KEPT_CHUNKS + 1)
+        * IntStream.range(0, manifest.chunkCount()).mapToLong(manifest::chunkBytes).max().orElse(0);
   }
 
   private final class Reader {

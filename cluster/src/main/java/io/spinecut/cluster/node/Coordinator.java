@@ -8,6 +8,7 @@ import io.spinecut.cluster.api.Metrics;
 import io.spinecut.cluster.api.QueryRoutes;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.StatusRoutes;
+import io.spinecut.cluster.api.SubtreeRoute;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -90,6 +91,7 @@ final class Coordinator {
     new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
     new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);
     storage.addRoutes(routes);
+    new SubtreeRoute(storage.exports(), queries).addTo(routes);
 
     ApiServer api;
     try {

@@ -6,6 +6,7 @@ import io.spinecut.cluster.api.UploadRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.ingest.Conversions;
+import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.rpc.Channels;
@@ -64,6 +65,10 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   public Manifests manifests() {
     return manifests;
+  }
+
+  Exports exports() {
+    return uploads.exports();
   }
 
   /** Adds the routes for uploads and exports. */

@@ -115,10 +115,7 @@ final class Evaluation {
   private QueryOutcome evaluate(Evaluator.Opened opened) {
     QueryOutcome.Builder built = QueryOutcome.newBuilder();
     try {
-      Query.Result result =
-          opened
-              .guard()
-              .watch(opened.executor(), () -> query.run(opened.layout(), page, opened.executor()));
+      Query.Result result = opened.run(query, page);
       built
           .setAnswer(AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))

@@ -10,6 +10,7 @@ import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 
@@ -17,13 +18,25 @@ import io.spinecut.tree.SpinecutException.Kind;
 final class Outcomes {
   private Outcomes() {}
 
-  static ByteString options(int limit) {
-    return QueryOptions.newBuilder().setLimit(limit).build().toByteString();
+  static ByteString options(int limit, Parameters parameters) {
+    return QueryOptions.newBuilder()
+        .setLimit(limit)
+        .setParameters(ByteString.copyFrom(parameters.bytes()))
+        .build()
+        .toByteString();
   }
 
   static Page firstPage(QueryEntry entry) {
+    return new Page(0, optionsOf(entry).getLimit());
+  }
+
+  static Parameters parameters(QueryEntry entry) {
+    return Parameters.fromBytes(optionsOf(entry).getParameters().toByteArray());
+  }
+
+  private static QueryOptions optionsOf(QueryEntry entry) {
     try {
-      return new Page(0, QueryOptions.parseFrom(entry.getOptions()).getLimit());
+      return QueryOptions.parseFrom(entry.getOptions());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("unreadable options in the ledger", e);
     }

@@ -7,13 +7,16 @@ import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.SpinecutException.Kind;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -27,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryService implements AutoCloseable {
   /** {@code version} may be {@link Catalog#LATEST}; {@code limit} is the size of the first page. */
-  public record Request(String document, long version, String text, int limit, Duration timeout) {}
+  public record Request(
+      String document,
+      long version,
+      String text,
+      Parameters parameters,
+      int limit,
+      Duration timeout) {}
 
   /** Hears how each of this coordinator's attempts ended. */
   public interface Observer {
@@ -39,6 +48,9 @@ public final class QueryService implements AutoCloseable {
   public static final String REHEARSING_USER = "warm up";
 
   public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
+
+  /** Larger parameters and an answer might not fit in one command to the catalog. */
+  private static final int MOST_SPECULATED_OPTION_BYTES = 64 << 10;
 
   private final Catalog catalog;
   private final Evaluator evaluator;
@@ -70,7 +82,7 @@ public final class QueryService implements AutoCloseable {
             .setDocument(request.document())
             .setRequestedVersion(request.version())
             .setText(request.text())
-            .setOptions(Outcomes.options(request.limit()))
+            .setOptions(Outcomes.options(request.limit(), request.parameters()))
             .build();
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
@@ -114,6 +126,27 @@ public final class QueryService implements AutoCloseable {
     return adopt(key, entry, () -> leases.hold(entry), wait);
   }
 
+  /** Waits its turn like any query, but has no ID. The caller holds the version. */
+  public Answer answerUnrecorded(String user, Version version, Query query, Page page) {
+    Admission.Ticket ticket = admission.enter(user);
+    try {
+      return ticket
+          .turn
+          .thenApplyAsync(_ -> evaluator.open(user + "/export", version), drivers)
+          .thenApplyAsync(
+              opened -> {
+                opened.executor().chargeTo(user);
+                return opened.run(query, page).answer();
+              },
+              drivers)
+          .join();
+    } catch (CompletionException e) {
+      throw RpcErrors.fromStatus(e);
+    } finally {
+      admission.leave(ticket);
+    }
+  }
+
   /** Returns the entry as it then is: a query that has an answer keeps it. */
   public QueryEntry cancel(String user, String id) {
     QueryEntry entry = catalog.cancel(user, id);
@@ -137,7 +170,11 @@ public final class QueryService implements AutoCloseable {
     try (Start start = new Start(key, asked)) {
       Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
       Speculation.Early early =
-          speculation.guess(asked).flatMap(version -> start.tryOn(version, patience)).orElse(null);
+          speculation
+              .guess(asked)
+              .filter(_ -> asked.getOptions().size() <= MOST_SPECULATED_OPTION_BYTES)
+              .flatMap(version -> start.tryOn(version, patience))
+              .orElse(null);
       Speculation.Pinned pinned = speculation.pin(asked, early);
       return early != null && pinned.recorded()
           ? executions.answered(key, pinned.entry(), early.outcome(), start.nanos)
@@ -165,7 +202,7 @@ public final class QueryService implements AutoCloseable {
 
     Start(Key key, QueryEntry asked) {
       this.key = key;
-      query = Query.parse(asked.getText());
+      query = Query.parse(asked.getText(), Outcomes.parameters(asked));
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
       ticket = admission.enter(key.user());
       queued = !ticket.turn.isDone();

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,6 +79,46 @@ class ClusterQueriesTest {
         .isEqualTo("QUERY_ID_CONFLICT");
     assertThat(first.delete("/v1/queries/once").expect(200).path("state").asText())
         .isEqualTo("done");
+  }
+
+  @Test
+  void anIdIsPinnedToItsParametersAndAnotherCoordinatorPagesWithThem() {
+    String text = "declare variable $ids external; //a[@w = $ids]/number(@w)";
+    // Nineteen digits each, which comes close to the limit on bytes.
+    List<Long> ids =
+        LongStream.range(0, 105_000).map(n -> n < 3 ? n : Long.MAX_VALUE - n).boxed().toList();
+    Function<Object, Map<String, ?>> body =
+        value ->
+            Map.of(
+                "document", "small", "query", text, "limit", 1, "parameters", Map.of("ids", value));
+    String path = "/v1/queries/ids?wait=60000";
+    JsonNode answered = first.put(path, body.apply(ids)).expect(200);
+    assertThat(answered.at("/answer/total").asInt()).isEqualTo(2);
+    assertThat(second.put(path, body.apply(ids)).expect(200)).isEqualTo(answered);
+    assertThat(
+            second
+                .get("/v1/queries/ids?offset=1&wait=60000")
+                .expect(200)
+                .at("/answer/rows")
+                .toString())
+        .contains("2");
+    assertThat(first.put(path, body.apply(1)).refusal(409)).isEqualTo("QUERY_ID_CONFLICT");
+    assertThat(first.put(path, body.apply("x".repeat(2_000_000))).refusal(400))
+        .isEqualTo("PARAMETERS_TOO_LARGE");
+  }
+
+  @Test
+  void exportsSubtreesAndRefusesNestedOnesBeforeItWrites() {
+    var subtree = first.post("/v1/export", Map.of("document", "chain", "query", "/a/a"));
+    assertThat(subtree.body())
+        .isEqualTo("<a w=\"1\"><b/>".repeat(DEPTH - 1) + "</a>".repeat(DEPTH - 1) + "\n");
+    assertThat(first.post("/v1/export", Map.of("document", "chain", "query", "//a")).refusal(400))
+        .isEqualTo("NESTED_SUBTREES");
+    assertThat(
+            first
+                .post("/v1/export", Map.of("document", "chain", "query", "//a[name() > 1 div 0]"))
+                .status())
+        .isEqualTo(400);
   }
 
   @Test

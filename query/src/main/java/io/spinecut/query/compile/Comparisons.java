@@ -11,6 +11,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.syntax.LiteralSet;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
@@ -67,6 +68,20 @@ final class Comparisons {
         Dates.comparable(context, pool(Sequences.atomize(context, left))),
         Dates.comparable(context, pool(Sequences.atomize(context, right))),
         (first, second) -> sequences(context, relation, first, second));
+  }
+
+  /** {@code items = set}, under the rules for one literal of the set's type. */
+  static Mask anyIn(Context context, Value items, LiteralSet set) {
+    Atom model = set.isNumeric() ? Numeric.of(Amounts.ZERO) : Textual.of(Text.of(""));
+    return ValueComparison.of(
+        context,
+        Relation.EQUAL,
+        Dates.comparable(context, pool(Sequences.atomize(context, items))),
+        model,
+        (values, _) ->
+            values instanceof Atom one
+                ? Literals.contain(context, set, model, one)
+                : any(context, values, (inner, atom) -> Literals.contain(inner, set, model, atom)));
   }
 
   /** The same values, in any order and number, as paths that each end in values of one type. */

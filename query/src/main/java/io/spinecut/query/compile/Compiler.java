@@ -4,6 +4,7 @@ import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Output;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Exprs;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.query.syntax.Program;
 import io.spinecut.tree.JsonType;
@@ -60,8 +61,8 @@ public final class Compiler {
    *
    * @throws SpinecutException if it is malformed, past a limit, or can't run in linear time
    */
-  public static Compiler of(String text) {
-    return new Compiler(Parser.parse(text));
+  public static Compiler of(String text, Parameters parameters) {
+    return new Compiler(Parser.parse(text, parameters));
   }
 
   /** The operators for a document about which nothing is known: the most that the query needs. */
@@ -98,8 +99,8 @@ public final class Compiler {
 
   /** The operators of {@link #compile}, for a query that has been accepted elsewhere. */
   public static Output compileAccepted(
-      String text, boolean givesScalar, boolean whole, Profile profile) {
-    return specialize(Parser.parse(text), Results.Form.of(givesScalar, whole), profile);
+      String text, Parameters parameters, boolean givesScalar, boolean whole, Profile profile) {
+    return specialize(Parser.parse(text, parameters), Results.Form.of(givesScalar, whole), profile);
   }
 
   /** A profile that knows only whether a document is XML, whose values compare in other ways. */

@@ -7,11 +7,10 @@ import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.syntax.LiteralSet;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,56 +28,48 @@ final class Literals {
             .allMatch(item -> key(item) != null && item.getClass() == items.getFirst().getClass());
   }
 
-  /** A string that two literals of one type share just when they are equal. */
-  private static @Nullable String key(Value item) {
+  /** A literal's string or decimal. */
+  private static @Nullable Object key(Value item) {
     return switch (item) {
       case Textual text when text.present().isAll() && !text.untyped() -> text.text().literal();
-      case Numeric number when number.amounts().valid().isAll() -> key(number.amounts().literal());
+      case Numeric number when number.amounts().valid().isAll() -> number.amounts().literal();
       default -> null;
     };
   }
 
-  private static @Nullable String key(@Nullable BigDecimal number) {
-    return number == null ? null : number.stripTrailingZeros().toString();
-  }
-
   /** The rows whose value is in a long list. */
   static Mask contain(Context context, Items list, Atom value) {
-    List<String> keys =
+    List<Object> keys =
         list.items().stream().map(item -> Objects.requireNonNull(key(item))).toList();
-    Atom model = (Atom) list.items().getFirst();
-    return Atoms.truth(
-        context,
-        Atoms.apply(context, value, (there, atom) -> Truth.of(contain(there, keys, model, atom))));
+    String name =
+        keys.stream().map(Literals::spelling).collect(Collectors.joining(", ", "one of ", ""));
+    return contain(context, new LiteralSet(name, keys), (Atom) list.items().getFirst(), value);
   }
 
-  private static Mask contain(Context context, List<String> keys, Atom model, Atom value) {
+  private static String spelling(Object key) {
+    return key instanceof BigDecimal number
+        ? number.stripTrailingZeros().toPlainString()
+        : "'" + key.toString().replace("'", "''") + "'";
+  }
+
+  /** The rows whose value is in a set, whose members are of the model's type. */
+  static Mask contain(Context context, LiteralSet set, Atom model, Atom value) {
+    return Atoms.truth(
+        context,
+        Atoms.apply(
+            context, value, (there, atom) -> Truth.of(containHere(there, set, model, atom))));
+  }
+
+  private static Mask containHere(Context context, LiteralSet set, Atom model, Atom value) {
     Atom typed = Comparisons.typedLike(value, model);
     Comparisons.requireSameType(typed, model);
-    Set<String> set = keys.stream().collect(Collectors.toSet());
-    String name =
-        keys.stream()
-            .map(key -> "'" + key.replace("'", "''") + "'")
-            .collect(Collectors.joining(", ", "one of ", ""));
     if (typed instanceof Textual text) {
-      int longest =
-          keys.stream()
-              .mapToInt(key -> key.getBytes(StandardCharsets.UTF_8).length)
-              .max()
-              .orElse(0);
-      var start =
-          text.text()
-              .against(context.where(text.present()), new Abridgement.Head(longest + 1), name);
-      return text.present()
-          .and(
-              Mask.of(
-                  Strings.test(
-                      name,
-                      start,
-                      found -> found.length() <= longest && set.contains(found.toString()))));
+      var head = new Abridgement.Head(set.longest() + 1);
+      var start = text.text().against(context.where(text.present()), head, set.characters());
+      return text.present().and(Mask.of(Strings.test(set.name(), start, set::hasString)));
     }
     var numbers = ((Numeric) typed).amounts().operator();
     return Mask.of(
-        RowFunctions.test(name, List.of(numbers), row -> set.contains(key(row.number(0)))));
+        RowFunctions.test(set.name(), List.of(numbers), row -> set.hasNumber(row.number(0))));
   }
 }

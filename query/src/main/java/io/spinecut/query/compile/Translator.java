@@ -87,6 +87,9 @@ final class Translator {
     return switch (expr) {
       case Expr.NumberLiteral number -> Numeric.of(Amounts.of(number.value()));
       case Expr.StringLiteral string -> Textual.of(Text.of(string.value()));
+      case Expr.LongList _ ->
+          throw Refusal.tooComplex(
+              "a parameter with so many values can only be looked in: write x = $list, or not(x = $list)");
       case Expr.Variable variable -> context.variable(variable.name());
       case Expr.ContextItem _ -> context.contextItem();
       case Expr.Root _ -> context.root();
@@ -152,6 +155,16 @@ final class Translator {
 
   private Value compare(Context context, Expr.Comparison comparison) {
     Relation relation = relation(comparison.relation());
+    if (comparison.general() && relation == Relation.EQUAL) {
+      if (comparison.right() instanceof Expr.LongList list) {
+        return Truth.of(
+            Comparisons.anyIn(context, translate(context, comparison.left()), list.values()));
+      }
+      if (comparison.left() instanceof Expr.LongList list) {
+        return Truth.of(
+            Comparisons.anyIn(context, translate(context, comparison.right()), list.values()));
+      }
+    }
     Value left = translate(context, comparison.left());
     Value right = translate(context, comparison.right());
     Dates.refuseUnquoted(context, comparison.left(), right);

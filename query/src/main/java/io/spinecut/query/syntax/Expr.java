@@ -18,6 +18,9 @@ public sealed interface Expr {
 
   record StringLiteral(int position, String value) implements Expr {}
 
+  /** A parameter with too many values to write out. */
+  record LongList(int position, LiteralSet values) implements Expr {}
+
   /** The name has no dollar sign. */
   record Variable(int position, String name) implements Expr {}
 

@@ -13,7 +13,7 @@ public final class Exprs {
   public static List<Expr> operands(Expr expr) {
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> List.of();
-      case Expr.ContextItem _, Expr.Root _ -> List.of();
+      case Expr.ContextItem _, Expr.Root _, Expr.LongList _ -> List.of();
       case Expr.Step step -> step.predicates();
       case Expr.Path path -> List.of(path.left(), path.right());
       case Expr.SimpleMap map -> List.of(map.left(), map.right());

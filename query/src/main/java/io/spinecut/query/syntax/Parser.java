@@ -26,6 +26,9 @@ public final class Parser {
   /** The most digits that a number in a query has on either side of its point. */
   public static final int MAX_DIGITS = 400;
 
+  static final String DIGITS_RULE =
+      "a number has at most " + MAX_DIGITS + " digits each side of its point";
+
   private static final Map<String, Relation> NODE_ORDER =
       Map.of("is", Relation.EQUAL, "<<", Relation.LESS, ">>", Relation.GREATER);
   private static final Map<String, Operator> ADDITIVE =
@@ -44,9 +47,12 @@ public final class Parser {
 
   private final Source source;
   private final Tokens tokens;
+  private final Externals externals;
   private int nesting;
+  private int bodyStart;
 
-  private Parser(Source source) {
+  private Parser(Source source, Parameters parameters) {
+    this.externals = new Externals(source, parameters);
     this.source = source;
     this.tokens = new Tokens(source);
   }
@@ -58,12 +64,28 @@ public final class Parser {
    *     QUERY_TOO_DEEP or TOO_MANY_DIGITS
    */
   public static Program parse(String text) {
+    return parse(text, Parameters.NONE);
+  }
+
+  /** The same, with values for its external variables. They become literals. */
+  public static Program parse(String text, Parameters parameters) {
+    return of(text, parameters).program();
+  }
+
+  /** Where the expression starts that follows a query's declarations. */
+  public static int bodyStart(String text, Parameters parameters) {
+    Parser parser = of(text, parameters);
+    var _ = parser.program();
+    return parser.bodyStart;
+  }
+
+  private static Parser of(String text, Parameters parameters) {
     if (text.length() > MAX_LENGTH) {
       throw SpinecutException.invalid(
           "QUERY_TOO_LONG",
           "the query has " + text.length() + " characters, and the limit is " + MAX_LENGTH);
     }
-    return new Parser(new Source(text)).program();
+    return new Parser(new Source(text), parameters);
   }
 
   private Program program() {
@@ -73,6 +95,10 @@ public final class Parser {
     }
     List<FunctionDeclaration> functions = new ArrayList<>();
     while (tokens.at("declare") && tokens.peek(1).kind() == Token.Kind.NAME) {
+      if (tokens.accept("declare", "variable")) {
+        externalVariable();
+        continue;
+      }
       FunctionDeclaration function = declaration();
       for (FunctionDeclaration other : functions) {
         if (other.name().equals(function.name())
@@ -83,6 +109,8 @@ public final class Parser {
       }
       functions.add(function);
     }
+    externals.requireAllDeclared();
+    bodyStart = tokens.position();
     Expr body = expression();
     if (tokens.peek().kind() != Token.Kind.END) {
       throw tokens.expected("an operator or the end of the query");
@@ -106,11 +134,22 @@ public final class Parser {
     }
   }
 
+  private void externalVariable() {
+    int position = tokens.position();
+    Typed typed = typedVariable();
+    if (!tokens.accept("external") || tokens.at(":=")) {
+      throw tokens.unsupported(
+          "a declared variable is 'external' and has no default: use 'let' for a value of your own");
+    }
+    tokens.expect(";");
+    externals.declare(position, typed.variable, typed.type);
+  }
+
   private FunctionDeclaration declaration() {
     tokens.expect("declare");
     if (!tokens.accept("function")) {
       throw tokens.unsupported(
-          "only functions can be declared: use 'let' for a variable, and prefixes as in the file");
+          "only functions and external variables can be declared: use prefixes as in the file");
     }
     int position = tokens.position();
     String name = tokens.name("a function's name");
@@ -136,7 +175,14 @@ public final class Parser {
   private record Typed(String variable, DeclaredType type) {}
 
   private Typed typedVariable() {
-    return new Typed(tokens.variable(), type());
+    return new Typed(newVariable(), type());
+  }
+
+  private String newVariable() {
+    int position = tokens.position();
+    String name = tokens.variable();
+    externals.requireFree(position, name);
+    return name;
   }
 
   private DeclaredType type() {
@@ -217,7 +263,7 @@ public final class Parser {
   private Clause.For forBinding(boolean counts) {
     int position = tokens.position();
     Typed typed = typedVariable();
-    String counter = counts && tokens.accept("at") ? tokens.variable() : null;
+    String counter = counts && tokens.accept("at") ? newVariable() : null;
     tokens.expect("in");
     return new Clause.For(position, typed.variable, counter, typed.type.ofEach().convert(single()));
   }
@@ -488,7 +534,7 @@ public final class Parser {
 
   private Expr symbolic(int position) {
     if (tokens.at("$")) {
-      return new Expr.Variable(position, tokens.variable());
+      return externals.reference(position, tokens.variable());
     }
     if (tokens.accept(".")) {
       return new Expr.ContextItem(position);
@@ -527,12 +573,15 @@ public final class Parser {
     String[] parts = tokens.peek().text().split("[eE][+-]?", -1);
     if (parts[0].length() <= 2 * MAX_DIGITS && (parts.length == 1 || parts[1].length() <= 6)) {
       BigDecimal value = new BigDecimal(tokens.peek().text());
-      if (value.scale() <= MAX_DIGITS && value.precision() - value.scale() <= MAX_DIGITS) {
+      if (hasFewDigits(value)) {
         tokens.take();
         return value;
       }
     }
-    throw tokens.error(
-        "TOO_MANY_DIGITS", "a number has at most " + MAX_DIGITS + " digits each side of its point");
+    throw tokens.error("TOO_MANY_DIGITS", DIGITS_RULE);
+  }
+
+  static boolean hasFewDigits(BigDecimal value) {
+    return value.scale() <= MAX_DIGITS && (long) value.precision() - value.scale() <= MAX_DIGITS;
   }
 }

@@ -7,7 +7,9 @@ import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.SpinecutException;
+import java.util.Map;
 
 /** Runs queries and writes what comes of them on one line. */
 final class Answers {
@@ -18,8 +20,12 @@ final class Answers {
    * name, '#' and position; an error as "error" and its code.
    */
   static String of(String query, LocalDocument document) {
+    return of(query, Map.of(), document);
+  }
+
+  static String of(String query, Map<String, ?> parameters, LocalDocument document) {
     try {
-      return switch (run(query, document).answer()) {
+      return switch (run(Query.parse(query, Parameters.of(parameters)), document).answer()) {
         case Answer.Scalar scalar -> scalar.value().text();
         case Answer.Table table ->
             table.rows().stream()
@@ -32,8 +38,11 @@ final class Answers {
   }
 
   static Query.Result run(String query, LocalDocument document) {
-    return Query.parse(query)
-        .run(document.manifest(), Page.FIRST, new LocalExecutor(document.chunks()));
+    return run(Query.parse(query), document);
+  }
+
+  private static Query.Result run(Query query, LocalDocument document) {
+    return query.run(document.manifest(), Page.FIRST, new LocalExecutor(document.chunks()));
   }
 
   private static String print(Answer.Cell cell) {

@@ -12,6 +12,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
+import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Skeleton;
@@ -119,7 +120,7 @@ class HomomorphismLawsTest {
   }
 
   private void check(String query, Profile profile, Piece piece, Set<String> checked) {
-    Plan plan = new Plan(Compiler.of(query).compile(profile, false), Page.FIRST);
+    Plan plan = new Plan(Compiler.of(query, Parameters.NONE).compile(profile, false), Page.FIRST);
     Graph graph = plan.graph();
     int[] none = {};
     Pass pass = new Pass(none, none, none, none, Guesses.none(graph), none);

@@ -40,7 +40,7 @@ final class Ledger {
   List<QueryEntry> recent(String user) {
     return history.first(Catalog.RECENT_QUERIES, user).stream()
         .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
-        .map(entry -> entry.toBuilder().clearAnswer().build())
+        .map(entry -> entry.toBuilder().clearAnswer().clearOptions().build())
         .toList();
   }
 

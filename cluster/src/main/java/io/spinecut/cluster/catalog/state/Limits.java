@@ -65,7 +65,7 @@ public final class Limits {
   private static int bytesLimit(String field) {
     return switch (field) {
       case "answer" -> Catalog.MAX_ANSWER_BYTES;
-      case "record" -> COMMAND_BYTES;
+      case "record", "options" -> COMMAND_BYTES;
       default -> DESCRIPTION_BYTES;
     };
   }

@@ -52,39 +52,73 @@ public final class DocumentWalk {
   public static void walk(
       Layout layout, IntFunction<? extends Chunk> chunks, DocumentVisitor visitor) {
     DocumentWalk walk = new DocumentWalk(visitor);
-    traverse(
+    walk.traverse(
         layout.skeleton(),
         Span.WHOLE,
         (number, pieceSpan) -> {
           Piece piece = chunks.apply(layout.chunkOf(number)).piece(layout.slotOf(number));
-          traverse(piece.skeleton(), pieceSpan, (part, span) -> walk.emit(piece.tile(part), span));
+          walk.traverse(
+              piece.skeleton(), pieceSpan, (part, span) -> walk.emit(piece.tile(part), span));
         });
   }
 
   /** Streams one piece, with nothing in its hole. */
   public static void walk(Piece piece, DocumentVisitor visitor) {
     DocumentWalk walk = new DocumentWalk(visitor);
-    traverse(piece.skeleton(), Span.WHOLE, (part, span) -> walk.emit(piece.tile(part), span));
+    walk.traverse(piece.skeleton(), Span.WHOLE, (part, span) -> walk.emit(piece.tile(part), span));
   }
 
-  private static void traverse(Skeleton skeleton, Span span, PartVisitor visitor) {
+  private void traverse(Skeleton skeleton, Span span, PartVisitor parts) {
     int hole = skeleton.hole();
+    long[] nodes = nodesFrom(skeleton);
+    int[] ends = ends(skeleton);
     int enclosing = span == Span.AFTER_HOLE ? skeleton.parent(hole) : -1;
     for (int part = span == Span.AFTER_HOLE ? hole + 1 : 0; part <= skeleton.size(); part++) {
       int parent = part < skeleton.size() ? skeleton.parent(part) : -1;
       for (; enclosing != parent; enclosing = skeleton.parent(enclosing)) {
-        visitor.visit(enclosing, Span.AFTER_HOLE);
+        if (visitor.isDone()) {
+          return;
+        }
+        parts.visit(enclosing, Span.AFTER_HOLE);
       }
-      if (part == hole && span == Span.BEFORE_HOLE) {
+      if (visitor.isDone() || (part == hole && span == Span.BEFORE_HOLE)) {
         return;
       }
+      boolean closed = part < skeleton.size() && (hole < part || hole >= ends[part]);
+      if (closed && visitor.skips(nodes[part] - nodes[ends[part]])) {
+        part = ends[part] - 1;
+        continue;
+      }
       if (part + 1 < skeleton.size() && skeleton.parent(part + 1) == part) {
-        visitor.visit(part, Span.BEFORE_HOLE);
+        parts.visit(part, Span.BEFORE_HOLE);
         enclosing = part;
       } else if (part < skeleton.size() && part != hole) {
-        visitor.visit(part, Span.WHOLE);
+        parts.visit(part, Span.WHOLE);
       }
     }
+  }
+
+  /** The nodes of each part and of all later ones. */
+  private static long[] nodesFrom(Skeleton skeleton) {
+    long[] nodes = new long[skeleton.size() + 1];
+    for (int part = skeleton.size() - 1; part >= 0; part--) {
+      nodes[part] =
+          nodes[part + 1] + skeleton.extent(part).before() + skeleton.extent(part).after();
+    }
+    return nodes;
+  }
+
+  /** For each part, the first that comes after all that fills its hole. */
+  private static int[] ends(Skeleton skeleton) {
+    int[] ends = new int[skeleton.size()];
+    for (int part = skeleton.size() - 1; part >= 0; part--) {
+      ends[part] = Math.max(ends[part], part + 1);
+      int parent = skeleton.parent(part);
+      if (parent >= 0) {
+        ends[parent] = Math.max(ends[parent], ends[part]);
+      }
+    }
+    return ends;
   }
 
   private void emit(Tile stored, Span span) {

@@ -1,0 +1,47 @@
+package io.spinecut.cluster.api;
+
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Exports;
+import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.formats.Format;
+import io.spinecut.query.Subtrees;
+import java.io.IOException;
+
+/** Streams the subtrees that a query selects. */
+public final class SubtreeRoute {
+  private final Exports exports;
+  private final QueryService queries;
+
+  public SubtreeRoute(Exports exports, QueryService queries) {
+    this.exports = exports;
+    this.queries = queries;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.POST, "/v1/export", Role.READ, this::export);
+  }
+
+  private void export(Context context, Caller caller) throws IOException {
+    var body = Requests.body(context, "document", "query", "version", Requests.PARAMETERS);
+    String document = QueryRoutes.document(body);
+    String text = QueryRoutes.text(body);
+    Guard.audit(context, "document", document);
+    Guard.audit(context, "query", text);
+    long number = Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Catalog.LATEST);
+    Version version = exports.resolve(document, number);
+    Subtrees roots =
+        Subtrees.select(
+            text,
+            Requests.queryParameters(body),
+            (query, page) -> queries.answerUnrecorded(caller.user(), version, query, page));
+    boolean xml = Format.parse(VersionInfo.of(version).format()) == Format.XML;
+    exports.export(
+        version, roots, ExportRoute.download(context, version, xml ? Format.XML : Format.JSONL));
+  }
+}

@@ -1,0 +1,148 @@
+package io.spinecut.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.formats.Exporter;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.syntax.Parameters;
+import io.spinecut.tree.TileLimits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SubtreesTest {
+  private final Set<Integer> chunksRead = new HashSet<>();
+
+  private String export(LocalDocument document, String path) throws IOException {
+    var executor = new LocalExecutor(document.chunks());
+    // All at once, because a local task could open a tile on the walk's own thread.
+    LongStream.Builder roots = LongStream.builder();
+    Subtrees.select(
+            path,
+            Parameters.NONE,
+            (query, page) -> query.run(document.manifest(), page, executor).answer())
+        .forEachRemaining(roots);
+    var out = new ByteArrayOutputStream();
+    Exporter.exportSubtrees(
+        document.manifest(),
+        chunk -> {
+          chunksRead.add(chunk);
+          return document.chunks().apply(chunk);
+        },
+        roots.build().iterator(),
+        out);
+    return out.toString(UTF_8);
+  }
+
+  private static LocalDocument ingest(String source, Format format, int chunkBytes) {
+    return LocalIngest.inMemory(source, IngestOptions.of(format).withChunkBytes(chunkBytes));
+  }
+
+  /**
+   * A random element as an export writes it. Its outermost elements named t are added to a list.
+   */
+  private static String element(Random random, int size, boolean json, List<String> outermost) {
+    boolean wanted = random.nextInt(8) == 0;
+    List<String> children = new ArrayList<>();
+    for (int left = size - 1, part; left > 0; left -= part) {
+      part = 1 + random.nextInt(left);
+      children.add(element(random, part, json, wanted ? new ArrayList<>() : outermost));
+    }
+    String name = wanted ? "t" : List.of("a", "_").get(random.nextInt(2));
+    String text;
+    if (json) {
+      List<String> leaves = List.of("1.50", "\"\"", "null", "\"a\\nb\"", "[]", "[true,{}]");
+      text =
+          size == 1
+              ? leaves.get(random.nextInt(leaves.size()))
+              : "{" + String.join(",", children) + "}";
+    } else {
+      String between =
+          List.of("", "x&amp;y", "<!--c-->", "long ".repeat(60)).get(random.nextInt(4));
+      String inside = between + String.join(between, children);
+      text =
+          "<"
+              + name
+              + (random.nextBoolean() ? " k=\"" + size + "\" e=\"\"" : "")
+              + (inside.isEmpty() ? "/>" : ">" + inside + "</" + name + ">");
+    }
+    if (wanted) {
+      outermost.add(text + "\n");
+    }
+    return json ? "\"" + name + "\":" + text : text;
+  }
+
+  @Test
+  void writesTheSourceOfEachSubtreeHoweverTheDocumentIsCut() throws IOException {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      boolean json = seed % 2 == 0;
+      List<String> expected = new ArrayList<>();
+      String root = element(random, 400, json, expected);
+      String source = json ? "{" + root + "}" : root;
+      IngestOptions options =
+          IngestOptions.of(json ? Format.JSON : Format.XML)
+              .withChunkBytes(20 << random.nextInt(10))
+              .withTiles(TileLimits.ofRows(8 << random.nextInt(5)));
+      LocalDocument document = LocalIngest.inMemory(source, options);
+      assertThat(export(document, "outermost(//t)"))
+          .as("seed %d", seed)
+          .isEqualTo(String.join("", expected));
+      assertThat(export(document, "(outermost(//t))[last()]")).isEqualTo(expected.getLast());
+      assertThat(export(document, "/")).isEqualTo(source + "\n");
+    }
+  }
+
+  @Test
+  void aRootDeclaresTheNamespacesInScope() throws IOException {
+    String source =
+        "<r xmlns='d' xmlns:p='1'><s xmlns:q='2'/><t xmlns:p='3'><p:u xmlns:z='4'/></t><t k='v'/></r>";
+    for (int chunkBytes : List.of(1, 20, 1000)) {
+      assertThat(export(ingest(source, Format.XML, chunkBytes), "//t"))
+          .isEqualTo(
+              """
+              <t xmlns="d" xmlns:p="3"><p:u xmlns:z="4"/></t>
+              <t xmlns="d" xmlns:p="1" k="v"/>
+              """);
+    }
+  }
+
+  @Test
+  void takesAnyDepthAndRefusesNodesThatNest() throws IOException {
+    String chain = "<a>".repeat(100_000) + "x" + "</a>".repeat(100_000);
+    LocalDocument document = ingest("<r><b k='1'/>" + chain + "</r>", Format.XML, 50_000);
+    assertThat(export(document, "outermost(//a)")).isEqualTo(chain + "\n");
+    assertThat(export(document, "//a[not(a)], //b, //b (: once :)"))
+        .isEqualTo("<b k=\"1\"/>\n<a>x</a>\n");
+    assertThat(export(document, "//none")).isEmpty();
+    assertThatThrownBy(() -> export(document, "//a"))
+        .hasMessageContainingAll("99999 of", "outermost");
+    for (String path : List.of("count(//a)", "//@k", "//text()", "//b/name()")) {
+      assertThatThrownBy(() -> export(document, path)).hasMessageContaining("takes elements");
+    }
+  }
+
+  @Test
+  void readsOnlyTheChunksThatItNeedsAndGoesPastOnePage() throws IOException {
+    String lines =
+        IntStream.range(0, 25_000).mapToObj("{\"id\":%d}\n"::formatted).collect(joining());
+    LocalDocument document = ingest(lines, Format.JSONL, 4_000);
+    assertThat(export(document, "/json/_[id = 12345]")).isEqualTo("{\"id\":12345}\n");
+    assertThat(document.manifest().chunkCount()).isGreaterThan(50);
+    assertThat(chunksRead).hasSizeLessThan(6);
+    assertThat(export(document, "/json/_")).isEqualTo(lines);
+  }
+}
