@@ -39,7 +39,7 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
     var subtrees = new Subtrees(Query.parse(prolog + nodes + "/.", parameters), runner);
     subtrees.fetch();
     if (subtrees.total > 1) {
-      var outermost = Query.parse(prolog + "count(outermost" + nodes + ")", parameters);
+      var outermost = Query.parse(prolog + "count(outermost(" + nodes + "))", parameters);
       var count = (Answer.Scalar) runner.apply(outermost, Page.FIRST);
       long nested = subtrees.total - Long.parseLong(count.value().text());
       if (nested > 0) {

@@ -40,7 +40,7 @@ class SubtreesTest {
         document.manifest(),
         chunk -> {
           chunksRead.add(chunk);
-          return document.chunks().apply(chunk);
+          return document.chunks().get(chunk);
         },
         roots.build().iterator(),
         out);

@@ -119,7 +119,7 @@ class ParametersTest {
   void mistakesAreRefused() {
     List<Object> mixed = new ArrayList<>(Collections.nCopies(1_000, 1));
     mixed.add("1");
-    Stream.of(
+    Stream.<Map<String, ?>>of(
             Map.of(),
             Map.of("v", 1, "w", 2),
             Map.of("v", Map.of()),
