@@ -112,7 +112,7 @@ class ClusterAccessTest {
         .allMatch(route -> route.role() == Role.ADMIN);
     assertThat(routes)
         .filteredOn(route -> route.role() == Role.READ && !route.method().name().equals("GET"))
-        .allMatch(route -> route.path().matches("/v1/(queries/.*|explain)"));
+        .allMatch(route -> route.path().matches("/v1/(queries/.*|explain|export)"));
   }
 
   @Test
