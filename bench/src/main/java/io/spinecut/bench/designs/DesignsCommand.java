@@ -20,11 +20,13 @@ public final class DesignsCommand extends BaseCommand {
     return new CommandLine(new DesignsCommand(terminal))
         .addSubcommand("pairing", new PairingCommand(terminal))
         .addSubcommand("generated-code", new GeneratedCodeCommand(terminal))
+        .addSubcommand("row-order", new RowOrderCommand(terminal))
         .addSubcommand("shared-scans", new SharedScansCommand(terminal));
   }
 
   @Override
   protected void run() {
-    throw new UsageException("name a comparison: pairing, generated-code or shared-scans");
+    throw new UsageException(
+        "name a comparison: pairing, generated-code, row-order or shared-scans");
   }
 }

@@ -5,7 +5,6 @@ import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.synthetic.GeneratedDocument;
-import io.spinecut.synthetic.SyntheticDocument;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -17,11 +16,11 @@ public final class Documents {
     return Format.parse(source.notation().toString());
   }
 
-  public static LocalDocument onDisk(SyntheticDocument source) throws IOException {
+  public static LocalDocument onDisk(GeneratedDocument source) throws IOException {
     return onDisk(source, IngestOptions.DEFAULT_CHUNK_BYTES);
   }
 
-  static LocalDocument onDisk(SyntheticDocument source, long chunkBytes) throws IOException {
+  static LocalDocument onDisk(GeneratedDocument source, long chunkBytes) throws IOException {
     try (InputStream bytes = source.open()) {
       return LocalIngest.onDisk(bytes, IngestOptions.of(format(source)).withChunkBytes(chunkBytes));
     }

@@ -106,6 +106,8 @@ class DesignsTest {
     assertThat(bench("pairing --items 20000 --chunk-bytes 30000 --depths 0 --runs 1"))
         .contains("Q3 published");
     assertThat(bench("generated-code --megabytes 1 --shapes chain --runs 1")).contains("1 Q5");
+    assertThat(bench("row-order --megabytes 1 --shapes random,caterpillar --schemas threads"))
+        .contains("threads");
   }
 
   private static String bench(String line) {

@@ -5,13 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Boolean scans up or down from a few rows, each of which looks for its own neighbours among the
- * parentheses. It gives up once that has cost about as much as a scan of the whole tile.
+ * parentheses. It may cost about as much as a scan of the whole tile. Each row adds its share of
+ * that to what may be spent, so a scan that is going to fail gives up after a few.
  */
 final class SparseScans {
   /** With fewer rows than this to a mark, it isn't worth trying. */
   private static final int ROWS_PER_MARK = 48;
 
-  private static final int ROWS_PER_STEP = 12;
+  private static final int ROWS_PER_STEP = 16;
+
+  /** What may be spent ahead of the shares, as a part of the whole. */
+  private static final int ADVANCE = 8;
+
   private static final int GAVE_UP = -1;
 
   /**
@@ -33,6 +38,7 @@ final class SparseScans {
 
   private final long[] tokens;
   private final long[] into;
+  private final int share;
   private int steps;
 
   /** The word of the last open that was sought, and how many rows open before that word. */
@@ -43,10 +49,12 @@ final class SparseScans {
   /** The rows up to this one are known to lie below a mark. */
   private int covered;
 
-  private SparseScans(long[] tokens, long[] into, int steps) {
+  private SparseScans(long[] tokens, long[] marks, Scratch scratch) {
     this.tokens = tokens;
-    this.into = into;
-    this.steps = steps;
+    into = scratch.emptyMask();
+    int budget = scratch.rows() / ROWS_PER_STEP;
+    share = Math.ceilDiv(budget, Math.max(1, scratch.count(marks)));
+    steps = budget / ADVANCE;
   }
 
   static boolean areFew(int marks, int rows) {
@@ -56,7 +64,7 @@ final class SparseScans {
   /** The rows that see a mark on a vertical axis, or null if it gave up. */
   static long @Nullable [] scan(Axis axis, long[] tokens, long[] marks, Scratch scratch) {
     int rows = scratch.rows();
-    SparseScans scans = new SparseScans(tokens, scratch.emptyMask(), rows / ROWS_PER_STEP);
+    SparseScans scans = new SparseScans(tokens, marks, scratch);
     for (int row = Bits.next(marks, 0, rows); row >= 0; row = Bits.next(marks, row + 1, rows)) {
       if (!scans.mark(axis, row, scans.openOf(row))) {
         return null;
@@ -72,7 +80,7 @@ final class SparseScans {
   static long @Nullable [] parents(
       long[] tokens, long[] children, int[] parentOf, Scratch scratch) {
     int rows = scratch.rows();
-    SparseScans scans = new SparseScans(tokens, scratch.emptyMask(), rows / ROWS_PER_STEP);
+    SparseScans scans = new SparseScans(tokens, children, scratch);
     for (int row = Bits.next(children, 0, rows);
         row >= 0;
         row = Bits.next(children, row + 1, rows)) {
@@ -91,8 +99,9 @@ final class SparseScans {
     return scans.into;
   }
 
-  /** Rows are asked for in order. */
+  /** Rows are asked for in order, each once. */
   private int openOf(int row) {
+    steps += share;
     for (; before + Long.bitCount(tokens[word]) <= row; word++) {
       before += Long.bitCount(tokens[word]);
     }
