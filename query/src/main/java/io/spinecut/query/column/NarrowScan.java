@@ -110,6 +110,11 @@ final class NarrowScan {
       return withHole(totals, single, rows);
     }
     Integers values = numbers.filled(rows, identity, shape.real());
+    if (sum && axis == Axis.CHILD) {
+      long[] real = scratch.and(given(), shape.real());
+      long[] givers = scratch.andNot(inside == 0 ? real : shape.withHole(real), shape.roots());
+      return values.childSums(shape.forest(rows), rows.pack(givers), inside, bound);
+    }
     return sum
         ? values.sums(shape.forest(rows), axis, outside, inside, bound)
         : values.maxima(shape.forest(rows), axis, outside, inside);

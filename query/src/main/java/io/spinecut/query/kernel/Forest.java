@@ -15,6 +15,7 @@ public final class Forest {
   private final Scratch scratch;
   private long @Nullable [] parents;
   private char @Nullable [] depths;
+  private @Nullable Leading leading;
   private boolean hasAllDepths;
   private int height;
   private int parentCount;
@@ -73,6 +74,13 @@ public final class Forest {
       isCaterpillar = Bits.rank(parentheses, bottomOpen()) == bottom;
     }
     return parents;
+  }
+
+  Leading leading() {
+    if (leading == null) {
+      leading = new Leading(this, scratch);
+    }
+    return leading;
   }
 
   /** Which places of the postorder hold leaves. */

@@ -123,6 +123,56 @@ final class IntScans {
     }
   }
 
+  /** The givers are the rows with a parent and a value, and the hole if it has those. */
+  static int[] overChildren(
+      Scratch scratch, Forest forest, int[] values, long[] givers, int inside) {
+    int rows = forest.rows();
+    int hole = forest.hole() < 0 ? rows : forest.hole();
+    int[] into = scratch.ints();
+    int[] stack = scratch.intStack();
+    int displaced = values[hole];
+    values[hole] = inside;
+    if (forest.leading().covers(givers)) {
+      runningSums(values, givers, into, rows);
+      var _ = IntLanes.gather(into, forest.parents(), stack, rows);
+      stack[forest.parentCount()] = into[rows - 1];
+      differences(forest.parents(), stack, into, rows);
+    } else {
+      Arrays.fill(stack, 0, forest.height() + 2, 0);
+      overChildren(forest.depths(), values, stack, into, rows);
+    }
+    values[hole] = displaced;
+    return into;
+  }
+
+  private static void overChildren(char[] depths, int[] values, int[] stack, int[] into, int rows) {
+    for (int row = rows - 1; row >= 0; row--) {
+      int depth = depths[row];
+      into[row] = stack[depth + 1];
+      stack[depth + 1] = 0;
+      stack[depth] += values[row];
+    }
+  }
+
+  private static void runningSums(int[] values, long[] givers, int[] into, int rows) {
+    IntVector zero = IntVector.zero(INTS);
+    IntVector before = IntVector.broadcast(INTS, 0);
+    for (int at = 0; at < rows; at += STEP) {
+      IntVector sums = running(zero.blend(load(values, at), lanes(givers[at >>> 6], at)));
+      before.add(sums).intoArray(into, at);
+      before = before.add(last(sums));
+    }
+  }
+
+  /** Gives each parent the step from its running sum to the next parent's, and other rows 0. */
+  private static void differences(long[] parents, int[] listed, int[] into, int rows) {
+    for (int at = 0, next = 0; at < rows; at += STEP) {
+      long bits = parents[at >>> 6];
+      load(listed, next + 1).sub(load(listed, next)).expand(lanes(bits, at)).intoArray(into, at);
+      next += count(bits, at);
+    }
+  }
+
   static int[] toPreorder(Scratch scratch, Forest forest, int[] values) {
     int[] into = scratch.ints();
     int[] sizes = scratch.intStack();

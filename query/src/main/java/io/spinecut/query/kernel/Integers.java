@@ -190,6 +190,17 @@ public final class Integers {
     return like(LongScans.scan(scratch, forest, axis, true, longs(), outside, inside));
   }
 
+  /**
+   * The same over children.
+   *
+   * @param givers the places with a parent that may not be 0, the hole's included
+   */
+  public Integers childSums(Forest forest, long[] givers, long inside, long bound) {
+    return ints != null && isSmall(bound)
+        ? like(IntScans.overChildren(scratch, forest, ints, givers, (int) inside))
+        : sums(forest, Axis.CHILD, 0, inside, bound);
+  }
+
   /** {@link LongScans#scan} of maxima. */
   public Integers maxima(Forest forest, Axis axis, long outside, long inside) {
     return like(LongScans.scan(scratch, forest, axis, false, longs(), outside, inside));

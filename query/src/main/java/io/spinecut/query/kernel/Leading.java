@@ -9,43 +9,46 @@ import io.spinecut.tree.bits.Bits;
  */
 final class Leading {
   private final Scratch scratch;
+  private final int length;
   private final long[] parents;
 
   /** The rows that follow a sibling with children. */
   private final long[] others;
 
-  Leading(Shape shape) {
-    scratch = shape.scratch();
-    parents = shape.parents();
-    long[] tokens = shape.parentheses();
+  Leading(Forest forest, Scratch scratch) {
+    this.scratch = scratch;
+    length = forest.rows();
+    parents = forest.parents();
+    long[] tokens = forest.parentheses();
     long[] afterTwoCloses = scratch.parentheses();
     afterTwoCloses[0] = ~tokens[0] << 1 & ~tokens[0] << 2;
-    for (int word = 1, end = Bits.words(2 * shape.rows()); word < end; word++) {
+    for (int word = 1, end = Bits.words(2 * length); word < end; word++) {
       long before = tokens[word - 1];
       afterTwoCloses[word] =
           ~(tokens[word] << 1 | before >>> 63 | tokens[word] << 2 | before >>> 62);
     }
     long[] firsts = scratch.mask();
-    Bits.extract(afterTwoCloses, tokens, 2 * shape.rows(), firsts);
-    others = scratch.or(firsts, after(scratch.andNot(firsts, parents)));
+    Bits.extract(afterTwoCloses, tokens, 2 * length, firsts);
+    others = after(Bits.andNot(firsts, parents, scratch.mask(), length));
+    Bits.or(firsts, others, length);
   }
 
   boolean covers(long[] rows) {
-    return !scratch.overlap(rows, others);
+    return Bits.isEmpty(Bits.and(rows, others, scratch.mask(), length), length);
   }
 
   /** The parents of some rows that it {@link #covers}. */
   long[] parentsOf(long[] marks) {
-    return Ripples.backward(marks, parents, scratch.mask(), scratch.rows());
+    return Ripples.backward(marks, parents, scratch.mask(), length);
   }
 
   /** Clears from some rows that it {@link #covers} those whose parent isn't marked. */
   void retainChildrenOf(long[] marks, long[] rows) {
-    Bits.and(rows, after(scratch.and(marks, parents)), rows, scratch.rows());
+    Bits.and(rows, after(Bits.and(marks, parents, scratch.mask(), length)), rows, length);
   }
 
   /** What follows some rows, up to and including the next row with children. */
   private long[] after(long[] starts) {
-    return Ripples.forward(starts, parents, scratch.mask(), scratch.rows());
+    return Ripples.forward(starts, parents, scratch.mask(), length);
   }
 }

@@ -116,7 +116,7 @@ final class MaskScans {
     }
     // Only leaves are at all likely to be leading, and only they are worth finding out about.
     if (leading == null && !scratch.overlap(marks, shape.parents())) {
-      leading = new Leading(shape);
+      leading = shape.forest(scratch.everyRow()).leading();
     }
     return leading != null && leading.covers(marks)
         ? leading.parentsOf(marks)

@@ -207,7 +207,7 @@ public final class Shape {
     return !holeIsRoot() && Bits.get(parentheses(), open - 1) && !Bits.get(parentheses(), open + 2);
   }
 
-  long[] withHole(long[] rows) {
+  public long[] withHole(long[] rows) {
     return scratch.or(rows, holeMask());
   }
 
