@@ -48,9 +48,14 @@ final class MaskScans {
   }
 
   private boolean isWorthTrying(Axis axis, long[] marks) {
-    return axis.isVertical()
-        && (gaveUp >>> axis.ordinal() & 1) == 0
-        && SparseScans.areFew(scratch.count(marks), shape.rows());
+    if (!axis.isVertical() || (gaveUp >>> axis.ordinal() & 1) != 0) {
+      return false;
+    }
+    int count = scratch.count(marks);
+    return SparseScans.areFew(count, shape.rows())
+        && (axis != Axis.DESCENDANT
+            || count == 1
+            || SparseScans.areTreesSmall(scratch.count(shape.roots()), shape.rows()));
   }
 
   private long @Nullable [] sparse(Axis axis, long[] marks) {

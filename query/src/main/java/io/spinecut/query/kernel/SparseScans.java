@@ -17,6 +17,7 @@ final class SparseScans {
   /** What may be spent ahead of the shares, as a part of the whole. */
   private static final int ADVANCE = 8;
 
+  private static final int ROWS_PER_SMALL_TREE = 32;
   private static final int GAVE_UP = -1;
 
   /**
@@ -59,6 +60,11 @@ final class SparseScans {
 
   static boolean areFew(int marks, int rows) {
     return marks <= rows / ROWS_PER_MARK;
+  }
+
+  /** Climbing to the top of a large tree passes most of the parentheses before the mark. */
+  static boolean areTreesSmall(int roots, int rows) {
+    return rows / ROWS_PER_SMALL_TREE <= roots;
   }
 
   /** The rows that see a mark on a vertical axis, or null if it gave up. */
