@@ -38,3 +38,13 @@ Jazzer then ran each target for 20.5 minutes on the code of commit cb0f4bf, and 
 
 Three samples were saved again in 110 ways, with other encodings, line ends, spacing and spellings. Each gave the same answer, an answer that
 followed a change in its data, or a refusal that named the cause.
+
+## What is read without an error, and why
+
+Three cases gave a document that differs from what a validating reader would see, with only a note in the manual.
+
+| Case | Decision |
+|---|---|
+| A DTD given with `--dtd` includes a module by name | Now refused, naming the module. The user asked for that DTD, and got part of its defaults |
+| The document names a DTD or a module that wasn't given | Still read. XML allows it, PubMed and JATS files all do it, and nothing in the file says whether the DTD has defaults. An entity that it would have declared is refused. A count of an attribute that only the DTD supplies is a count of those written |
+| Half a surrogate pair in JSON | Still U+FFFD, the mark for a lost character. Text that was cut inside an emoji has them, and refusing would lose a dump over one. Two strings that differ only in such halves become equal |

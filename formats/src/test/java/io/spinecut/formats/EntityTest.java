@@ -65,6 +65,21 @@ class EntityTest {
   }
 
   @Test
+  void aSuppliedDtdThatIncludesAModuleIsRefused() {
+    String declared = "<!ENTITY % m SYSTEM 'lists.ent'><!ATTLIST a k CDATA 'd'>\n";
+    assertThat(Outcome.of(bytes("<a/>"), XML.withDtd(bytes(declared + "%m;"))))
+        .startsWith("!MALFORMED_DTD Line 2 of the DTD file")
+        .contains("lists.ent");
+    for (String unused : new String[] {"", "<![IGNORE[%m;]]>"}) {
+      assertThat(Outcome.of(bytes("<a/>"), XML.withDtd(bytes(declared + unused))))
+          .isEqualTo("(a @k='d')");
+    }
+    String named = "<!DOCTYPE a [<!ENTITY % e SYSTEM 'letters.ent'>%e;]><a>&u;</a>";
+    assertThat(Outcome.of(bytes(named), XML.withDtd(bytes("<!ENTITY u 'x'>"))))
+        .isEqualTo("(a 'x')");
+  }
+
+  @Test
   void keepsCharactersBeyondTheBasicPlane() {
     String source = "<!DOCTYPE a [<!ENTITY e 'x𝄞y'><!ATTLIST a k CDATA 'p𝄞q'>]><a>&e;</a>";
     assertThat(Outcome.of(bytes(source), XML)).isEqualTo("(a @k='p𝄞q' 'x𝄞y')");

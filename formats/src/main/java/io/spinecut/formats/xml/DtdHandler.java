@@ -1,6 +1,7 @@
 package io.spinecut.formats.xml;
 
 import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.source.Malformed;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.Locale;
@@ -88,7 +89,14 @@ abstract class DtdHandler extends DefaultHandler2 {
   }
 
   @Override
-  public InputSource resolveEntity(String name, String publicId, String base, String systemId) {
+  public InputSource resolveEntity(String name, String publicId, String base, String systemId)
+      throws SAXParseException {
+    if (SUPPLIED.equals(base)) {
+      // Whoever supplies a DTD means all of it to apply.
+      throw refusal(
+          "it includes the module %s, which is never opened; put the module's text in place of the reference, or remove the reference"
+              .formatted(Malformed.quote(systemId)));
+    }
     return source(SUPPLIED.equals(systemId) ? supplied : "", SUPPLIED);
   }
 
