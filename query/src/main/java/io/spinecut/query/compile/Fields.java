@@ -107,6 +107,25 @@ final class Fields {
         .toList();
   }
 
+  /** A variable's item. A JSON array or object has no value to show, so it shows as a node. */
+  static Field ofVariable(Context context, Value value) {
+    if (!(value instanceof Value.Nodes nodes
+        && nodes.attribute() == null
+        && !nodes.route().moves().isEmpty()
+        && nodes.route().isFunctional()
+        && context.isInDocument()
+        && Atoms.valueOf(context.enter(nodes), nodes.each()) instanceof Textual text
+        && text.types().mayBe(JsonType.ARRAY, JsonType.OBJECT))) {
+      return shown(context, value);
+    }
+    Mask containers = text.types().is(JsonType.ARRAY, JsonType.OBJECT);
+    List<Field.Case> cases =
+        new ArrayList<>(
+            Borrowed.node(context, nodes.along(nodes.route().keep(containers))).cases());
+    cases.addAll(shown(context, nodes.along(nodes.route().keep(containers.not()))).cases());
+    return new Field(List.copyOf(cases));
+  }
+
   /** At most one item to show. Only the row's own node shows as a node; another shows its value. */
   static Field shown(Context context, Value value) {
     if (value instanceof Value.Nodes nodes

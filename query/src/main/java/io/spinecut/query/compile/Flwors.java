@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flwors {
   /** Stands for a tuple. Being an array, it can only be had on the tuple's own row. */
-  private static final Value TUPLE = new Value.Row(List.of(), List.of(), Mask.ALL);
+  private static final Value TUPLE = new Value.Row(Mask.ALL);
 
   private final Translator translator;
   private final Set<String> bound = new LinkedHashSet<>();

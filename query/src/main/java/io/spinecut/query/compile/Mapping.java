@@ -143,7 +143,7 @@ final class Mapping {
   static Value bind(Context context, Value value, Mapper body) {
     if (value instanceof Table(Context rows, List<SortKey> order, Nodes node)
         && staysInPlace(node)) {
-      Value present = new Row(List.of(), List.of(), node.route().exists());
+      Value present = new Row(node.route().exists());
       return map(
           context,
           new Table(rows, order, present),

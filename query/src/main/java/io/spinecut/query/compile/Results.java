@@ -4,7 +4,11 @@ import io.spinecut.query.compile.Tables.Flat;
 import io.spinecut.query.compile.Value.Row;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.syntax.Expr;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Turns a query's value into the scalar or the table that the engine shows. */
 final class Results {
@@ -48,8 +52,24 @@ final class Results {
     if (flat.item() instanceof Value.Nodes self && self.attribute() != null) {
       flat.rows().compilation().requireExpandedView();
     }
-    List<Value> cells = flat.item() instanceof Row row ? row.members() : List.of(flat.item());
-    return cells.stream().map(cell -> Fields.shown(flat.rows(), cell)).toList();
+    if (!(flat.item() instanceof Row row)) {
+      return List.of(Fields.shown(flat.rows(), flat.item()));
+    }
+    return IntStream.range(0, row.members().size())
+        .mapToObj(at ->
+            row.variables().contains(at)
+                ? Fields.ofVariable(flat.rows(), row.members().get(at))
+                : Fields.shown(flat.rows(), row.members().get(at)))
+        .toList();
+  }
+
+  /** Which of an array's members name a node, rather than ask for a value. */
+  static Set<Integer> variables(List<Expr> members) {
+    return IntStream.range(0, members.size())
+        .filter(at ->
+            members.get(at) instanceof Expr.Variable || members.get(at) instanceof Expr.ContextItem)
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static List<String> headings(Value item) {

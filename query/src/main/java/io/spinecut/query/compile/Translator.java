@@ -104,7 +104,11 @@ final class Translator {
           Predicates.filter(this, context, translate(context, base), predicate, false);
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
       case Expr.ArrayConstructor(_, List<Expr> members) ->
-          new Value.Row(translateAll(context, members), Headings.of(members), Mask.ALL);
+          new Value.Row(
+              translateAll(context, members),
+              Headings.of(members),
+              Results.variables(members),
+              Mask.ALL);
       case Expr.Range(_, Expr from, Expr to) ->
           NumberFunctions.range(translate(context, from), translate(context, to));
       case Expr.Call call -> call(context, call);

@@ -1,6 +1,7 @@
 package io.spinecut.query.compile;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A sequence for every row of a {@link Focus}, described rather than computed. */
@@ -111,11 +112,21 @@ sealed interface Value
     }
   }
 
-  /** An array, where it is present. */
-  record Row(List<Value> members, List<String> headings, Mask present) implements Value {
+  /**
+   * An array, where it is present.
+   *
+   * @param variables the indexes of the members that are written as a variable or the context item
+   */
+  record Row(List<Value> members, List<String> headings, Set<Integer> variables, Mask present)
+      implements Value {
+    /** An array without members. */
+    Row(Mask present) {
+      this(List.of(), List.of(), Set.of(), present);
+    }
+
     @Override
     public Value where(Mask rows) {
-      return new Row(members, headings, present.and(rows));
+      return new Row(members, headings, variables, present.and(rows));
     }
 
     @Override
@@ -128,6 +139,7 @@ sealed interface Value
       return new Row(
           members.stream().map(member -> member.via(route)).toList(),
           headings,
+          variables,
           route.backward(Gathers.ANY, present));
     }
   }

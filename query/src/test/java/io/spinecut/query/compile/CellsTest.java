@@ -52,6 +52,31 @@ class CellsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 1 << 20})
+  void aVariableThatIsAContainerShowsAsANode(int chunkBytes) {
+    LocalDocument document = ingest("d.json", "[1, {\"a\": 2}, \"x\"]", chunkBytes);
+    assertThat(cells("for $n in //*, $m in $n/.. return [$m, name($n)]", document, false))
+        .map(cell -> cell instanceof Node node ? node.kind() + node.depth() : ((Atom) cell).text())
+        .containsExactly(
+            "document0",
+            "json",
+            "element1",
+            "_",
+            "element1",
+            "_",
+            "element2",
+            "a",
+            "element1",
+            "_");
+    String siblings = "for $n in /json/_, $m in $n/following-sibling::*[1] return [$m]";
+    assertThat(cells(siblings, document, false))
+        .map(cell -> cell instanceof Node node ? node.jsonType() : ((Atom) cell).text())
+        .containsExactly("object", "x");
+    assertThatThrownBy(() -> cells("for $n in //a return [$n/..]", document, false))
+        .hasMessageContaining("object");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
   void aValueIsMarkedWhereItIsCut(int chunkBytes) {
     assertThat(nodes("//a", ingest("d.xml", XML, chunkBytes), false))
         .extracting(Node::text, node -> node.attributes().get("v"), Node::cut)
