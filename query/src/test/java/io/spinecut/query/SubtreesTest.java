@@ -130,7 +130,8 @@ class SubtreesTest {
     assertThat(export(document, "//none")).isEmpty();
     assertThatThrownBy(() -> export(document, "//a"))
         .hasMessageContainingAll("99999 of", "outermost");
-    for (String path : List.of("count(//a)", "//@k", "//text()", "//b/name()")) {
+    assertThatThrownBy(() -> export(document, "//b/name()")).hasMessageContaining("expected nodes");
+    for (String path : List.of("count(//a)", "//@k", "//text()")) {
       assertThatThrownBy(() -> export(document, path)).hasMessageContaining("takes elements");
     }
   }
