@@ -95,4 +95,7 @@ The aim was 1 to 2. On pretty-printed XML such queries take about twice the rele
 - **Scratch arrays kept by the order of requests.** With tiles of megabytes, any slot can grow to the largest array. They are now shelved
   by size. This was changed on reasoning, and not measured by itself.
 
+**A wrong assumption.** The old bound on a tile's rows also kept its depths within the kernels' 16 bits. With a moving limit, a chain around
+some records made a tile 104,715 levels deep. The tiler now returns to the base weight when a forest grows tall, and a test holds that.
+
 Whitespace between the roots of a tile has no parent there, and stays rows. That is half of the rows of `posts`.

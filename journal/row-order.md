@@ -50,7 +50,7 @@ The first run, on another seed, agreed within a factor of two but for a few cell
 
 ## Why preorder stays
 
-The kernels gain 4 to 15 times on the plain shapes' Boolean scans, with one exception, but a query also reads, checks and compares. Taking
+The kernels gain 3.5 to 15 times on the plain shapes' Boolean scans, with one exception, but a query also reads, checks and compares. Taking
 the kernel's saving off the engine's time, at 76 million rows a GB, gives Q1 about 2 to 2.5 times on `random` and 1.3 on the chain. That
 is an estimate: no query ran on the level order.
 
@@ -73,7 +73,7 @@ In task ms a GB, medians of runs in turn in one process, on 24 or 48 MB.
 | | T5 | 59.3 | 55.8 |
 | A sparse scan is given its budget mark by mark, and climbs to the top only where trees have 32 rows or fewer | Q4 on `random` | 132 | 112; the release 109 |
 
-The sparse climb had made Q4 up to 1.8 times as slow as the release: it passed most of the parentheses before each mark, gave up, and was
+The sparse climb had made Q4 1.2 times as slow as the release in turn, and 1.8 times in one earlier run apart: it passed most of the parentheses before each mark, gave up, and was
 followed by the full scan. Q1 to Q4 on the plain shapes now take 0.8 to 1.05 times the release's CPU, so the aim of a third is missed.
 
 Two things failed. Taking the running sum, compressing it and keeping its total in one loop was slower than the stack; as two loops it is
