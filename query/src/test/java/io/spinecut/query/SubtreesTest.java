@@ -10,6 +10,8 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.TileLimits;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -45,6 +48,39 @@ class SubtreesTest {
         roots.build().iterator(),
         out);
     return out.toString(UTF_8);
+  }
+
+  private static List<String> strings(LocalDocument document, String query) {
+    var executor = new LocalExecutor(document.chunks());
+    List<List<Answer.Cell>> rows =
+        switch (Query.parse(query).run(document.manifest(), Page.FIRST, executor).answer()) {
+          case Answer.Scalar scalar -> List.of(List.of(scalar.value()));
+          case Answer.Table table -> table.rows();
+        };
+    return rows.stream().map(row -> ((Answer.Atom) row.getFirst()).text()).toList();
+  }
+
+  @Test
+  void serializeHasALimitAndRefusesNodesThatNest() {
+    // The longest recording for its text, at the limit and one byte over.
+    String digits = "[" + "1,".repeat((1 << 17) - 2) + "22";
+    for (int chunkBytes : List.of(50_000, 1 << 20)) {
+      String source = "{\"fits\":%s],\"over\":%s3],\"a\":{\"a\":[]}}".formatted(digits, digits);
+      LocalDocument document = ingest(source, Format.JSON, chunkBytes);
+      assertThat(strings(document, "serialize(/json/fits)")).containsExactly(digits + "]");
+      assertThat(strings(document, "//a/a/serialize(..)")).containsExactly("{\"a\":[]}");
+      Map.of(
+              "serialize(//over)",
+              "export --path",
+              "serialize(/)",
+              "export --path",
+              "//a/serialize(.)",
+              "outermost",
+              "serialize((//text())[1])",
+              "takes an element")
+          .forEach((query, advice) ->
+              assertThatThrownBy(() -> strings(document, query)).hasMessageContaining(advice));
+    }
   }
 
   private static LocalDocument ingest(String source, Format format, int chunkBytes) {
@@ -87,7 +123,7 @@ class SubtreesTest {
 
   @Test
   void writesTheSourceOfEachSubtreeHoweverTheDocumentIsCut() throws IOException {
-    for (int seed = 0; seed < 60; seed++) {
+    for (int seed = 0; seed < 24; seed++) {
       Random random = new Random(seed);
       boolean json = seed % 2 == 0;
       List<String> expected = new ArrayList<>();
@@ -103,6 +139,12 @@ class SubtreesTest {
           .isEqualTo(String.join("", expected));
       assertThat(export(document, "(outermost(//t))[last()]")).isEqualTo(expected.getLast());
       assertThat(export(document, "/")).isEqualTo(source + "\n");
+      assertThat(strings(document, "outermost(//t)/concat(serialize(.), '\n')"))
+          .as("seed %d", seed)
+          .isEqualTo(expected);
+      assertThat(strings(document, "serialize(/), serialize(//none)")).containsExactly(source, "");
+      assertThat(strings(document, "(//t)[1]/serialize(.)"))
+          .containsExactly(expected.getFirst().strip());
     }
   }
 

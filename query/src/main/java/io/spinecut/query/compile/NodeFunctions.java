@@ -4,6 +4,8 @@ import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.Serialization;
 import io.spinecut.query.syntax.Expr.SetOperator;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -22,6 +24,13 @@ final class NodeFunctions {
         "has-children",
         (context, value) ->
             Truth.of(Atoms.truth(context, ofNode(context, value, NodeFunctions::hasChildren))));
+    library.add(
+        "serialize",
+        (context, value) ->
+            Atoms.apply(
+                context,
+                ofNode(context, value, NodeFunctions::serialize),
+                (_, atom) -> Textual.of(Atoms.text(atom))));
     library.addOfItem("root", NodeFunctions::root);
     library.add("outermost", (context, value) -> without(context, value, Reach.ANCESTOR));
     library.add("innermost", (context, value) -> without(context, value, Reach.DESCENDANT));
@@ -56,6 +65,26 @@ final class NodeFunctions {
   private static Atom hasChildren(Context context, Nodes self) {
     context.compilation().requireExpandedView();
     return Truth.of(Mask.of(Labels.CHILDREN).scan(Axis.CHILD));
+  }
+
+  private static Atom serialize(Context context, Nodes self) {
+    context.compilation().requireExpandedView();
+    Mask containers = Mask.of(Labels.CONTAINERS);
+    context.check(
+        containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");
+    Mask asked = context.wanted().and(containers);
+    Mask nested = asked.scan(Axis.ANCESTOR);
+    context.check(
+        nested,
+        "NESTED_SUBTREES",
+        "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)");
+    var text = new Serialization(asked.and(nested.not()).operator(), Text.MAX_BYTES);
+    var tooLong = Strings.test("too long to serialize", text, Serialization::isTooLong);
+    context.check(
+        Mask.of(tooLong),
+        "STRING_TOO_LONG",
+        "serialize gives at most " + Text.MAX_BYTES + " bytes: use export --path for any size");
+    return Textual.of(Text.of(Strings.choose(tooLong, Strings.EMPTY, text)));
   }
 
   private static Value root(Context context, Value value) {

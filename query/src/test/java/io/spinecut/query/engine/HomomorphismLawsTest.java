@@ -52,6 +52,7 @@ class HomomorphismLawsTest {
           "count(//*[starts-with(., 'xy')])",
           "count(//*[matches(., '^x.*y x|yx$')])",
           "count(//*[ends-with(., 'yx')])",
+          "string-length(serialize(/*))",
           "count(//*[normalize-space(.) = 'x y'])",
           fold("$n/@w + max((0, $n/*/local:f(.)))"),
           fold("max(($n/@w, sum($n/*/local:f(.))))"),

@@ -92,6 +92,7 @@ final class Functions {
       case "name" -> node().map(TreeNode::name).orElse("");
       case "local-name" ->
           node().map(node -> node.name.substring(node.name.indexOf(':') + 1)).orElse("");
+      case "serialize" -> node().map(Serializer::of).orElse("");
       case "has-children" -> node().filter(node -> !node.children.isEmpty()).isPresent();
       case "json-type" ->
           node()

@@ -97,10 +97,17 @@ final class Concatenation extends TextScan<byte[], Texts> {
     if (abridgement instanceof Abridgement.Head(int bytes) && left.length >= bytes) {
       return left;
     }
+    return abridgement.abridge(Utf8.view(joined(left, right)));
+  }
+
+  static byte[] joined(byte[] left, byte[] right) {
+    if (left.length == 0 || right.length == 0) {
+      return left.length == 0 ? right : left;
+    }
     Heap.expect(left.length + right.length);
     byte[] both = Arrays.copyOf(left, left.length + right.length);
     System.arraycopy(right, 0, both, left.length, right.length);
-    return abridgement.abridge(Utf8.view(both));
+    return both;
   }
 
   @Override

@@ -48,6 +48,11 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
   /** What stands for the values of some rows, none of which is the hole. */
   abstract T summarizeText(Frame frame, long[] rows);
 
+  /** The same for those that follow the hole. */
+  T summarizeAfterHole(Frame frame, long[] rows) {
+    return summarizeText(frame, rows);
+  }
+
   abstract T append(T left, T right);
 
   abstract void writeText(T text, DataOutput out) throws IOException;
@@ -103,7 +108,7 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
     return new Summary<>(
         hole >= 0,
         summarizeText(frame, before),
-        hole < 0 ? nothing : summarizeText(frame, scratch.andNot(rows, before)));
+        hole < 0 ? nothing : summarizeAfterHole(frame, scratch.andNot(rows, before)));
   }
 
   @Override

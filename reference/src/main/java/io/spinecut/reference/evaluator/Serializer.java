@@ -1,0 +1,79 @@
+package io.spinecut.reference.evaluator;
+
+import static java.util.stream.Collectors.joining;
+
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.SpinecutException;
+
+/** {@code serialize}, by recursion and with none of the product's writers. */
+final class Serializer {
+  private Serializer() {}
+
+  static String of(TreeNode node) {
+    if (node.kind != NodeKind.ELEMENT && node.kind != NodeKind.DOCUMENT) {
+      throw SpinecutException.invalid("TYPE_ERROR", "serialize takes an element");
+    }
+    return text(node);
+  }
+
+  private static String text(TreeNode node) {
+    return switch (node.kind) {
+      case ELEMENT -> node.jsonType == JsonType.NONE ? element(node) : json(node);
+      case TEXT -> escaped(node.content).replace(">", "&gt;");
+      case COMMENT -> "<!--" + node.content + "-->";
+      case PROCESSING_INSTRUCTION -> "<?" + node.name + " " + node.content + "?>";
+      case ATTRIBUTE ->
+          " %s=\"%s\""
+              .formatted(
+                  node.name,
+                  escaped(node.content)
+                      .replace("\"", "&quot;")
+                      .replace("\t", "&#9;")
+                      .replace("\n", "&#10;"));
+      default -> children(node, "");
+    };
+  }
+
+  private static String children(TreeNode node, String separator) {
+    return node.children.stream().map(Serializer::text).collect(joining(separator));
+  }
+
+  private static String element(TreeNode node) {
+    String start =
+        "<" + node.name + node.attributes.stream().map(Serializer::text).collect(joining());
+    return start
+        + (node.children.isEmpty() ? "/>" : ">" + children(node, "") + "</" + node.name + ">");
+  }
+
+  private static String escaped(String text) {
+    return text.replace("&", "&amp;").replace("<", "&lt;").replace("\r", "&#13;");
+  }
+
+  private static String json(TreeNode node) {
+    return switch (node.jsonType) {
+      case OBJECT ->
+          node.children.stream()
+              .map(member -> quoted(member.name) + ":" + json(member))
+              .collect(joining(",", "{", "}"));
+      case ARRAY -> "[" + children(node, ",") + "]";
+      case STRING -> quoted(node.stringValue());
+      case NULL -> "null";
+      default -> node.stringValue();
+    };
+  }
+
+  private static String quoted(String text) {
+    return text.codePoints()
+        .mapToObj(character ->
+            switch (character) {
+              case '"', '\\' -> "\\" + (char) character;
+              case '\n' -> "\\n";
+              case '\r' -> "\\r";
+              case '\t' -> "\\t";
+              default ->
+                  character < ' ' ? "\\u%04x".formatted(character) : Character.toString(character);
+            })
+        .collect(joining("", "\"", "\""));
+  }
+}

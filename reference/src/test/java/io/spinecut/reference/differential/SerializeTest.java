@@ -1,0 +1,64 @@
+package io.spinecut.reference.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.reference.differential.Trial.Verdict;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.TileLimits;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code serialize} in each place where a string can stand. */
+class SerializeTest {
+  private static final List<String> QUERIES =
+      List.of(
+          "serialize(/)",
+          "serialize(/*)",
+          "serialize(//none)",
+          "serialize((//a)[2])",
+          "/*/*/serialize(.)",
+          "outermost(//a)/serialize(.)",
+          "innermost(//*)/serialize(.)",
+          "/*/*/*/serialize(..)",
+          "/*/*/serialize(*[1])",
+          "count(/*/*[contains(serialize(.), 'b')])",
+          "for $n in /*/* order by string-length(serialize($n)) descending return [name($n), serialize($n)]",
+          "for $n in /*/* group by $text := serialize($n) return [$text, count($n)]",
+          "string-join(/*/*/serialize(.), ';')");
+
+  private static void check(String source, Notation notation) {
+    byte[] text = source.getBytes(UTF_8);
+    List<Cut> cuts =
+        IntStream.of(1, 3, 7, 20, 500)
+            .mapToObj(size -> new Cut(text, notation, 4 * size, TileLimits.ofRows(size)))
+            .toList();
+    Trial trial = new Trial(TreeReader.read(text, notation), cuts, Long.MAX_VALUE);
+    for (String query : QUERIES) {
+      Verdict verdict = trial.judge(query);
+      assertThat(verdict.name()).as("%s: %s", query, verdict.detail()).startsWith(Trial.EQUAL);
+    }
+  }
+
+  @Test
+  void xml() {
+    check(
+        """
+        <!--first--><r k='"&#10;'> <a x='' y='é'>1 &lt; 2<a><b/><?p d?></a>&#13;></a>
+        <b>𝄞</b><b>𝄞</b><c><a><![CDATA[&]]></a><!-- --></c></r>\
+        """,
+        Notation.XML);
+  }
+
+  @Test
+  void json() {
+    check(
+        """
+        {"a": {"_": [1.0, {"_": null}, []], "a": "", "b": {}}, "b": "é\\n\\u0001\\"", "b": true,
+         "a key": [[{"a": -1e3}], "x"], "": {"\\\\": false}}\
+        """,
+        Notation.JSON);
+  }
+}
