@@ -46,7 +46,8 @@ class EvaluatorAgainstSaxonTest {
               " div 7e19",
               // It says that contains(name(/), '') is false.
               "contains\\(.*, ''\\)",
-              // It says that @w = -@w is false for 0.
+              // It says that @w = -@w is false for 0, either way round.
+              "\\(-[^()]*\\) !?= ",
               "= \\(-",
               // It finds b twice in //text()/following-sibling::*[1]/descendant-or-self::b.
               "-sibling::\\*(\\[1])?/(descendant|\\.//)",
