@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.bits.Planes;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -185,7 +186,7 @@ public final class Numeral {
 
   private Form scanAnyForm(byte[] bytes, int start, int end) {
     int at = start;
-    while (at < end && isWhitespace(bytes[at])) {
+    while (at < end && Characters.isSpace(bytes[at])) {
       at++;
     }
     if (at == end) {
@@ -195,7 +196,7 @@ public final class Numeral {
       return Form.NOT_A_NUMBER;
     }
     int stop = end;
-    while (isWhitespace(bytes[stop - 1])) {
+    while (Characters.isSpace(bytes[stop - 1])) {
       stop--;
     }
     boolean negative = bytes[at] == '-';
@@ -293,9 +294,5 @@ public final class Numeral {
 
   private static boolean isDigit(byte b) {
     return b >= '0' && b <= '9';
-  }
-
-  private static boolean isWhitespace(byte b) {
-    return b == ' ' || b == '\n' || b == '\t' || b == '\r';
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -8,9 +9,6 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** A movable view of UTF-8 bytes, so that reading a value allocates nothing. */
 public final class Slice {
-  /** As signed bytes, only those that continue a character are less. */
-  public static final byte FIRST_LEAD = (byte) 0xc0;
-
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final byte[] NOTHING = {};
 
@@ -59,14 +57,14 @@ public final class Slice {
     int continuations = 0;
     int at = start;
     for (int whole = end - BYTES.length(); at <= whole; at += BYTES.length()) {
-      continuations += ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).trueCount();
+      continuations += ByteVector.fromArray(BYTES, bytes, at).lt(Characters.FIRST_LEAD).trueCount();
     }
     if (at < end && at + BYTES.length() <= bytes.length) {
-      long found = ByteVector.fromArray(BYTES, bytes, at).lt(FIRST_LEAD).toLong();
+      long found = ByteVector.fromArray(BYTES, bytes, at).lt(Characters.FIRST_LEAD).toLong();
       return length() - continuations - Long.bitCount(found << Long.SIZE - (end - at));
     }
     for (; at < end; at++) {
-      continuations += bytes[at] < FIRST_LEAD ? 1 : 0;
+      continuations += Characters.isContinuation(bytes[at]) ? 1 : 0;
     }
     return length() - continuations;
   }

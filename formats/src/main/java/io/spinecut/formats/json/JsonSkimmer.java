@@ -5,7 +5,7 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Skimmer;
-import io.spinecut.formats.source.Utf8;
+import io.spinecut.tree.bits.Characters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +129,7 @@ public final class JsonSkimmer implements Skimmer {
 
   /** Whether a byte may stand between two values of JSON Lines, and means nothing there. */
   static boolean separates(byte next) {
-    return Bytes.isSpace(next) || next == RECORD_SEPARATOR;
+    return Characters.isSpace(next) || next == RECORD_SEPARATOR;
   }
 
   private int cut(int at, int cutState) {
@@ -147,7 +147,7 @@ public final class JsonSkimmer implements Skimmer {
       return !isSurrogate(bytes, at, 0xc) || !isSurrogate(bytes, at - 6, 0x8);
     }
     return bytes[at] != '"'
-        && !Utf8.isContinuation(bytes[at])
+        && !Characters.isContinuation(bytes[at])
         && Bytes.lastIndexOf(bytes, at - 5, at, '\\') < 0;
   }
 
@@ -249,6 +249,6 @@ public final class JsonSkimmer implements Skimmer {
   }
 
   private static boolean occursOutsideStrings(byte next) {
-    return Bytes.isSpace(next) || "{}[],:0123456789+-.Etruefalsn".indexOf(next) >= 0;
+    return Characters.isSpace(next) || "{}[],:0123456789+-.Etruefalsn".indexOf(next) >= 0;
   }
 }

@@ -18,6 +18,7 @@ import io.spinecut.formats.source.Utf8;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.spine.Mismatch;
 import io.spinecut.tree.write.RowCursor;
 import io.spinecut.tree.write.TokenSink;
@@ -150,7 +151,7 @@ public final class JsonTokenizer extends Tokenizer {
   /** Reads the one value of a JSON text, or the white space after it. */
   private int theValue(int from) {
     int at = from;
-    while (at < end && Bytes.isSpace(in[at])) {
+    while (at < end && Characters.isSpace(in[at])) {
       at++;
     }
     checkSpace(from, at);

@@ -1,5 +1,6 @@
 package io.spinecut.formats.source;
 
+import io.spinecut.tree.bits.Characters;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -101,11 +102,6 @@ public final class Bytes {
     return true;
   }
 
-  /** Whether the byte is white space, which XML and JSON define alike. */
-  public static boolean isSpace(int value) {
-    return value == ' ' || (value < ' ' && (value == '\n' || value == '\t' || value == '\r'));
-  }
-
   /**
    * Passes over a line's end, if asked to, and then over the spaces or tabs of any usual indent.
    */
@@ -127,7 +123,7 @@ public final class Bytes {
   /** The first place from here on that isn't white space. */
   public static int skipSpace(byte[] bytes, int from) {
     int at = from;
-    while (isSpace(bytes[at])) {
+    while (Characters.isSpace(bytes[at])) {
       at++;
     }
     return at;

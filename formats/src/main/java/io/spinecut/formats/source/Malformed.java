@@ -2,6 +2,8 @@ package io.spinecut.formats.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.tree.bits.Characters;
+
 /** Stops a tokenizer at a place in the bytes that it is reading. */
 public final class Malformed extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -21,7 +23,7 @@ public final class Malformed extends RuntimeException {
   /** The character at a place as a message shows it. */
   public static String describe(byte[] bytes, int at) {
     int length = bytes[at] >= 0 ? 0 : Utf8.sequenceLength(bytes, at);
-    int codePoint = length == 0 ? bytes[at] & 0xff : Utf8.codePoint(bytes, at, length);
+    int codePoint = length == 0 ? bytes[at] & 0xff : Characters.codePoint(bytes, at, length);
     return codePoint >= ' ' && codePoint < 0x7f
         ? "'" + (char) codePoint + "'"
         : "U+%04X".formatted(codePoint);

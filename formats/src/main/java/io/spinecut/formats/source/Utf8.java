@@ -1,5 +1,7 @@
 package io.spinecut.formats.source;
 
+import io.spinecut.tree.bits.Characters;
+
 /** UTF-8 one character at a time, for loops that have just met a byte outside ASCII. */
 public final class Utf8 {
   private Utf8() {}
@@ -7,13 +9,13 @@ public final class Utf8 {
   /** The length of the well-formed sequence of two to four bytes that starts here, or 0. */
   public static int sequenceLength(byte[] bytes, int at) {
     int lead = bytes[at] & 0xff;
-    if (lead < 0xc2 || !isContinuation(bytes[at + 1])) {
+    if (lead < 0xc2 || !Characters.isContinuation(bytes[at + 1])) {
       return 0;
     }
     if (lead < 0xe0) {
       return 2;
     }
-    if (!isContinuation(bytes[at + 2])) {
+    if (!Characters.isContinuation(bytes[at + 2])) {
       return 0;
     }
     int second = bytes[at + 1] & 0xff;
@@ -22,7 +24,7 @@ public final class Utf8 {
     }
     boolean inRange =
         lead == 0xf0 ? second >= 0x90 : lead < 0xf4 || (lead == 0xf4 && second < 0x90);
-    return inRange && isContinuation(bytes[at + 3]) ? 4 : 0;
+    return inRange && Characters.isContinuation(bytes[at + 3]) ? 4 : 0;
   }
 
   /** Passes over well-formed sequences that start with a byte other than {@code stopAt}. */
@@ -33,15 +35,6 @@ public final class Utf8 {
       at += length;
     }
     return at;
-  }
-
-  /** Decodes a sequence that {@link #sequenceLength} has measured. */
-  public static int codePoint(byte[] bytes, int at, int length) {
-    int codePoint = bytes[at] & (0x7f >> length);
-    for (int i = 1; i < length; i++) {
-      codePoint = codePoint << 6 | bytes[at + i] & 0x3f;
-    }
-    return codePoint;
   }
 
   /** Writes a character, and returns where it ends. */
@@ -57,10 +50,6 @@ public final class Utf8 {
       bytes[at++] = (byte) (0x80 | codePoint >> 6 * following & 0x3f);
     }
     return at;
-  }
-
-  public static boolean isContinuation(byte value) {
-    return value < (byte) 0xc0;
   }
 
   /** Where the first malformed sequence that starts in the range is, or -1. */

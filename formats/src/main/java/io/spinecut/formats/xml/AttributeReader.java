@@ -8,6 +8,7 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.ValueBuffer;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.write.TokenSink;
 import java.util.List;
 
@@ -56,11 +57,11 @@ final class AttributeReader {
   private int readRest(byte[] in, int from, List<Dtd.Attribute> declared) {
     int at = from;
     while (in[at] != '>' && in[at] != '/') {
-      if (!Bytes.isSpace(in[at++])) {
+      if (!Characters.isSpace(in[at++])) {
         throw expected(in, at - 1, "a space, '>' or '/>'");
       }
       // Letters come after '>', so one comparison finds the usual name after one space.
-      if (in[at] > '>' || (!Bytes.isSpace(in[at]) && in[at] != '>' && in[at] != '/')) {
+      if (in[at] > '>' || (!Characters.isSpace(in[at]) && in[at] != '>' && in[at] != '/')) {
         at = attribute(in, at, declared);
       }
     }
@@ -122,7 +123,7 @@ final class AttributeReader {
       value.append(in, copied, at);
       if (next == '&') {
         at = reference(in, at);
-      } else if (Bytes.isSpace(next)) {
+      } else if (Characters.isSpace(next)) {
         value.appendCodePoint(' ');
         at += next == '\r' && in[at + 1] == '\n' && !references.inEntity() ? 2 : 1;
       } else if (next == '<') {

@@ -5,6 +5,7 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.Utf8;
+import io.spinecut.tree.bits.Characters;
 
 /** The characters and names of XML 1.0, fifth edition. */
 final class XmlCharacters {
@@ -47,7 +48,8 @@ final class XmlCharacters {
     int at = from;
     do {
       int length = Utf8.sequenceLength(bytes, at);
-      if (length == 0 || (bytes[at] == MAYBE_ILLEGAL && Utf8.codePoint(bytes, at, 3) >= 0xfffe)) {
+      if (length == 0
+          || (bytes[at] == MAYBE_ILLEGAL && Characters.codePoint(bytes, at, 3) >= 0xfffe)) {
         throw illegal(bytes, at);
       }
       at += length;
@@ -131,7 +133,7 @@ final class XmlCharacters {
         at++;
       }
       int length = bytes[at] >= 0 ? 0 : Utf8.sequenceLength(bytes, at);
-      int codePoint = length == 0 ? 0 : Utf8.codePoint(bytes, at, length);
+      int codePoint = length == 0 ? 0 : Characters.codePoint(bytes, at, length);
       if (length == 0
           || !(isWideNameStart(codePoint) || (at > from && isWideNameRest(codePoint)))) {
         break;

@@ -10,6 +10,7 @@ import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Locator;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.bits.Characters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
@@ -87,7 +88,7 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
 
   private static int declarationEnd(byte[] bytes, int limit, Locator locator) {
     int start = Utf8.markLength(bytes, 0);
-    if (!Bytes.startsWith(bytes, start, "<?xml") || !Bytes.isSpace(bytes[start + 5])) {
+    if (!Bytes.startsWith(bytes, start, "<?xml") || !Characters.isSpace(bytes[start + 5])) {
       return start;
     }
     int length = Math.min(limit, DECLARATION_BYTES) - start;

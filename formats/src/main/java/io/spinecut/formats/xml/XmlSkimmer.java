@@ -5,7 +5,7 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Skimmer;
-import io.spinecut.formats.source.Utf8;
+import io.spinecut.tree.bits.Characters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +116,7 @@ public final class XmlSkimmer implements Skimmer {
 
   private static int instructionContent(byte[] bytes, int open, int limit) {
     int at = open + 2;
-    while (at < limit && bytes[at] != '?' && !Bytes.isSpace(bytes[at])) {
+    while (at < limit && bytes[at] != '?' && !Characters.isSpace(bytes[at])) {
       at++;
     }
     return Bytes.skipSpace(bytes, at);
@@ -211,7 +211,8 @@ public final class XmlSkimmer implements Skimmer {
   }
 
   private static boolean canCutSection(byte[] bytes, int cut) {
-    return !Utf8.isContinuation(bytes[cut]) && !(bytes[cut] == '\n' && bytes[cut - 1] == '\r');
+    return !Characters.isContinuation(bytes[cut])
+        && !(bytes[cut] == '\n' && bytes[cut - 1] == '\r');
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Tokenizer;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.spine.Mismatch;
 import io.spinecut.tree.write.RowCursor;
 import io.spinecut.tree.write.TokenSink;
@@ -221,7 +222,7 @@ public final class XmlTokenizer extends Tokenizer {
     long seen = 0;
     int bytes = 0;
     int at = from;
-    while (Bytes.isSpace(in[at]) && at - from < Limits.MARKUP_BYTES / 2 && rows.hasRoom()) {
+    while (Characters.isSpace(in[at]) && at - from < Limits.MARKUP_BYTES / 2 && rows.hasRoom()) {
       int name = in[at + 1] > ' ' ? at + 1 : Bytes.skipIndent(in, at, /* lineFeeds= */ true);
       int equals = XmlCharacters.likelyNameEnd(in, name);
       int quote = in[equals + 1];
@@ -378,7 +379,7 @@ public final class XmlTokenizer extends Tokenizer {
     if (in[at] < 0) {
       return XmlCharacters.skipWide(in, at, end);
     }
-    if (in[at] < ' ' && !Bytes.isSpace(in[at])) {
+    if (in[at] < ' ' && !Characters.isSpace(in[at])) {
       throw XmlCharacters.illegal(in, at);
     }
     return at + 1;
@@ -464,7 +465,7 @@ public final class XmlTokenizer extends Tokenizer {
       throw new Malformed(
           open, SYNTAX, "an XML declaration must be at the very start, as <?xml version=...?>");
     }
-    if (!Bytes.isSpace(in[targetEnd]) && !Bytes.startsWith(in, targetEnd, "?>")) {
+    if (!Characters.isSpace(in[targetEnd]) && !Bytes.startsWith(in, targetEnd, "?>")) {
       throw expected(in, targetEnd, "a space or '?>'");
     }
     pending.begin(NodeKind.PROCESSING_INSTRUCTION, in, target, targetEnd);

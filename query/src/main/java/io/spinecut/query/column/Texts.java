@@ -214,7 +214,7 @@ public abstract class Texts {
 
   /** How many code points the strings of these rows have. */
   public Numbers lengths(long[] rows) {
-    return count(Utf8::codePoints, rows);
+    return count(Slice::codePoints, rows);
   }
 
   /** A pure count of something in the string of each of the rows. */

@@ -3,6 +3,7 @@ package io.spinecut.query.kernel;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -37,7 +38,7 @@ public final class TextChanges {
         @Override
         public boolean applyInPlace(Slice text) {
           changeAsciiCase(text, 'A');
-          return Utf8.codePoints(text) == text.length() || lowerBeyondAscii(text);
+          return text.codePoints() == text.length() || lowerBeyondAscii(text);
         }
 
         @Override
@@ -79,7 +80,7 @@ public final class TextChanges {
   }
 
   private static void upperCase(Slice text) {
-    if (Utf8.codePoints(text) < text.length()) {
+    if (text.codePoints() < text.length()) {
       viaString(text, 3, it -> it.toUpperCase(Locale.ROOT));
       return;
     }
@@ -144,7 +145,7 @@ public final class TextChanges {
     int length = 0;
     boolean afterBlank = false;
     for (int at = 0; at < text.length(); at++) {
-      boolean blank = Utf8.isBlank(bytes[at]);
+      boolean blank = Characters.isSpace(bytes[at]);
       bytes[length] = blank ? (byte) ' ' : bytes[at];
       length += blank && afterBlank ? 0 : 1;
       afterBlank = blank;

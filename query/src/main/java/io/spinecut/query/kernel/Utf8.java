@@ -1,6 +1,7 @@
 package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +24,6 @@ public final class Utf8 {
             text.bytes(), from, from + part.length(), part.bytes(), part.start(), part.end());
   }
 
-  public static int codePoints(Slice text) {
-    return text.codePoints();
-  }
-
   /** The bytes in the character that starts with this one. */
   public static int width(byte lead) {
     return lead >= 0 ? 1 : Integer.numberOfLeadingZeros(~lead << 24);
@@ -34,28 +31,16 @@ public final class Utf8 {
 
   /** The well-formed character that starts here. */
   public static int characterAt(byte[] bytes, int at) {
-    if (bytes[at] >= 0) {
-      return bytes[at];
-    }
-    int width = width(bytes[at]);
-    int character = bytes[at] & (0x7f >> width);
-    for (int next = at + 1; next < at + width; next++) {
-      character = character << 6 | (bytes[next] & 0x3f);
-    }
-    return character;
+    return bytes[at] >= 0 ? bytes[at] : Characters.codePoint(bytes, at, width(bytes[at]));
   }
 
   /** Where the character that ends here starts. */
   public static int startBefore(byte[] bytes, int end) {
     int at = end - 1;
-    while (bytes[at] < Slice.FIRST_LEAD) {
+    while (Characters.isContinuation(bytes[at])) {
       at--;
     }
     return at;
-  }
-
-  public static byte[] copy(Slice text) {
-    return text.toArray();
   }
 
   public static byte[] join(List<Slice> parts, Slice separator) {
@@ -81,14 +66,13 @@ public final class Utf8 {
     return new Slice().set(bytes, 0, bytes.length);
   }
 
-  /** Whether the byte is XML whitespace. */
   public static boolean isBlank(byte next) {
-    return next == ' ' || next == '\n' || next == '\t' || next == '\r';
+    return Characters.isSpace(next);
   }
 
   public static boolean isBlank(Slice text) {
     for (int at = text.start(); at < text.end(); at++) {
-      if (!isBlank(text.bytes()[at])) {
+      if (!Characters.isSpace(text.bytes()[at])) {
         return false;
       }
     }
@@ -99,10 +83,10 @@ public final class Utf8 {
   static Slice trim(Slice text, Slice into) {
     int start = text.start();
     int end = text.end();
-    while (start < end && isBlank(text.bytes()[start])) {
+    while (start < end && Characters.isSpace(text.bytes()[start])) {
       start++;
     }
-    while (start < end && isBlank(text.bytes()[end - 1])) {
+    while (start < end && Characters.isSpace(text.bytes()[end - 1])) {
       end--;
     }
     return into.set(text.bytes(), start, end);

@@ -32,7 +32,7 @@ class TextChangesTest {
       int at = text.indexOf("Za");
       int[] characters = text.codePoints().toArray();
       int from = Math.min(3, characters.length);
-      assertThat(Utf8.codePoints(padded(text))).isEqualTo(characters.length);
+      assertThat(padded(text).codePoints()).isEqualTo(characters.length);
       check(TextChanges.LOWER_CASE, text, text.toLowerCase(Locale.ROOT));
       check(TextChanges.UPPER_CASE, text, text.toUpperCase(Locale.ROOT));
       check(TextChanges.NORMALIZE_SPACE, text, text.strip().replaceAll("\\s+", " "));

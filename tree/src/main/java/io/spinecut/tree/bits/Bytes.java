@@ -8,8 +8,6 @@ import java.util.zip.CRC32C;
 
 /** Little-endian words in arrays and segments, short copies and checksums. */
 public final class Bytes {
-  static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 

@@ -2,6 +2,7 @@ package io.spinecut.tree.write;
 
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Characters;
 import java.util.Arrays;
 
 /** Numbers the distinct whitespace texts of a tile, in the order first seen. */
@@ -52,7 +53,7 @@ final class Blanks {
 
   private int find(byte[] bytes, int start, int length) {
     for (int at = start; at < start + length; at++) {
-      if (bytes[at] != ' ' && bytes[at] != '\n' && bytes[at] != '\t' && bytes[at] != '\r') {
+      if (!Characters.isSpace(bytes[at])) {
         return -1;
       }
     }

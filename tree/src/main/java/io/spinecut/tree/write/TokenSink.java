@@ -5,6 +5,7 @@ import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.file.BlobWriter;
 import io.spinecut.tree.file.StoredFormat;
@@ -183,7 +184,7 @@ public final class TokenSink implements AutoCloseable {
             : LabelTable.NOTE_FRAGMENT;
     for (int from = start; from < end; ) {
       int to = from + Math.min(end - from, limits.fragmentBytes());
-      for (int back = 0; back < 3 && to < end && (bytes[to] & 0xC0) == 0x80; back++) {
+      for (int back = 0; back < 3 && to < end && Characters.isContinuation(bytes[to]); back++) {
         to--;
       }
       tiler.leaf(label, 0, bytes, from, to);

@@ -13,6 +13,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.memory.Heap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +87,7 @@ final class NodeReader {
   private static boolean shorten(Slice text) {
     int characters = 0;
     for (int at = text.start(); at < text.end(); at++) {
-      boolean startsCharacter = (text.bytes()[at] & 0xC0) != 0x80;
+      boolean startsCharacter = !Characters.isContinuation(text.bytes()[at]);
       if (startsCharacter && ++characters > Field.NodeCase.TEXT_CODE_POINTS) {
         text.set(text.bytes(), text.start(), at);
         return true;

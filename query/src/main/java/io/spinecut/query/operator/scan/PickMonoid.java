@@ -70,7 +70,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
 
   /** The same node with a text that outlasts the tile. */
   static Picked copy(Picked picked) {
-    return new Picked(picked.position(), Utf8.view(Utf8.copy(picked.text())), picked.number());
+    return new Picked(picked.position(), Utf8.view(picked.text().toArray()), picked.number());
   }
 
   @Override
@@ -199,7 +199,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
   public void write(Optional<Picked> value, DataOutput out) throws IOException {
     Wire.writeLong(out, value.map(Picked::position).orElse(-1L));
     if (value.isPresent()) {
-      Wire.writeBytes(out, Utf8.copy(value.get().text()));
+      Wire.writeBytes(out, value.get().text().toArray());
       Wire.writeOptionalNumber(out, value.get().number());
     }
   }

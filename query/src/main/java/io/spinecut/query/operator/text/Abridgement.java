@@ -3,6 +3,7 @@ package io.spinecut.query.operator.text;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.memory.Heap;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -45,7 +46,7 @@ public sealed interface Abridgement {
         return needle;
       }
       if (text.length() <= 2 * needle.length + 1) {
-        return Utf8.copy(text);
+        return text.toArray();
       }
       ByteArrayOutputStream ends = new ByteArrayOutputStream();
       ends.write(text.bytes(), text.start(), needle.length);
@@ -66,7 +67,7 @@ public sealed interface Abridgement {
       int length = 0;
       for (int at = text.start(); at < text.end() && length < kept.length; at++) {
         byte next = text.bytes()[at];
-        boolean space = Utf8.isBlank(next);
+        boolean space = Characters.isSpace(next);
         if (!space || length == 0 || kept[length - 1] != ' ') {
           kept[length++] = space ? (byte) ' ' : next;
         }
