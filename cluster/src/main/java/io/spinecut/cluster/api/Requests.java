@@ -143,11 +143,14 @@ final class Requests {
   /** Reserves heap as the bytes arrive, so that many large bodies at once can't fill it. */
   private static byte[] read(InputStream in, int most) throws IOException {
     var bytes = new ByteArrayOutputStream();
-    for (byte[] part; (part = in.readNBytes(MAX_BODY_BYTES)).length > 0; bytes.writeBytes(part)) {
+    for (byte[] part = in.readNBytes(MAX_BODY_BYTES);
+        part.length > 0;
+        part = in.readNBytes(MAX_BODY_BYTES)) {
       if (bytes.size() + part.length > most) {
         throw tooLarge();
       }
       Heap.expect(2L * (bytes.size() + part.length));
+      bytes.writeBytes(part);
     }
     return bytes.toByteArray();
   }
