@@ -33,7 +33,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Enumeration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -267,22 +266,8 @@ final class UploadTest {
     byte[] block = ("<a>" + "x".repeat(MB) + "</a>").getBytes(UTF_8);
     AtomicBoolean flowing = new AtomicBoolean(true);
     AtomicLong blocks = new AtomicLong();
-    Stream<byte[]> pieces =
-        Stream.iterate(block, _ -> flowing.get() && blocks.incrementAndGet() > 0, same -> same);
-    var rest = pieces.iterator();
     InputStream endless =
-        new SequenceInputStream(
-            new Enumeration<InputStream>() {
-              @Override
-              public boolean hasMoreElements() {
-                return rest.hasNext();
-              }
-
-              @Override
-              public InputStream nextElement() {
-                return new ByteArrayInputStream(rest.next());
-              }
-            });
+        new Pieces(() -> flowing.get() && blocks.incrementAndGet() > 0 ? block : new byte[0]);
     Upload piped = Upload.of("piped", "xml", Source.of(inRoot(endless)));
 
     CompletableFuture<Void> firstCrowd = crowd(0, id);
@@ -317,17 +302,10 @@ final class UploadTest {
   private CompletableFuture<Void> crowd(int coordinator, String id) {
     CompletableFuture<Void> over = new CompletableFuture<>();
     byte[] head = ("<r>" + ITEMS).getBytes(UTF_8);
-    InputStream held =
-        new InputStream() {
-          @Override
-          public int read() {
-            over.join();
-            return -1;
-          }
-        };
+    Supplier<byte[]> held = () -> over.thenApply(_ -> new byte[0]).join();
     for (int count = 0; count < 2; count++) {
       Request range = new Request("PUT", "uploads", id).parameter("stop", 2L * head.length);
-      range.stream(() -> new SequenceInputStream(new ByteArrayInputStream(head), held));
+      range.stream(() -> new SequenceInputStream(new ByteArrayInputStream(head), new Pieces(held)));
       Thread.startVirtualThread(() -> rig.clientOf(coordinator).call(range));
     }
     return over;
@@ -470,6 +448,33 @@ final class UploadTest {
         InputStream stored = client.export("d", null)) {
       Exporter.export(local.manifest(), local.chunks()::get, expected);
       assertThat(Arrays.mismatch(stored.readAllBytes(), expected.toByteArray())).isEqualTo(-1);
+    }
+  }
+
+  /** A stream of pieces that are made as they are read. An empty one ends it. */
+  private static final class Pieces extends InputStream {
+    private final Supplier<byte[]> next;
+    private ByteArrayInputStream piece = new ByteArrayInputStream(new byte[0]);
+
+    Pieces(Supplier<byte[]> next) {
+      this.next = next;
+    }
+
+    @Override
+    public int read() {
+      return current().read();
+    }
+
+    @Override
+    public int read(byte[] into, int at, int length) {
+      return current().read(into, at, length);
+    }
+
+    private ByteArrayInputStream current() {
+      if (piece.available() == 0) {
+        piece = new ByteArrayInputStream(next.get());
+      }
+      return piece;
     }
   }
 
