@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The structure of one tile in the forms that kernels need, each derived on first use. */
 public final class Shape {
+  private static final int SMALL_SUBTREE = 32;
+
   private final Tile tile;
   private final Scratch scratch;
   private final int rows;
@@ -153,6 +155,19 @@ public final class Shape {
               : seeing(Axis.DESCENDANT, holeMask());
     }
     return spine;
+  }
+
+  /** The row after a row's last descendant. Small subtrees cost no pass over the tile. */
+  public int end(int row) {
+    if (ends == null) {
+      char[] depth = depths();
+      for (int next = row + 1; next <= row + SMALL_SUBTREE; next++) {
+        if (depth[next] <= depth[row]) {
+          return next;
+        }
+      }
+    }
+    return ends()[row];
   }
 
   /** For each row, the row after its last descendant. */

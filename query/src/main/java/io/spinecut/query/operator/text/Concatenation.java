@@ -20,6 +20,9 @@ import java.util.Arrays;
 final class Concatenation extends TextScan<byte[], Texts> {
   private static final byte[] NOTHING = {};
 
+  /** Fewer values than one in so many rows are read sooner one by one than by a pass over all. */
+  private static final int SPARSE = 64;
+
   private final Abridgement abridgement;
 
   Concatenation(Source source, Abridgement abridgement) {
@@ -50,8 +53,7 @@ final class Concatenation extends TextScan<byte[], Texts> {
       Bits.set(rows, shape.hole());
     }
     Joined joined = join(frame, rows, frame.boundary(this).inside().before(), Long.MAX_VALUE);
-    return Texts.of(
-        frame.scratch(), (row, into) -> joined.slice(row, shape.ends()[row], into), false);
+    return Texts.of(frame.scratch(), (row, into) -> joined.slice(row, shape.end(row), into), false);
   }
 
   /** It may stop reading once it has {@code enough} bytes. */
@@ -62,6 +64,7 @@ final class Concatenation extends TextScan<byte[], Texts> {
     // A tile seldom has much more than a fragment's worth of text.
     if (!squeezes
         && enough > TileLimits.DEFAULT.fragmentBytes()
+        && Bits.count(rows, frame.scratch().rows()) > frame.scratch().rows() / SPARSE
         && texts.joinAtOnce(rows, hole, inHole.length) instanceof Joined all) {
       System.arraycopy(inHole, 0, all.bytes(), all.starts()[Math.max(hole, 0)], inHole.length);
       return all;

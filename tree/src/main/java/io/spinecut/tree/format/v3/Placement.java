@@ -84,7 +84,10 @@ final class Placement {
     }
     int[] runOf = runs.runOf;
     for (int gap = 0, gaps = runs.gaps; gap < gaps; gap++) {
-      or(heads[runOf[gap]], into, starts[gap]);
+      long head = heads[runOf[gap]];
+      if (head != 0) {
+        or(head, into, starts[gap]);
+      }
     }
     if (hasLongRuns) {
       stampLong(ofMember, bitsPerPlace, starts, into);
