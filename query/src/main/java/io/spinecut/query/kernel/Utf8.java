@@ -66,10 +66,6 @@ public final class Utf8 {
     return new Slice().set(bytes, 0, bytes.length);
   }
 
-  public static boolean isBlank(byte next) {
-    return Characters.isSpace(next);
-  }
-
   public static boolean isBlank(Slice text) {
     for (int at = text.start(); at < text.end(); at++) {
       if (!Characters.isSpace(text.bytes()[at])) {

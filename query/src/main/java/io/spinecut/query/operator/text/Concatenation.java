@@ -10,6 +10,7 @@ import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -85,7 +86,7 @@ final class Concatenation extends TextScan<byte[], Texts> {
             if (squeezes && afterBlank && Utf8.isBlank(value)) {
               value.clear();
             } else if (value.length() > 0) {
-              afterBlank = Utf8.isBlank(value.bytes()[value.end() - 1]);
+              afterBlank = Characters.isSpace(value.bytes()[value.end() - 1]);
             }
           }
         };
