@@ -61,10 +61,13 @@ final class SharedScan {
       opened = layout.open(tile);
       for (int query = 0; query < queries.size(); query++) {
         Superstep superstep = supersteps.get(query);
-        byte[] input = superstep.tasks().get(tile).input();
-        outputs
-            .get(query)
-            .add(runner.run(superstep.shared(), chunks.get(tile), input, () -> false));
+        // Tasks are in the order of their chunks, but a query may pass over some.
+        List<byte[]> done = outputs.get(query);
+        if (done.size() < superstep.tasks().size()
+            && superstep.tasks().get(done.size()).chunk() == tile) {
+          byte[] input = superstep.tasks().get(done.size()).input();
+          done.add(runner.run(superstep.shared(), chunks.get(tile), input, () -> false));
+        }
       }
     }
     double millis = Cpu.millis() - start;
