@@ -62,7 +62,10 @@ final class EvalCommand extends BaseCommand {
     }
     int pageRows = rows.firstPageRows();
     boolean whole = rows.needsWholeValues();
-    Query query = Query.parse(QueryText.resolve(text, terminal), parameters.encoded());
+    Query query =
+        Query.parse(
+            QueryText.resolve(text, terminal),
+            io.spinecut.query.syntax.Parameters.of(parameters.values()));
     IngestOptions options =
         IngestOptions.of(input.format(file))
             .withDtd(input.dtd())

@@ -34,7 +34,8 @@ final class ExplainCommand extends ClientCommand {
     String text = QueryText.resolve(arguments.getLast(), terminal);
     String plan =
         arguments.size() == 1
-            ? Query.parse(text, parameters.encoded()).explain()
+            ? Query.parse(text, io.spinecut.query.syntax.Parameters.of(parameters.values()))
+                .explain()
             : client().explain(arguments.getFirst(), text, parameters.values());
     terminal.println(plan.stripTrailing());
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.cli.UsageException;
 import io.spinecut.client.JsonObject;
-import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,11 +47,6 @@ final class ParameterOptions {
       }
     }
     return values;
-  }
-
-  /** The values for an engine in this process. */
-  Parameters encoded() throws IOException {
-    return Parameters.of(values());
   }
 
   private static Map<String, ?> read(Path file) throws IOException {

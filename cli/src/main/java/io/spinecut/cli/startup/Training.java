@@ -43,10 +43,15 @@ public final class Training {
     Map<String, String> environment = Map.of("SPINECUT_URL", url, "SPINECUT_TOKEN", "none");
     var terminal =
         new Terminal(InputStream.nullInputStream(), system.out(), system.err(), environment, false);
-    int status = Main.run(terminal, "query", "d", "1", "--limit", "1", "--output", "csv");
-    status |= Main.run(terminal, "query", "d", "1");
-    status |= Main.run(terminal, "ls");
-    server.stop(0);
+    int status;
+    try {
+      status = Main.run(terminal, "query", "d", "1", "--limit", "1", "--output", "csv");
+      status |= Main.run(terminal, "query", "d", "1");
+      status |= Main.run(terminal, "ls");
+    } finally {
+      // Its thread would keep the JVM, and so the build, from ending.
+      server.stop(0);
+    }
     System.exit(status);
   }
 }
