@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * out from each source without Spinecut.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1/xml", "1/json", "2/xml"})
+@ValueSource(strings = {"1/xml", "1/json", "2/xml", "3/xml", "3/json"})
 class StoredVersionTest {
   @Parameter String name = "";
 
