@@ -8,6 +8,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.operator.text.Abridging;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Parser;
@@ -123,7 +124,9 @@ final class NumberFunctions {
       return;
     }
     Context present = context.where(text.present());
-    var start = text.text().abridged(present, new Abridgement.Head(Numeral.MAX_BYTES + 1));
+    // A value inside one tile comes whole, and has to be judged like one that spans several.
+    var head = new Abridgement.Head(Numeral.MAX_BYTES + 1);
+    var start = Abridging.apply(head, text.text().abridged(present, head));
     Atoms.refuseValue(
         present,
         text.text(),

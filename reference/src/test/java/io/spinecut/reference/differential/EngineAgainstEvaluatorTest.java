@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.reference.differential.Cases.Palette;
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.grammar.Derivation;
+import io.spinecut.synthetic.Notation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,13 @@ class EngineAgainstEvaluatorTest {
   @Test
   void recordsAgree() {
     check("records", 1_500, Cases::ofRecords);
+  }
+
+  @Test
+  void aLongRunOfDigitsBeforeAWordIsJudgedAlikeUnderEveryCut() {
+    String document = "<r>" + "<p>1</p>".repeat(1_100) + "<p>x</p></r>";
+    Trial trial = Trial.of(document, Notation.XML, IntStream.of(50, 3_000));
+    assertThat(trial.judge("/r/number(.)").name()).isEqualTo(Trial.EQUAL + ", and an error");
   }
 
   private static void check(String title, int usual, LongFunction<Cases> cases) {
