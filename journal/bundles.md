@@ -1,7 +1,7 @@
 # A coordinator's time for each chunk
 
 **Problem.** A 4 TB document has 59,605 chunks. One coordinator spent 2 to 3 µs on each in every pass, and couldn't
-keep up with 20 queries a second on [40 such documents](../docs/scaling.md#simulated-a-coordinator-at-full-size).
+keep up with 20 queries a second on [40 such documents](first-engine-scaling.md#simulated-a-coordinator-at-full-size).
 
 **The profile** was flat by method and had one cause. Results arrive worker by worker, and so in an order that jumps all over
 arrays that are kept by chunk. Each visit missed the processor's cache, and the objects kept for each chunk lived long enough

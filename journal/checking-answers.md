@@ -106,3 +106,16 @@ Of 4,000 such cases, 83% had an answer that was neither empty nor zero, 2% an er
 JSON's types are beyond Saxon-HE: on `{"b":{"w":10},"w":2}` it orders the two `w` as strings. It now judges XML only, and a table
 of small model-written cases pins the rules for JSON. The evaluator and the engine were written apart, from one table of rules, so the
 random cases show that both follow that table, and not that the table is wise.
+
+## A long run on the typed data model
+
+At commit 50e4612, on a busy shared AMD EPYC VM, from seeds 0 and 5000.
+
+| Check | Result |
+|---|---|
+| The engine against the evaluator, 16,000 cases on trees | None wrong or dependent on the cut. 15,286 equal, 665 refused, 31 different errors, 12 errors that only a recursion raises, 6 too slow for the evaluator |
+| The same, 9,000 cases on records | None wrong or dependent on the cut. 8,808 equal, 146 refused, 17 different errors, 1 error that only a recursion raises, 28 too slow for the evaluator |
+| The corpus: `CorpusTest` in 1, 7 and 60 chunks | All 476 right each time |
+
+Against Saxon, 30,000 cases from seed 0 gave 26,942 equal, 2,194 left out, 693 with an error on either side, 171 too slow and
+none different. That run was on a slightly smaller query grammar.

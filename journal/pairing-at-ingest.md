@@ -11,7 +11,7 @@ balanced tree's.
 
 ## Against exchanging runs in every query
 
-![Time and traffic against depth](../docs/images/designs-against-depth.svg)
+![Time and traffic against depth](images/designs-against-depth.svg)
 
 `./spinecut bench designs pairing --items 300000000 --depths 1000,100000,1000000,10000000,0` runs three designs on the same
 plain columns with the same hand-written loops, so that only the exchange differs, and Spinecut's engine beside them:

@@ -1,6 +1,6 @@
 # Following the bottleneck
 
-[Scaling](../docs/scaling.md) has today's figures. This page has what limited them, in the order that we found it.
+[The first engine's figures](first-engine-scaling.md) are on another page. This page has what limited them, in the order that we found it.
 
 ## Full size without the data
 
@@ -115,7 +115,7 @@ the queue. The model then had 42 of 60, and for the hour at 2 queries/s a p50 an
 A cold query was 74% too slow on 4 machines until opening the document had its own term.
 
 We chose those terms after seeing the rehearsal, so it is no check of them. We fixed the model's form and which runs it is fitted to, and then
-took the runs in [runs.csv](../docs/scaling/runs.csv) on other machines.
+took the runs in [runs.csv](scaling-runs/runs.csv) on other machines.
 
 **What that check showed.** Lone queries: 82 of 104 within 25%, and 56 of the 60 on 64 machines and 256 cores. But `e` came out at 0.26, not 0.12. We
 suspect that it took in the JIT compiler's share, as the 33 GB chain ran first on new JVMs: on 64 machines a repeat was 7 to 29% quicker. The model was then

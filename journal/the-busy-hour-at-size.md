@@ -4,7 +4,7 @@
 
 At the target's size the p99 was 22 to 66 s. A query's tasks took about 1.6 CPU seconds, and four a second filled 8 cores.
 [Ints](ints-and-caterpillars.md), [a cheaper JIT](the-jit.md) and [relief](hedging.md) were each measured alone. This is what they came to together.
-The runs are in [performance](../docs/performance.md#the-busy-hour).
+The runs are in [performance](first-engine-performance.md#the-busy-hour).
 
 ## A wrong guess: that one good run settled it
 

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = "Fit a model of the wait to measured runs, check it on others, and extrapolate.",
     footer =
-        "  spinecut bench model docs/scaling/runs.csv --hours docs/scaling/hours.csv --plots docs/scaling")
+        "  spinecut bench model journal/scaling-runs/runs.csv --hours journal/scaling-runs/hours.csv")
 public final class ModelCommand extends BaseCommand {
   private static final List<String> PLOTTED = List.of("Q1", "Q3", "Q6");
 

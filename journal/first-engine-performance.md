@@ -1,9 +1,12 @@
-# Performance
+# The first engine, measured on one host
+
+These are the figures, targets and methods of release 0.1.0, as its manual gave them. "The busy hour" here is the one that `--plain` now plays.
+The manual has the current [performance](../docs/performance.md) and [scaling](../docs/scaling.md).
 
 Spinecut's time grows linearly with a document's size, and hardly with its depth. At the target's 1 GB a core, the busy hour's p99
 **depends on how fast the cores are**: 0.65 s at best, and 26 s where they are three times slower and overloaded. At half that size the slow cores keep it under 1 s.
-[Benchmarks](benchmarks.md) explains the commands, which check every answer.
-[Scaling](scaling.md) covers many machines.
+[Benchmarks](../docs/benchmarks.md) explains the commands, which check every answer.
+[Scaling](first-engine-scaling.md) covers many machines.
 
 ## Hardware
 
@@ -14,7 +17,7 @@ Spinecut's time grows linearly with a document's size, and hardly with its depth
 
 Both share their servers with other VMs, and the same work on host B takes up to 2.4 times the CPU time from one hour to the next.
 Figures are from commit cc7e25c unless they say otherwise. A cluster is five catalog nodes and four workers on one
-host, with all three copies on one disk. A "core" is a vCPU. Data is in the page cache; [Scaling](scaling.md) has cold disks.
+host, with all three copies on one disk. A "core" is a vCPU. Data is in the page cache; [Scaling](first-engine-scaling.md) has cold disks.
 
 ## Against the targets
 
@@ -27,11 +30,11 @@ host, with all three copies on one disk. A "core" is a vCPU. Data is in the page
 | Q1, Q2, Q4 against DuckDB | 5× | 20× | [8.4 to 19.9×](#beside-other-engines) | Must met |
 | Q3 against DuckDB | 30× | 100× | 77× balanced, 130× on a chain | Must met on these two shapes |
 | Q3 a core against C++ on simdjson's tree | 2× | 5× | JSON: balanced 0.9×, caterpillar 1.8×, chain 9.3× | **missed**, but for the chain |
-| Deep ÷ balanced, Q1 to Q4, 64 workers | 1.2 | 1.05 | [at 10 GB](scaling.md#measured-shape-on-64-machines), XML 1.00 and JSON 1.24; at 1 GB, 1.18 | Goal met in XML at 10 GB; **missed** by two cells in JSON |
-| The same, other classes | 2 | 1.5 | at most 1.63 in the benchmark's classes. [Some other queries](queries.md) cost more on one core | Must met by those classes |
-| Speed-up, 4 to 64 machines | 70% | 90% | [44 to 61%](scaling.md#measured-speed-up) on a 32 GB chain, and less on 5 GB | **missed** |
-| 100 GB on 1,000 workers | 500 ms | 150 ms | [122 to 224 ms](scaling.md#measured-1000-workers) once warm; first queries up to 8.8 s | Must met once warm |
-| Query traffic a chunk, depth 10³ and 3 × 10⁸ | 1 KB | | on a chain, [at most 90 and 88 bytes](scaling.md#measured-shape-on-64-machines) | Must met |
+| Deep ÷ balanced, Q1 to Q4, 64 workers | 1.2 | 1.05 | [at 10 GB](first-engine-scaling.md#measured-shape-on-64-machines), XML 1.00 and JSON 1.24; at 1 GB, 1.18 | Goal met in XML at 10 GB; **missed** by two cells in JSON |
+| The same, other classes | 2 | 1.5 | at most 1.63 in the benchmark's classes. [Some other queries](../docs/queries.md) cost more on one core | Must met by those classes |
+| Speed-up, 4 to 64 machines | 70% | 90% | [44 to 61%](first-engine-scaling.md#measured-speed-up) on a 32 GB chain, and less on 5 GB | **missed** |
+| 100 GB on 1,000 workers | 500 ms | 150 ms | [122 to 224 ms](first-engine-scaling.md#measured-1000-workers) once warm; first queries up to 8.8 s | Must met once warm |
+| Query traffic a chunk, depth 10³ and 3 × 10⁸ | 1 KB | | on a chain, [at most 90 and 88 bytes](first-engine-scaling.md#measured-shape-on-64-machines) | Must met |
 | Ingest a core ÷ Aalto or Jackson | 1× | 2× | [plain shapes](#one-core): XML 0.78 to 1.30, JSON 0.61 to 0.98; with text 0.36 to 0.91 | **missed** in 14 of 18 cells |
 | Ingest on 32 cores | 1 GB/s | linear | [`random` 1,020 to 1,114 MB/s](#through-a-cluster) on warm nodes; other shapes 681 to 841 | Must met by `random`; **missed** by the others |
 | One stored copy, first six shapes | 25% | 15% | XML 13.1 to 15.3%, JSON 19.6 to 21.3% | Must met |
@@ -39,7 +42,7 @@ host, with all three copies on one disk. A "core" is a vCPU. Data is in the page
 | An idle worker | 150 MB | 1,000 on a host | [194 MB](#small-things) | **missed**; Goal not measured |
 | A tiny document, by API | 30 ms | 10 ms | [11.5 ms, and 8.2 once warm](#small-things) | Must met |
 | The same, by command line | 400 ms | 150 ms | median 252 ms | Must met |
-| Busy-hour p99 on 500 machines, by a model | 2 s | 500 ms | [1.2 s](scaling.md#modelled), by a model that holds only on one-core machines | not validated |
+| Busy-hour p99 on 500 machines, by a model | 2 s | 500 ms | [1.2 s](first-engine-scaling.md#modelled), by a model that holds only on one-core machines | not validated |
 
 ## The busy hour
 
@@ -83,12 +86,12 @@ At lower rates, on the warm nodes of host B in its slow hour:
 **Why it misses.** At 4 queries/s the p99 crosses 1 s at about 1 CPU second a query. On slower cores the heaviest query alone takes most of a second, and a queue forms. The catalog nodes take a further tenth of the
 cores once warm, and with the JIT about a quarter while they are new. In a worker's profile no method has over a tenth of the time. The
 largest are the fold's loop, moving bits between rows and parentheses, and fetching and checking a tile's sections. Holding host B to AVX2 costs
-under a third more on most cells, so host A's cores are simply slower. [The journal](../journal/the-busy-hour-at-size.md) has the profile.
+under a third more on most cells, so host A's cores are simply slower. [The journal](the-busy-hour-at-size.md) has the profile.
 
 ### The burst
 
 `--burst` at 1 GB a core, so 24 queries/s for 30 s. Nothing was refused, but draining within 30 s would need 0.55 CPU seconds a query.
-[Sharing scans](../journal/shared-scans.md) saved at most a sixth.
+[Sharing scans](shared-scans.md) saved at most a sixth.
 
 | Host, commit | Queries | p99 ms | Drained after | p99 ms in the calm before it |
 |---|---|---|---|---|
@@ -114,7 +117,7 @@ One of four workers is a quarter of the cores. On host A the same run was overlo
 
 ### Against the baseline
 
-`taskset -c 0-7 ./spinecut bench busy-hour --plain --size 1GB --seconds 60` on host A, alternating with [the baseline](../journal/baseline.md), commit d3f42df.
+`taskset -c 0-7 ./spinecut bench busy-hour --plain --size 1GB --seconds 60` on host A, alternating with [the baseline](baseline.md), commit d3f42df.
 That is 0.125 GB a core, and the eight cores also run the load and the re-ingest. Each run has new nodes with that
 commit's defaults, and a fresh seed. No query was refused or answered wrongly.
 
@@ -131,11 +134,11 @@ A second series gave 8,263, 2,719 and 1,285 ms for the baseline, and 301 and 287
 
 | What the gain cost | |
 |---|---|
-| Ingest time | none at this load, where the re-ingest is faster. Under a load that never lets up, it [gets a tenth of the time](../journal/giving-way.md) |
+| Ingest time | none at this load, where the re-ingest is faster. Under a load that never lets up, it [gets a tenth of the time](giving-way.md) |
 | Disk | none on the plain shapes. Text takes about 2 points more of its source, in a codec that is quicker to write. A deep document needs [several times its size](#size-faults-and-huge-values) while it is ingested |
-| Memory | the default heap is 512 MiB a worker thread, where 256 MiB a worker meant [frequent full collections](../journal/giving-way.md) |
+| Memory | the default heap is 512 MiB a worker thread, where 256 MiB a worker meant [frequent full collections](giving-way.md) |
 
-[Promises](promises.md) has the results of the fault checks.
+[Promises](../docs/promises.md) has the results of the fault checks.
 
 ## Beside other engines
 
@@ -171,7 +174,7 @@ of its own. Parsing isn't timed, and it had no huge pages. In ms a GB on one cor
 
 **Why it misses.** Spinecut is 7 to 15 times above the memory floor, so the limit is CPU. A query unpacks and scans every
 tile, one operator at a time, and these documents' uniform values leave no tile to skip. In JSON every field is a row, and no line of the profile is over 10%.
-See [scans by words](../journal/scans-by-words.md) and [the kernels' history](../journal/kernels.md).
+See [scans by words](scans-by-words.md) and [the kernels' history](kernels.md).
 
 ## Shape and depth
 
@@ -191,7 +194,7 @@ A cell is the median wait of seven in ms, and in brackets that of the first quer
 | chain, JSON | 128 (336) | 102 (125) | 144 (403) | 89 (82) | 174 (268) | 185 (464) |
 | caterpillar, JSON | 147 (291) | 118 (152) | 145 (207) | 104 (111) | 190 (214) | 183 (349) |
 
-The XML chain is 65 million levels deep, and the JSON one 82 million. [Scaling](scaling.md#measured-shape-on-64-machines) has every class of query at 1 and 10 GB.
+The XML chain is 65 million levels deep, and the JSON one 82 million. [Scaling](first-engine-scaling.md#measured-shape-on-64-machines) has every class of query at 1 and 10 GB.
 
 ![Time against depth](images/time-against-depth.svg)
 
@@ -221,7 +224,7 @@ each GB of source. At 1 GB a core, that is also the least wait in ms on an idle 
 | versions, JSON | 62 (68) | 54 (62) | 107 (121) | 361 (353) | 187 (302) |
 
 The plain shapes' JSON has 1.8 times the nodes of XML in a GB. By `./spinecut bench numbers`, filters, sums, extremes and sums over an axis on 64-bit ids or doubles printed in full
-cost 1.6 to 2.6 times what they cost on small integers, and folds 11 times or more. The [journal](../journal/exact-numbers.md) has each case.
+cost 1.6 to 2.6 times what they cost on small integers, and folds 11 times or more. The [journal](exact-numbers.md) has each case.
 
 ## Ingest and stored size
 
@@ -244,7 +247,7 @@ Spinecut also pairs, encodes and seals. Ratios are of four runs, and the rest of
 
 **Why it misses.** No step stands out. In deep JSON a row has seven bytes, and each is tokenized, packed into a draft, unpacked and encoded.
 On text the peers only find a string's end, where an ingest also copies it, tries it for a number and a dictionary, and compresses it.
-[Ingest in bulk](../journal/ingest-in-bulk.md#a-last-look) has the profiles.
+[Ingest in bulk](ingest-in-bulk.md#a-last-look) has the profiles.
 
 ### Through a cluster
 
@@ -288,6 +291,6 @@ On host B in its slow hour, set up as for [the busy hour](#the-busy-hour):
   medians of 11.4 to 11.8 ms in three runs, and 7.5 to 9.1 ms after 3,000 queries. The worst was 44. Twelve runs of `./spinecut query` took
   214 to 262 ms, with a median of 252.
 - **An idle worker** of 2 threads is 194 MB resident 150 s after its start, and a catalog node 300 MB. Little of that is heap:
-  [the journal](../journal/the-jit.md#memory) has the parts.
-- **TLS on the API** has [its own measurements](security.md#the-cost-of-tls-on-the-api). Mutual TLS between nodes is on in
+  [the journal](the-jit.md#memory) has the parts.
+- **TLS on the API** has [its own measurements](../docs/security.md#the-cost-of-tls-on-the-api). Mutual TLS between nodes is on in
   every figure here.
