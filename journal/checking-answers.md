@@ -69,7 +69,7 @@ run. Letting a hole see its neighbours from any depth failed 26 cases, and round
 
 ## What the runs found
 
-[testing.md](checking-answers.md#a-long-run-on-the-typed-data-model) has the latest figures. The first 100,000 cases, each under at least six cuts, took 222 s on 8 cores of a busy 32-core AMD EPYC VM. None
+[A later run](checking-answers.md#a-long-run-on-the-typed-data-model) has newer figures. The first 100,000 cases, each under at least six cuts, took 222 s on 8 cores of a busy 32-core AMD EPYC VM. None
 depended on the cut, and none had a wrong answer:
 
 | Verdict | Cases |

@@ -20,7 +20,7 @@ same 10,000 random queries before and after [walks](walking-any-path.md) and [se
 The grammar has since grown sequences of sequences and some recursions that have to be refused. Of 100,000 cases from it, on c4ccb70,
 none had a wrong answer and 2,773 were refused: 906 that mention the start, 654 positions, 421 listings, 331 sorts of a list of
 paths, 242 recursions that count a child twice, 161 paths that can't be walked or counted once, and 58 others.
-[testing.md](checking-answers.md#a-long-run-on-the-typed-data-model) has the latest total.
+[A later run](checking-answers.md#a-long-run-on-the-typed-data-model) has a newer total.
 
 Of 69 model-written analysts' queries, 25 were answered before and 53 after. Seven of the other 16 pair a node with the nodes below
 it or with a key, three list or count nodes that several starts share, one asks for `ancestor::version[50]`, and five use standard features that
