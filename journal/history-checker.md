@@ -41,12 +41,17 @@ Each audit listed the promises afresh and added what the load never touched. No 
 | `restart`, `hung-disk`, `failing-disk` | the same rules | a process that is closing, or has lost its disk, still answers; a killed one doesn't |
 | `restore` | old IDs keep their answers, forgotten ones are refused, and newer files stay | what the backup lacks is recorded apart, or the rules would rightly call it lost |
 | `old-disk` | the same rules | it takes three machines to show a missing vote gate, and a round hits only two |
+| Fields on half of the documents | the checker's own keys, 64-bit sums and word search | format 3 stores them as columns, limbs and filters, which a weight and a tail never reached |
+| A tiny document, and two requests that race for a new ID | the same rules | only a query that ends within 50 ms takes one catalog write, and on starved cores no other does. The verdict counts them |
+| One changed digit under a used ID | `SOURCE_CHANGED`, or `UPLOAD_CLOSED` if a removal has begun | the length is the same, so only the checksum can tell. A version of the first release has none, and gets one digit more |
+| A second user's bursts | the same rules | with one user the workers' fair queue has one line, and a stream few calls |
+| `--from` | the same rules, on IDs and versions from before the upgrade; the conversion must end | it is held to 4 KB a second, or it would be over before the first fault. Its copies are counted by the size that the version has now |
 | `stale-leader` | the same rules | a deposed leader serves for about a second, and random faults missed that |
 
 ## What it found
 
-[promises.md](../docs/promises.md#the-latest-check) has the latest run. Nearly every earlier full run found something new, most often on starved cores.
-The one just before it, of `cb0f4bf`, had 322 faults and found the last two below. A rehearsal with 216 faults had passed half an hour earlier.
+[promises.md](../docs/promises.md#the-latest-check) has the latest run. Before the first release nearly every full run found something new, most often on starved cores.
+That of `cb0f4bf` had 322 faults and found the last two below, though a rehearsal with 216 had passed half an hour earlier. The release's own, of `39213a2`, passed with 326 and 16 on separate machines.
 
 | Seen | How often | Cause |
 |---|---|---|
@@ -78,6 +83,8 @@ didn't find it either. A few questions on four shapes show that faults don't cha
 - It copied old folders back without syncing them. A later power loss emptied those files, and six voters refused to start.
 - It expected `QUERY_ID_IN_USE`, from a page that was then corrected to the code's `QUERY_ID_CONFLICT`.
 - It asked under one ID by the command line and by HTTP, whose page sizes differ, and took the rightful conflict for a violation.
+- On the tiny document it sent a later range though the one at offset 0 had saved nothing, and took the rightful `START_NOT_SAVED` for a violation, five times in one run.
+  A range needs bytes beyond its stop, as the manual says. The client now looks at what was saved; the rule is unchanged.
 - One bit flip found no file on a worker that had just given up its copies. The run failed, as it should when a fault misses.
 - It broke off when it tried to pause a worker that `restart` had stopped, and three times when a hang-up signal probably ended its nodes.
 
@@ -98,6 +105,26 @@ The third shows a limit of the names: lost data looks like an error that stays r
 The fourth was at first imitated, by a ledger that remembered the previous query's version, and any run caught that. The real thing **passed** 20 random
 pauses of voters, and three pauses aimed at the leader, because Ratis steps down when it notices a pause of over a second. Only a leader that is cut off
 and keeps running is stale, from its successor's election until it resigns. `stale-leader` aims at that moment, and so found the token's bug too.
+
+## Tests that changed with the code
+
+A second model read each fault test that had changed since the first release.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `TimeoutsTest` | expects the new, shorter timeout | yes: still an equality |
+| `SchedulerTest`, `SchedulerSimulationTest` | cases added to the first; the simulated worker takes several tasks a turn | yes: no limit or seed moved |
+| `TaskServiceTest` | one stream in place of a call; unread outputs of 256 KiB, not 1 MiB | yes: more of them fit in the window, under the same bound. Larger ones take another path, where an unread stream isn't tested |
+| `ClusterExecutorTest` | retried bundles without hedges | no: a retry that meets a hedge was lost. It now runs both ways |
+| `SmallHeapClusterTest` | accepted `ANSWER_TOO_LARGE` for any query | no: a count can't be too large. It is now accepted only for rows and strings |
+| `VoterChangesTest` | "has the new voters at once" became "takes no part in elections until it has them" | yes for safety, which is what the new guard promises |
+| the same | the case where the change is itself the overwriting entry was deleted | no. The old case can't hold, since Ratis refuses its broken batch whole. The new one asserts that, and then sends the sound batch |
+
+## The first release's examples
+
+Its 98 example queries ran on a cluster that it had written, and then on the same folders under this build, during and after the conversion.
+96 gave the same reply. `//b + 1` is now an error in place of NaN, and a date keeps its zone; the changelog has a step for each. The export of a 30 MB document had the same MD5.
+Its examples for ingest, `curl`, Python and Java ran on small inputs, and its own command line and Python client work against this build.
 
 ## The short run
 
