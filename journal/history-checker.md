@@ -53,6 +53,9 @@ Each audit listed the promises afresh and added what the load never touched. No 
 [promises.md](../docs/promises.md#the-latest-check) has the latest run. Before the first release nearly every full run found something new, most often on starved cores.
 That of `cb0f4bf` had 322 faults and found the last two below, though a rehearsal with 216 had passed half an hour earlier. The release's own, of `39213a2`, passed with 326 and 16 on separate machines.
 
+With format 3, rehearsals on the day's builds ran five `faults` and every scenario, and the final check had 463 faults. Neither found a bug in the product; the one run that failed was the checker's own mistake, listed below.
+Ten runs side by side on 20 cores made only 12 faults a minute in all, as restarted JVMs starved. Twenty 4-core VMs made about 45.
+
 | Seen | How often | Cause |
 |---|---|---|
 | A voter never started again after a full disk | once in 279 faults | Ratis's empty temporary file replaced its term and vote. `SpareMetadata` keeps a hard link to the last good one |
