@@ -16,8 +16,8 @@ import io.spinecut.bench.scale.FullSizeCommand;
 import io.spinecut.bench.scale.HealerCommand;
 import io.spinecut.bench.scale.ModelCommand;
 import io.spinecut.bench.tree.ChunksCommand;
-import io.spinecut.cli.Execution;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.command.Execution;
+import io.spinecut.cli.output.Terminal;
 import picocli.CommandLine;
 
 /** {@code spinecut bench}. Add a benchmark as a subcommand here; don't change existing flags. */

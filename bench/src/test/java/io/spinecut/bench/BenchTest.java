@@ -3,11 +3,11 @@ package io.spinecut.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.cli.Execution;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.command.Execution;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.JvmSizing;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.output.Terminal;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

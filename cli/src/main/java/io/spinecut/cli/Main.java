@@ -2,6 +2,8 @@ package io.spinecut.cli;
 
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.command.Commands;
+import io.spinecut.cli.command.Execution;
+import io.spinecut.cli.output.Terminal;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

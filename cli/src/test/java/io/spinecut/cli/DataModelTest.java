@@ -1,6 +1,6 @@
 package io.spinecut.cli;
 
-import static io.spinecut.cli.Execution.WRONG_INPUT;
+import static io.spinecut.cli.command.Execution.WRONG_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 

@@ -1,7 +1,7 @@
 package io.spinecut.cli;
 
-import static io.spinecut.cli.Execution.TRY_AGAIN;
-import static io.spinecut.cli.Execution.WRONG_INPUT;
+import static io.spinecut.cli.command.Execution.TRY_AGAIN;
+import static io.spinecut.cli.command.Execution.WRONG_INPUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

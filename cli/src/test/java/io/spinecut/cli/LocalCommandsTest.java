@@ -1,8 +1,8 @@
 package io.spinecut.cli;
 
-import static io.spinecut.cli.Execution.TRY_AGAIN;
-import static io.spinecut.cli.Execution.USAGE;
-import static io.spinecut.cli.Execution.WRONG_INPUT;
+import static io.spinecut.cli.command.Execution.TRY_AGAIN;
+import static io.spinecut.cli.command.Execution.USAGE;
+import static io.spinecut.cli.command.Execution.WRONG_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

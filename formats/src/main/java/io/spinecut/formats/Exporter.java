@@ -5,7 +5,7 @@ import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.DocumentWalk;
 import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.spinecut.formats;
 
 import io.spinecut.formats.source.Compression;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Locale;
 
 /** The text formats that a document can come in and go out in. */

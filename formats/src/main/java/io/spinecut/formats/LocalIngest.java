@@ -27,7 +27,7 @@ import java.util.List;
 /**
  * Ingests a document in one process, by the steps that a cluster takes: split, tokenize, plan, move
  * runs, seal. Compressed input is unpacked. A refusal is a {@link
- * io.spinecut.tree.SpinecutException} with the first error in the file.
+ * io.spinecut.tree.error.SpinecutException} with the first error in the file.
  */
 public final class LocalIngest {
   /** A thread's share of the heap beside its sink: two waiting slices, and room to spare. */

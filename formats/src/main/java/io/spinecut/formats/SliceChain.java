@@ -97,7 +97,8 @@ public final class SliceChain {
    * The version's manifest.
    *
    * @param sealed the report of every chunk, in order
-   * @throws io.spinecut.tree.SpinecutException with the first error in the file, if there is one
+   * @throws io.spinecut.tree.error.SpinecutException with the first error in the file, if there is
+   *     one
    */
   public Manifest finish(SpinePlan plan, List<ChunkReport> sealed) {
     SourceError first = error;

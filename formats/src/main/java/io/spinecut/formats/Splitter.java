@@ -82,7 +82,7 @@ public final class Splitter {
    * @param dtd the content of an external DTD, if the user supplied one
    * @param sliceBytes a slice ends at a good cut shortly before this many bytes, or else at the
    *     first legal one after them, or after a quarter as many nodes
-   * @throws io.spinecut.tree.SpinecutException if the prolog is malformed
+   * @throws io.spinecut.tree.error.SpinecutException if the prolog is malformed
    */
   public static Splitter open(
       InputStream source, Format format, byte @Nullable [] dtd, int sliceBytes) throws IOException {

@@ -6,7 +6,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.DocumentWalk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

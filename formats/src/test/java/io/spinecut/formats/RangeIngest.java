@@ -4,7 +4,7 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Run;

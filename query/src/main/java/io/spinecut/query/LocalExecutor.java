@@ -3,7 +3,7 @@ package io.spinecut.query;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
 import java.util.Map;

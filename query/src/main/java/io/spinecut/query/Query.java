@@ -11,7 +11,7 @@ import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
 

@@ -11,7 +11,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;

@@ -4,7 +4,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.function.BiFunction;

@@ -8,7 +8,7 @@ import io.spinecut.query.engine.Sweep;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.operator.sink.Listing;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

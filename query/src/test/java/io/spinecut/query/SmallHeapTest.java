@@ -8,7 +8,7 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

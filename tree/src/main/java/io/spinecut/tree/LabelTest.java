@@ -1,6 +1,5 @@
 package io.spinecut.tree;
 
-import io.spinecut.tree.file.Tags;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.Objects;

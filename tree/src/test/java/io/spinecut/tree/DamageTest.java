@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.ChunkReport;

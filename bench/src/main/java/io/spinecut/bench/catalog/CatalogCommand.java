@@ -1,9 +1,9 @@
 package io.spinecut.bench.catalog;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.catalog;
 
 import com.google.protobuf.ByteString;
-import io.spinecut.bench.load.Waits;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.output.TextTable;
@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.proto.LeaderReply;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.NodeIdentity;
@@ -53,7 +54,7 @@ final class CatalogTrial implements AutoCloseable {
     admin = new CatalogAdmin(channels, config.catalogAddresses());
     var document = SyntheticDocument.ofSize(Shape.BALANCED, Notation.XML, 1_000, 0, 1);
     new Specimen(NAME, document).ingest(cluster.client());
-    upload = catalog.resolve(NAME, Catalog.LATEST, Duration.ZERO).getUploadId();
+    upload = catalog.resolve(NAME, Conventions.LATEST, Duration.ZERO).getUploadId();
   }
 
   TextTable table() {

@@ -1,6 +1,6 @@
 package io.spinecut.bench.designs;
 
-import io.spinecut.bench.load.Waits;
+import io.spinecut.bench.engine.Waits;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 

@@ -2,9 +2,9 @@ package io.spinecut.bench.designs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.bench.load.Arrival;
 import io.spinecut.bench.load.StandardHour;
-import io.spinecut.bench.load.Waits;
 import io.spinecut.cli.trial.Specimen;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.spinecut.bench.engine;
 
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.reference.workload.dump.DumpForm;
 import io.spinecut.synthetic.dump.DumpSchema;
 import java.util.Comparator;

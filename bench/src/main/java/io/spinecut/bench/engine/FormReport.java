@@ -1,6 +1,6 @@
 package io.spinecut.bench.engine;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.reference.workload.dump.DumpForm;
 import io.spinecut.reference.workload.dump.Mix;
 import java.io.IOException;

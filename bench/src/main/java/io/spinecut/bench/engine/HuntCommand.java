@@ -1,14 +1,14 @@
 package io.spinecut.bench.engine;
 
 import io.spinecut.bench.engine.ShapeRace.Lap;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.reference.grammar.Derivation;
 import io.spinecut.reference.grammar.Grammar;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

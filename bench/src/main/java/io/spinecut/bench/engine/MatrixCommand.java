@@ -2,17 +2,16 @@ package io.spinecut.bench.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.dump.DumpForm;
 import io.spinecut.reference.workload.dump.DumpWorkload;
 import io.spinecut.synthetic.dump.Dump;
 import io.spinecut.synthetic.dump.DumpSchema;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.spinecut.bench.engine;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;

@@ -1,7 +1,6 @@
 package io.spinecut.bench.engine;
 
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.reference.workload.Workload;

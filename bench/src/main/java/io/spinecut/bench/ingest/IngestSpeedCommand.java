@@ -2,10 +2,10 @@ package io.spinecut.bench.ingest;
 
 import io.spinecut.bench.engine.Cpu;
 import io.spinecut.bench.engine.Documents;
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalIngest;

@@ -2,9 +2,9 @@ package io.spinecut.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.DocumentVersion;

@@ -5,9 +5,9 @@ import static io.spinecut.synthetic.Notation.XML;
 
 import io.spinecut.bench.load.Arrival.Outcome;
 import io.spinecut.bench.load.BusyHourReport.Injected;
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.QueryResult;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.reference.workload.QueryClass;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,8 +1,9 @@
 package io.spinecut.bench.load;
 
 import io.spinecut.bench.engine.FormReport;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.bench.load.Arrival.Outcome;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.reference.workload.dump.DumpForm;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cluster.node.NodeConfig.Role;
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,9 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ClientSettings;

@@ -1,6 +1,6 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.Form;

@@ -2,9 +2,9 @@ package io.spinecut.bench.load;
 
 import io.spinecut.bench.engine.ClassOptions;
 import io.spinecut.bench.engine.RunsOption;
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.synthetic.Notation;

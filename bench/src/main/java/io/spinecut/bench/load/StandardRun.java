@@ -1,8 +1,8 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

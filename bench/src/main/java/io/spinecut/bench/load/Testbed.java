@@ -2,15 +2,15 @@ package io.spinecut.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.ClusterAccess;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.command.ClusterAccess;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.JvmSizing;
 import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.QueryResult;

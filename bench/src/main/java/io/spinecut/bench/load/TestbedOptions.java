@@ -1,9 +1,9 @@
 package io.spinecut.bench.load;
 
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.SizingOptions;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.client.Parts;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.peers;
 
 import io.spinecut.bench.engine.Answers;
-import io.spinecut.bench.load.Waits;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.reference.workload.CheckedQuery;

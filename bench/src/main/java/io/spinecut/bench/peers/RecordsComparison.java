@@ -2,9 +2,9 @@ package io.spinecut.bench.peers;
 
 import io.spinecut.bench.engine.FormReport;
 import io.spinecut.bench.load.Testbed;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.dump.DumpForm;

@@ -1,11 +1,11 @@
 package io.spinecut.bench.scale;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.scale;
 
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.UsageException;
+import io.spinecut.bench.engine.Waits;
+import io.spinecut.cli.option.UsageException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

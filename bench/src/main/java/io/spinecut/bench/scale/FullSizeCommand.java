@@ -1,12 +1,12 @@
 package io.spinecut.bench.scale;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.spinecut.bench.load.Waits;
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.bench.scale.SimulatedCoordinator.Timing;
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.reference.workload.CheckedQuery;

@@ -1,8 +1,8 @@
 package io.spinecut.bench.scale;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.synthetic.Shape;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.spinecut.bench.scale;
 
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.bench.load.BusyHour;
 import io.spinecut.bench.load.Schedule;
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.reference.workload.QueryClass;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.scale;
 
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.Terminal;
+import io.spinecut.bench.engine.Waits;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import java.io.IOException;
 import java.util.Arrays;

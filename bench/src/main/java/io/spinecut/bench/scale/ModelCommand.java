@@ -1,13 +1,13 @@
 package io.spinecut.bench.scale;
 
+import io.spinecut.bench.engine.Waits;
 import io.spinecut.bench.load.BusyHour;
-import io.spinecut.bench.load.Waits;
 import io.spinecut.bench.scale.Plot.Point;
 import io.spinecut.bench.scale.Plot.Style;
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.spinecut.bench.scale;
 
-import io.spinecut.bench.load.Waits;
+import io.spinecut.bench.engine.Waits;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;

@@ -1,6 +1,6 @@
 package io.spinecut.bench.scale;
 
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

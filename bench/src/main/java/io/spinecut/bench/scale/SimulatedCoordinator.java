@@ -13,7 +13,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.reference.workload.CheckedQuery;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

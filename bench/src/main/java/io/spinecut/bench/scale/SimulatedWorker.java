@@ -10,7 +10,7 @@ import io.spinecut.cluster.scheduler.proto.Order;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.tree;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;

@@ -1,7 +1,7 @@
 package io.spinecut.bench.tree;
 
 import io.spinecut.bench.engine.Cpu;
-import io.spinecut.bench.load.Waits;
+import io.spinecut.bench.engine.Waits;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 

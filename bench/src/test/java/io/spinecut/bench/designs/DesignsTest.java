@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.bench.Bench;
 import io.spinecut.bench.designs.Exchange.Design;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;

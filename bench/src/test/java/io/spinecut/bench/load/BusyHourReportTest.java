@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.bench.load.Arrival.Outcome;
 import io.spinecut.bench.load.BusyHourReport.Injected;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.spinecut.bench.load.Waits;
-import io.spinecut.cli.UsageException;
+import io.spinecut.bench.engine.Waits;
+import io.spinecut.cli.option.UsageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,6 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 

@@ -1,7 +1,7 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.consensus.Voter;
@@ -10,7 +10,7 @@ import io.spinecut.cluster.node.Node;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.NodeIdentity;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

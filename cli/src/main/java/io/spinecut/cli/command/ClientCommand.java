@@ -1,7 +1,6 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ClusterAccess;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.SpinecutClient;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine;

@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
 import io.spinecut.client.SpinecutClient;

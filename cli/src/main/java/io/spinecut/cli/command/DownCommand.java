@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.launch.ClusterFile;
 import io.spinecut.cli.launch.NodeGroup;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

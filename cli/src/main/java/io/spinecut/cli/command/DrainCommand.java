@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;

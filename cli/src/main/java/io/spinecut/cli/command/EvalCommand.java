@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.TemporaryCluster;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;

@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.synthetic.GeneratedDocument;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;

@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.Meter;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.Ids;

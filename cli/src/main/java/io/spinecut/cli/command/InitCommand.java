@@ -1,6 +1,6 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cluster.security.ClusterSecrets;
 import java.io.IOException;
 import java.nio.file.Path;

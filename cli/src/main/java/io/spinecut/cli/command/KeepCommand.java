@@ -1,6 +1,6 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Request;
 import java.io.IOException;
 import java.util.Map;

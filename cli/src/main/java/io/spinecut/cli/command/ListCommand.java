@@ -1,7 +1,7 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
 import io.spinecut.client.Request;

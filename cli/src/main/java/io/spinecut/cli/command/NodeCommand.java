@@ -1,7 +1,7 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cluster.node.Node;
 import io.spinecut.cluster.node.NodeConfig;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.spinecut.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.client.JsonObject;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

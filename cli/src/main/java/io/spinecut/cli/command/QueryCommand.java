@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.Meter;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;

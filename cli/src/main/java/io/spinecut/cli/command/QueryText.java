@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.query.syntax.Parser;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;

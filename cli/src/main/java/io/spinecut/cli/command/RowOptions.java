@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.OutputFormat;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.query.model.Page;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.JvmSizing;
+import io.spinecut.cli.option.ByteSize;
+import io.spinecut.cli.option.UsageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

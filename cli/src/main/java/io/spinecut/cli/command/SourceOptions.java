@@ -1,10 +1,10 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Source;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.source.Limits;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.ByteSize;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Counts;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.JsonObject;

@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.cli.launch.ClusterFile;
 import io.spinecut.cli.launch.ClusterPlan;
 import io.spinecut.cli.launch.LocalCluster;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

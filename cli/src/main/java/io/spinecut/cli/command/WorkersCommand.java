@@ -1,9 +1,9 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.cli.Terminal;
-import io.spinecut.cli.UsageException;
 import io.spinecut.cli.launch.NodeGroup;
 import io.spinecut.cli.launch.NodeProcess;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
 import java.io.IOException;

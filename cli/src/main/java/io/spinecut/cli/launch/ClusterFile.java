@@ -2,10 +2,10 @@ package io.spinecut.cli.launch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.JsonObject;
-import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

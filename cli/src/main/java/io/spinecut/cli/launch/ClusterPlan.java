@@ -1,6 +1,6 @@
 package io.spinecut.cli.launch;
 
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import org.jspecify.annotations.Nullable;
 
 /**

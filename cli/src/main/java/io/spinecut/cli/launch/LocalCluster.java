@@ -2,13 +2,13 @@ package io.spinecut.cli.launch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cli.UsageException;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.catalog.CatalogAdmin;
-import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.node.Node;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
@@ -16,7 +16,7 @@ import io.spinecut.cluster.node.NodeConfig.Voter;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package io.spinecut.cli.launch;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,5 @@
 package io.spinecut.cli.launch;
 
-import io.spinecut.cli.Main;
 import io.spinecut.cluster.node.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -17,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link NodeGroup}, whether or not it runs, and whoever started it. */
 public final class NodeProcess {
+  private static final String MAIN_CLASS = "io.spinecut.cli.Main";
+
   private final NodeConfig config;
   private final Path configFile;
   private final Path pidFile;
@@ -78,7 +79,7 @@ public final class NodeProcess {
   }
 
   private static String buildMark() {
-    String jar = Main.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    String jar = NodeProcess.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     return "-Dspinecut.build=" + Integer.toHexString(new File(jar).getParentFile().hashCode());
   }
 
@@ -98,7 +99,7 @@ public final class NodeProcess {
     command.add(mark());
     command.add(buildMark());
     command.addAll(flags);
-    command.addAll(List.of("-cp", classPath(), Main.class.getName()));
+    command.addAll(List.of("-cp", classPath(), MAIN_CLASS));
     command.addAll(List.of("node", "--config", configFile.toString()));
     long pid = session == null ? startChild(command) : session.start(command, log);
     Files.writeString(pidFile, pid + "\n");

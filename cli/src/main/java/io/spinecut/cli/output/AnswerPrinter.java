@@ -2,7 +2,6 @@ package io.spinecut.cli.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.client.Answer.Cell;
 import io.spinecut.client.Answer.Node;

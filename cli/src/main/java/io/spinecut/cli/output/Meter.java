@@ -1,6 +1,5 @@
 package io.spinecut.cli.output;
 
-import io.spinecut.cli.Terminal;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;

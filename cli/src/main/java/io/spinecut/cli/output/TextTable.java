@@ -1,6 +1,5 @@
 package io.spinecut.cli.output;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.client.JsonObject;
 import java.io.IOException;
 import java.util.ArrayList;

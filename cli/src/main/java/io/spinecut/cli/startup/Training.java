@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
 import io.spinecut.cli.Main;
-import io.spinecut.cli.Terminal;
+import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

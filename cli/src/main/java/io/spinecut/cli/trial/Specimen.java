@@ -14,7 +14,7 @@ import io.spinecut.reference.workload.Workload;
 import io.spinecut.synthetic.GeneratedDocument;
 import io.spinecut.synthetic.SeekableText;
 import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;

@@ -3,7 +3,6 @@ package io.spinecut.cli.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.cli.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.client.Answer.Cell;
 import io.spinecut.client.Answer.Node;

@@ -6,10 +6,11 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.tree.Description;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -49,7 +50,7 @@ public final class DocumentRoutes {
   }
 
   private void describe(Context context) {
-    long number = Requests.version(context).orElse(Catalog.LATEST);
+    long number = Requests.version(context).orElse(Conventions.LATEST);
     Version version = catalog.resolve(name(context), number, HOLD_WHILE_READING);
     ObjectNode body = summary(version);
     ArrayNode versions = body.putArray("versions");

@@ -2,8 +2,8 @@ package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.VersionInfo;
@@ -29,7 +29,7 @@ public final class ExportRoute {
 
   private void export(Context context) throws IOException {
     String document = Requests.document(context.pathParam("name"));
-    long number = Requests.version(context).orElse(Catalog.LATEST);
+    long number = Requests.version(context).orElse(Conventions.LATEST);
     Version version = exports.resolve(document, number);
     Format format =
         Format.parse(

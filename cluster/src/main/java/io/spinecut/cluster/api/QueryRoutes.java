@@ -10,6 +10,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
@@ -18,7 +19,7 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,7 +58,7 @@ public final class QueryRoutes {
     QueryService.Request request =
         new QueryService.Request(
             document(body),
-            Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Catalog.LATEST),
+            Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Conventions.LATEST),
             text(body),
             Requests.queryParameters(body),
             (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
@@ -103,7 +104,7 @@ public final class QueryRoutes {
     Query query = Query.parse(text(body), Requests.queryParameters(body));
     String plan;
     if (body.hasNonNull("document")) {
-      Version version = catalog.resolve(document(body), Catalog.LATEST, Duration.ZERO);
+      Version version = catalog.resolve(document(body), Conventions.LATEST, Duration.ZERO);
       plan = query.explain(manifests.load(version));
     } else {
       plan = query.explain();

@@ -12,7 +12,7 @@ import java.util.List;
 public final class Routes {
   /**
    * Runs on a virtual thread, once the caller's token has been checked. It reports a failure by
-   * throwing a {@link io.spinecut.tree.SpinecutException}.
+   * throwing a {@link io.spinecut.tree.error.SpinecutException}.
    */
   public interface Handler {
     void handle(Context context, Caller caller) throws IOException;

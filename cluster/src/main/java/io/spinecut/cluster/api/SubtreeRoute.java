@@ -2,8 +2,8 @@ package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.security.Caller;
@@ -33,7 +33,7 @@ public final class SubtreeRoute {
     String text = QueryRoutes.text(body);
     Guard.audit(context, "document", document);
     Guard.audit(context, "query", text);
-    long number = Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Catalog.LATEST);
+    long number = Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Conventions.LATEST);
     Version version = exports.resolve(document, number);
     Subtrees roots =
         Subtrees.select(

@@ -12,7 +12,7 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.source.Limits;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.OptionalLong;

@@ -27,24 +27,6 @@ import java.util.OptionalLong;
  * have taken effect.
  */
 public interface Catalog extends AutoCloseable {
-  /** Stands for the newest version wherever a version number is taken. */
-  long LATEST = 0;
-
-  /** How many machines hold each chunk. */
-  int COPIES = 3;
-
-  int MAX_ANSWER_BYTES = 1 << 20;
-
-  int RECENT_QUERIES = 50;
-
-  /** Ends the ID of a conversion to version 3 of chunks. No other ID is as long. */
-  String CONVERTED = "c3";
-
-  /** The upload ID under which an upload's files are stored once they are converted. */
-  static String converted(String uploadId) {
-    return uploadId + CONVERTED;
-  }
-
   /**
    * Adds or updates a member. It becomes active, except that a draining one stays draining. With a
    * new disk id, the copies on its former disk stop counting.

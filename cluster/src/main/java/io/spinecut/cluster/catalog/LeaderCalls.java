@@ -8,7 +8,7 @@ import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterStub;
 import io.spinecut.cluster.catalog.proto.LeaderReply;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.rpc.RpcErrors;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.spinecut.cluster.catalog.proto.CatalogWitnessGrpc;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Notice;
 import io.spinecut.cluster.catalog.proto.Testimony;
-import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.rpc.Replies;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -10,7 +10,7 @@ import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.formats.Prolog;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -13,7 +13,7 @@ import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceReport;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.ConvertedFiles.Held;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ConvertedGroup;
@@ -21,7 +21,7 @@ import io.spinecut.cluster.storage.Throttle;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
@@ -89,7 +89,7 @@ final class Conversion {
     this.old = old;
     this.found = found;
     this.stopped = stopped;
-    this.upload = Catalog.converted(version.getUploadId());
+    this.upload = Conventions.converted(version.getUploadId());
     this.notedNanos = new AtomicLong(peers.concurrency().nanoTime());
     for (int group = 0; group < old.getGroupsCount(); group++) {
       piles.add(pile(group));

@@ -8,7 +8,7 @@ import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

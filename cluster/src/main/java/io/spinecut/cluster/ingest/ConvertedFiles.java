@@ -1,8 +1,8 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
@@ -10,7 +10,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Source;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,7 +45,7 @@ final class ConvertedFiles {
   static ConvertedFiles survey(Peers peers, List<Placement> placements) {
     Set<String> uploads =
         placements.stream()
-            .map(placement -> Catalog.converted(placement.getUploadId()))
+            .map(placement -> Conventions.converted(placement.getUploadId()))
             .collect(Collectors.toSet());
     List<Member> workers =
         peers.view().members().stream()

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Spread;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,7 +55,7 @@ public final class Dealer {
       workers.forEach(this::use);
     }
     List<Member> group = new ArrayList<>(List.of(leaders.get(seat)));
-    while (group.size() < Catalog.COPIES) {
+    while (group.size() < Conventions.COPIES) {
       Member partner =
           Spread.next(
                   group, workers, w -> uses.getOrDefault(w.getDiskId(), 0) + random.nextDouble())

@@ -2,7 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.spinecut.formats.source.Compression;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.lang.management.ManagementFactory;
 
 /**

@@ -11,7 +11,7 @@ import io.spinecut.cluster.storage.Peers;
 import io.spinecut.formats.Exporter;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;

@@ -20,7 +20,7 @@ import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.formats.SliceChain;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;

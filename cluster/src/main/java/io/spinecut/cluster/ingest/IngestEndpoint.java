@@ -20,7 +20,7 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.proto.Block;
 import io.spinecut.formats.source.Bytes;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -13,7 +13,7 @@ import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.formats.Format;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
 import java.util.function.IntFunction;
 

@@ -10,7 +10,7 @@ import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.Splitter;
 import io.spinecut.formats.source.SourceSlice;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
@@ -10,7 +10,7 @@ import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -66,7 +66,9 @@ final class Replicator {
   Stored makeOnEach(List<Long> preferred, Holding holding, Maker maker) {
     List<Member> team = persist(() -> roster.team(preferred));
     List<Optional<Product>> products =
-        peers.concurrency().map(team, Catalog.COPIES, worker -> tryToMake(worker, holding, maker));
+        peers
+            .concurrency()
+            .map(team, Conventions.COPIES, worker -> tryToMake(worker, holding, maker));
     Optional<Product> first = products.stream().flatMap(Optional::stream).findFirst();
     if (first.isPresent()) {
       List<Long> synced =
@@ -163,7 +165,7 @@ final class Replicator {
               .addAllSources(others)
               .build();
       List<Optional<SpinecutException>> failures =
-          peers.concurrency().map(targets, Catalog.COPIES, w -> fill(w, holding, request));
+          peers.concurrency().map(targets, Conventions.COPIES, w -> fill(w, holding, request));
       List<Member> failed = new ArrayList<>();
       for (int i = 0; i < targets.size(); i++) {
         if (failures.get(i).isEmpty()) {

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
@@ -54,11 +54,11 @@ final class Roster {
       List<Member> sound =
           peers.view().holder(disk).filter(w -> Spread.takesCopies(w) && !isSuspect(w)).stream()
               .toList();
-      if (team.size() < Catalog.COPIES) {
+      if (team.size() < Conventions.COPIES) {
         Spread.next(team, sound, _ -> 0).ifPresent(team::add);
       }
     }
-    while (team.size() < Catalog.COPIES) {
+    while (team.size() < Conventions.COPIES) {
       List<Member> workers = workers();
       Spread.requireMachines(workers);
       long seed =

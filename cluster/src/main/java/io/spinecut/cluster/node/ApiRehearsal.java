@@ -13,6 +13,7 @@ import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.security.AuditLog;
@@ -73,7 +74,7 @@ final class ApiRehearsal implements AutoCloseable {
   private static Catalog catalogOf(int documents) {
     Catalog catalog = InProcessCatalog.create();
     List<Member> holders = new ArrayList<>();
-    for (int disk = 1; disk <= Catalog.COPIES; disk++) {
+    for (int disk = 1; disk <= Conventions.COPIES; disk++) {
       String name = "w" + disk;
       holders.add(
           catalog.register(

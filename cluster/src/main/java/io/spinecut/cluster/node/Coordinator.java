@@ -29,7 +29,7 @@ import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Chore;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;

@@ -14,7 +14,7 @@ import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.query.TaskRunner;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.NativeCodecs;
 import java.io.IOException;
 import java.net.URI;

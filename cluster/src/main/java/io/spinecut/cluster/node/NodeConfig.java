@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.ClusterSecrets;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;

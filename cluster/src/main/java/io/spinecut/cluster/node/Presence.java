@@ -9,7 +9,7 @@ import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Chore;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

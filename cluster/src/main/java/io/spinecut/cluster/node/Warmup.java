@@ -19,7 +19,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -15,7 +15,7 @@ import io.spinecut.cluster.storage.OpenChunk;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.TaskRunner;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;

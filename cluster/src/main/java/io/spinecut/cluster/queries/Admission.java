@@ -1,6 +1,6 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.spinecut.cluster.queries;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.storage.Chore;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 
 /** Keeps the versions of running queries held, and ends the attempts that pass their deadline. */

@@ -2,8 +2,8 @@ package io.spinecut.cluster.queries;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.proto.QueryOptions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.Failures;
@@ -11,8 +11,8 @@ import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.SpinecutException.Kind;
 
 /** Writes and reads the parts of a ledger entry that the catalog treats as opaque. */
 final class Outcomes {
@@ -44,7 +44,7 @@ final class Outcomes {
 
   static ByteString encode(QueryOutcome outcome) {
     byte[] bytes = Envelope.wrap(outcome);
-    if (bytes.length > Catalog.MAX_ANSWER_BYTES) {
+    if (bytes.length > Conventions.MAX_ANSWER_BYTES) {
       QueryOutcome.Builder brief = outcome.toBuilder();
       brief.getTimelineBuilderList().forEach(SuperstepStats.Builder::clearWorkers);
       bytes = Envelope.wrap(brief.build());

@@ -3,6 +3,7 @@ package io.spinecut.cluster.queries;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
@@ -10,8 +11,8 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.SpinecutException.Kind;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * running it. A short query is pinned and recorded at once: see {@link Speculation}.
  */
 public final class QueryService implements AutoCloseable {
-  /** {@code version} may be {@link Catalog#LATEST}; {@code limit} is the size of the first page. */
+  /**
+   * {@code version} may be {@link Conventions#LATEST}; {@code limit} is the size of the first page.
+   */
   public record Request(
       String document,
       long version,

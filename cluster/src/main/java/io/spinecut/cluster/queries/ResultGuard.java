@@ -2,7 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.Comparator;
 import java.util.Map;

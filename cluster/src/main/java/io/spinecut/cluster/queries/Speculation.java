@@ -7,8 +7,9 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class Speculation {
   Pinned pin(QueryEntry asked, @Nullable Early early) {
     ByteString answer = early == null ? ByteString.EMPTY : Outcomes.encode(early.outcome);
     Proposal.Builder proposal = Proposal.newBuilder();
-    if (early != null && answer.size() <= Catalog.MAX_ANSWER_BYTES) {
+    if (early != null && answer.size() <= Conventions.MAX_ANSWER_BYTES) {
       proposal
           .setUploadId(early.version.getUploadId())
           .setAnswer(answer)

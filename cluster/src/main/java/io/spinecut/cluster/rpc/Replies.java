@@ -1,7 +1,7 @@
 package io.spinecut.cluster.rpc;
 
 import io.grpc.stub.StreamObserver;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -3,8 +3,8 @@ package io.spinecut.cluster.rpc;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.SpinecutException.Kind;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 

@@ -13,7 +13,7 @@ import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
 import io.spinecut.cluster.security.NodeIdentity;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;

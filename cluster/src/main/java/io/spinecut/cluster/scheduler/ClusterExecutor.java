@@ -4,7 +4,7 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

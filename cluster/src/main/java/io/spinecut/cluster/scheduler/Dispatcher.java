@@ -4,7 +4,7 @@ import io.grpc.Channel;
 import io.spinecut.cluster.scheduler.proto.CallName;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.query.model.Superstep;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;

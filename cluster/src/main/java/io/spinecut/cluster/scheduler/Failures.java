@@ -1,7 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.scheduler.proto.Failure;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 
 /** A {@link SpinecutException} as part of a message. */
 public final class Failures {

@@ -5,7 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 
 /** How one attempt at a task ended. */
 public sealed interface Outcome {

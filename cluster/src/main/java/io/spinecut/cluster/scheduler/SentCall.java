@@ -8,7 +8,7 @@ import io.spinecut.cluster.scheduler.proto.Deferral;
 import io.spinecut.cluster.scheduler.proto.Order;
 import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

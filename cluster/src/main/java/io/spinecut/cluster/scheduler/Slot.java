@@ -1,7 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.SpinecutException.Kind;
 import java.time.Duration;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;

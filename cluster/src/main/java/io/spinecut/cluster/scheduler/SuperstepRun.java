@@ -2,7 +2,7 @@ package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.model.Superstep;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -13,7 +13,7 @@ import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.TaskRunner;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.time.Duration;
 import java.util.List;

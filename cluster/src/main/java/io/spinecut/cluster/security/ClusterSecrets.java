@@ -2,8 +2,8 @@ package io.spinecut.cluster.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cluster.catalog.state.DurableFiles;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.cluster.io.DurableFiles;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

@@ -1,6 +1,6 @@
 package io.spinecut.cluster.security;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.spinecut.cluster.security;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Locale;
 
 /** What a token allows. Each role includes those before it. */

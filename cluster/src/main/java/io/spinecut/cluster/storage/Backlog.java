@@ -1,9 +1,9 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +24,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     return new Backlog(
         all.stream()
             .filter(placement -> placement.getChunkFormat() < CHUNK_FORMAT)
-            .filter(placement -> !uploads.contains(Catalog.converted(placement.getUploadId())))
+            .filter(placement -> !uploads.contains(Conventions.converted(placement.getUploadId())))
             .toList(),
         view.members().stream().filter(Backlog::isOlder).map(Member::getId).toList());
   }

@@ -2,7 +2,7 @@ package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.proto.Source;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

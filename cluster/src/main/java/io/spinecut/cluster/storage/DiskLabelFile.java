@@ -1,7 +1,7 @@
 package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.storage.proto.DiskLabel;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;

@@ -3,7 +3,7 @@ package io.spinecut.cluster.storage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 

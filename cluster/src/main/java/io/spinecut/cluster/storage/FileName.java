@@ -1,6 +1,6 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Locale;

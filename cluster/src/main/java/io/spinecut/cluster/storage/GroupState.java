@@ -1,9 +1,9 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import java.util.ArrayList;
@@ -51,14 +51,14 @@ record GroupState(Placement placement, int index, Survey survey) {
    */
   List<Member> holdersAtRest() {
     Group group = group();
-    if (group.getDisksCount() != Catalog.COPIES
-        || group.getJoinedCount() != Catalog.COPIES
+    if (group.getDisksCount() != Conventions.COPIES
+        || group.getJoinedCount() != Conventions.COPIES
         || group.getDamagedCount() > 0
         || group.getLeaving() != 0) {
       return List.of();
     }
-    List<Member> holders = new ArrayList<>(Catalog.COPIES);
-    for (int copy = 0; copy < Catalog.COPIES; copy++) {
+    List<Member> holders = new ArrayList<>(Conventions.COPIES);
+    for (int copy = 0; copy < Conventions.COPIES; copy++) {
       long disk = group.getDisks(copy);
       Member worker = survey.asExpected(disk, placement.getUploadId());
       if (worker == null
@@ -84,6 +84,6 @@ record GroupState(Placement placement, int index, Survey survey) {
   boolean isSurplus(long disk, Holding holding) {
     return holding.getSince() <= group().getGeneration()
         && holding.getSince() != group().getJoinedOrDefault(disk, -1)
-        && copies() >= Catalog.COPIES;
+        && copies() >= Conventions.COPIES;
   }
 }

@@ -3,7 +3,7 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

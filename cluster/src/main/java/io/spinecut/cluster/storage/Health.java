@@ -1,10 +1,10 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.Conventions;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,7 +39,7 @@ public record Health(
                 .distinct()
                 .count();
         chunks += group.getChunks();
-        underReplicated += machines < Catalog.COPIES ? group.getChunks() : 0;
+        underReplicated += machines < Conventions.COPIES ? group.getChunks() : 0;
         unavailable += Groups.holders(view, group).stream().noneMatch(up) ? group.getChunks() : 0;
         disksInUse.addAll(group.getDisksList());
       }
@@ -50,6 +50,7 @@ public record Health(
             .map(Member::getMachine)
             .distinct()
             .count();
-    return new Health(chunks, underReplicated, unavailable, writable >= Catalog.COPIES, disksInUse);
+    return new Health(
+        chunks, underReplicated, unavailable, writable >= Conventions.COPIES, disksInUse);
   }
 }

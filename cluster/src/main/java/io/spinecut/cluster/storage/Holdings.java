@@ -3,7 +3,7 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

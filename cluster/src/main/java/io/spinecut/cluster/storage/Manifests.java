@@ -7,7 +7,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.proto.Source;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.Chunks;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.Conventions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -123,9 +123,9 @@ final class PlacementPlanner {
       Group.Builder next = state.group().toBuilder();
       recordFindings(state, next);
       List<Member> settled = choose(state.complete().stream().filter(w -> stays(w, next)).toList());
-      if (settled.size() < Catalog.COPIES) {
+      if (settled.size() < Conventions.COPIES) {
         recruit(state, next);
-      } else if (next.getJoinedCount() > Catalog.COPIES) {
+      } else if (next.getJoinedCount() > Conventions.COPIES) {
         keepOnly(settled, next);
       } else {
         rebalance(settled, next);
@@ -154,7 +154,7 @@ final class PlacementPlanner {
     /** The best three, or as many as are on different machines. */
     private List<Member> choose(List<Member> workers) {
       List<Member> chosen = new ArrayList<>();
-      for (int copy = 0; copy < Catalog.COPIES; copy++) {
+      for (int copy = 0; copy < Conventions.COPIES; copy++) {
         Spread.next(chosen, workers, this::load).ifPresent(chosen::add);
       }
       return chosen;
@@ -173,7 +173,7 @@ final class PlacementPlanner {
             .ifPresent(expected::add);
       }
       boolean hasSource = !survey.sources(state.placement().getUploadId(), state.index()).isEmpty();
-      while (hasSource && Spread.machines(expected) < Catalog.COPIES) {
+      while (hasSource && Spread.machines(expected) < Conventions.COPIES) {
         Optional<Member> recruit =
             Spread.next(expected, unassigned(survey.receivers(), next), this::load);
         if (recruit.isEmpty()) {

@@ -1,12 +1,12 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Source;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -139,7 +139,7 @@ final class Repairs {
                 .addAllFiles(repair.files.stream().map(FileName::toString).toList())
                 .addAllSources(sources)
                 .setExact(true)
-                .setBytesPerSecond(repair.copies < Catalog.COPIES ? rate : (rate + 1) / 2)
+                .setBytesPerSecond(repair.copies < Conventions.COPIES ? rate : (rate + 1) / 2)
                 .build());
   }
 }

@@ -1,8 +1,8 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -59,11 +59,11 @@ public final class Spread {
 
   /** Refuses with the retryable {@code TOO_FEW_MACHINES}. */
   public static void requireMachines(Collection<Member> workers) {
-    if (machines(workers) < Catalog.COPIES) {
+    if (machines(workers) < Conventions.COPIES) {
       throw SpinecutException.unavailable(
           "TOO_FEW_MACHINES",
           "a document is saved on %d machines, and workers that can take data are on only %d"
-              .formatted(Catalog.COPIES, machines(workers)));
+              .formatted(Conventions.COPIES, machines(workers)));
     }
   }
 }

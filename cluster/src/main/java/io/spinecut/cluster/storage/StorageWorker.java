@@ -5,7 +5,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Target;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Source;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package io.spinecut.cluster.storage;
 
-import static io.spinecut.tree.SpinecutException.Kind.CORRUPT;
-import static io.spinecut.tree.SpinecutException.Kind.UNAVAILABLE;
+import static io.spinecut.tree.error.SpinecutException.Kind.CORRUPT;
+import static io.spinecut.tree.error.SpinecutException.Kind.UNAVAILABLE;
 
 import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.Target;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

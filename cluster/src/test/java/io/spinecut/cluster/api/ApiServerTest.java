@@ -9,7 +9,7 @@ import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;

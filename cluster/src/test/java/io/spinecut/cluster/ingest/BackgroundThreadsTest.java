@@ -3,7 +3,7 @@ package io.spinecut.cluster.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import org.junit.jupiter.api.Test;
 
 class BackgroundThreadsTest {

@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.security.ClusterSecrets;
@@ -22,7 +23,7 @@ import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.RemoteStorage;
 import io.spinecut.cluster.storage.proto.Holding;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -143,7 +144,7 @@ class ClusterAccessTest {
       assertThatThrownBy(() -> refused.register(joiner)).isInstanceOf(SpinecutException.class);
       assertThat(catalog.members()).noneMatch(each -> each.getId().equals("stranger"));
 
-      Version version = catalog.resolve("doc", Catalog.LATEST, Duration.ZERO);
+      Version version = catalog.resolve("doc", Conventions.LATEST, Duration.ZERO);
       var placement = catalog.placement(version.getUploadId()).orElseThrow();
       long disk = placement.getGroups(0).getDisks(0);
       String address =

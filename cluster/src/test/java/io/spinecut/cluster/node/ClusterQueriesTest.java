@@ -4,7 +4,7 @@ import static io.spinecut.cluster.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

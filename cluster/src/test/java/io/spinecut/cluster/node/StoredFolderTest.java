@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.NodeIdentity;
 import java.io.IOException;
@@ -83,7 +83,7 @@ class StoredFolderTest {
   private boolean hasOnlyConvertedFiles() {
     return StoredFolder.WORKERS.stream()
         .flatMap(id -> Stream.of(dir.resolve(id + "/data/holdings").toFile().list()))
-        .allMatch(holding -> holding.matches("\\w{32}" + Catalog.CONVERTED + "-\\d.*"));
+        .allMatch(holding -> holding.matches("\\w{32}" + Conventions.CONVERTED + "-\\d.*"));
   }
 
   @Test

@@ -11,7 +11,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.ChunkFile;
 import java.lang.foreign.MemorySegment;
 import java.util.List;

@@ -12,7 +12,7 @@ import io.spinecut.cluster.scheduler.OnOneWorker;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.model.Superstep;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;

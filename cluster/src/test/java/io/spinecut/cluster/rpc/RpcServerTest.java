@@ -14,7 +14,7 @@ import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.TestIdentity;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -16,7 +16,7 @@ import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.model.Superstep;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -9,7 +9,7 @@ import io.spinecut.cluster.scheduler.proto.TaskResults.Result;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.spinecut.cluster.scheduler.SimulatedCluster.Document;
 import io.spinecut.cluster.scheduler.SimulatedCluster.SimulatedQuery;
 import io.spinecut.cluster.scheduler.SimulatedCluster.Worker;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.spinecut.cluster.scheduler.SimulatedCluster.Document;
 import io.spinecut.cluster.scheduler.SimulatedCluster.SimulatedQuery;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.model.Superstep;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;

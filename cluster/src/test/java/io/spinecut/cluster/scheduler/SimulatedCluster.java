@@ -3,7 +3,7 @@ package io.spinecut.cluster.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.query.model.Superstep;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

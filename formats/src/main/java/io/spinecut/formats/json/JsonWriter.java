@@ -6,7 +6,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

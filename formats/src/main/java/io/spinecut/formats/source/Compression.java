@@ -2,7 +2,7 @@ package io.spinecut.formats.source;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

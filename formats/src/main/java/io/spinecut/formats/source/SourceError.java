@@ -1,6 +1,6 @@
 package io.spinecut.formats.source;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

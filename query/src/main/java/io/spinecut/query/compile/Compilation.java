@@ -18,7 +18,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -11,7 +11,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;

@@ -4,7 +4,7 @@ import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -20,7 +20,7 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
 import io.spinecut.tree.Layout;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

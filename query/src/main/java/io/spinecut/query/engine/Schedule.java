@@ -1,6 +1,6 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

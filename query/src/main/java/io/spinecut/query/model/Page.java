@@ -15,7 +15,7 @@ public record Page(long offset, int limit, boolean whole) {
 
   public Page {
     if (offset < 0 || limit < 0 || limit > MAX_LIMIT) {
-      throw io.spinecut.tree.SpinecutException.invalid(
+      throw io.spinecut.tree.error.SpinecutException.invalid(
           "BAD_PAGE", "a page has an offset of 0 or more and at most " + MAX_LIMIT + " rows");
     }
   }

@@ -1,6 +1,6 @@
 package io.spinecut.query.model;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 
 /** Runs tasks wherever the chunks are: in this process, or on a cluster's workers. */

@@ -1,7 +1,7 @@
 package io.spinecut.query.syntax;
 
 import io.spinecut.query.syntax.Token.Kind;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;

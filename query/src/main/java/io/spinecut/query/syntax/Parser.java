@@ -3,7 +3,7 @@ package io.spinecut.query.syntax;
 import io.spinecut.query.syntax.Expr.Operator;
 import io.spinecut.query.syntax.Expr.Relation;
 import io.spinecut.query.syntax.Expr.SetOperator;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

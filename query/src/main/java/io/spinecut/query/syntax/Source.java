@@ -1,6 +1,6 @@
 package io.spinecut.query.syntax;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 
 /** A query's text, which can point at a place in itself. */
 public record Source(String text) {

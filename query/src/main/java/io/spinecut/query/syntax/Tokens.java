@@ -1,6 +1,6 @@
 package io.spinecut.query.syntax;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 
 /** The parser's place in a query. */

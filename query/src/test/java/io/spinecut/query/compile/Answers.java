@@ -8,7 +8,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Map;
 
 /** Runs queries and writes what comes of them on one line. */

@@ -6,7 +6,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 
 /**
  * A Jazzer target: any text is answered or refused, and nothing else is thrown. docs/queries.md

@@ -10,7 +10,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;

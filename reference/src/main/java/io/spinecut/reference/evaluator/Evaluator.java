@@ -6,7 +6,7 @@ import io.spinecut.query.syntax.Parser;
 import io.spinecut.query.syntax.Program;
 import io.spinecut.reference.evaluator.Values.Row;
 import io.spinecut.reference.evaluator.Values.Special;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;

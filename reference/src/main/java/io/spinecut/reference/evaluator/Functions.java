@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.spinecut.query.syntax.Axis;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;

@@ -6,7 +6,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Answer.Cell;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 
 /** {@code serialize}, by recursion and with none of the product's writers. */
 final class Serializer {

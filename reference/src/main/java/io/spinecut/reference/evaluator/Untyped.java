@@ -2,7 +2,7 @@ package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.syntax.Axis;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -8,7 +8,7 @@ import io.spinecut.query.Query;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -15,7 +15,7 @@ import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.NodeKind;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

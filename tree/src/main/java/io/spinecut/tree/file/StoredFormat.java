@@ -1,9 +1,9 @@
 package io.spinecut.tree.file;
 
-import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.function.Consumer;

@@ -2,11 +2,11 @@ package io.spinecut.tree.write;
 
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.Marks;
 import io.spinecut.tree.bits.PlaneWriter;
-import io.spinecut.tree.file.Tags;
 import java.util.Arrays;
 
 /**

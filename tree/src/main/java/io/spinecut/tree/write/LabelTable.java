@@ -2,8 +2,8 @@ package io.spinecut.tree.write;
 
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.ByteTable;
-import io.spinecut.tree.file.Tags;
 
 /** The labels of the rows that are waiting for a tile. Those without a name have fixed ids. */
 final class LabelTable extends ByteTable {

@@ -1,9 +1,9 @@
 package io.spinecut.tree.write;
 
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.file.Tags;
 
 /** Takes the declarations out of some rows, as the section that {@link Namespaces} reads. */
 final class NamespaceEncoder {

@@ -2,10 +2,10 @@ package io.spinecut.tree.write;
 
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.PlaneWriter;
-import io.spinecut.tree.file.Tags;
 import java.util.Arrays;
 
 /**

@@ -3,9 +3,9 @@ package io.spinecut.tree.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,7 +3,7 @@ package io.spinecut.cluster.catalog.consensus;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;

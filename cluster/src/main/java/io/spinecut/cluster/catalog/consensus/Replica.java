@@ -11,7 +11,7 @@ import io.spinecut.cluster.catalog.proto.Seat;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.CatalogState;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -11,7 +11,7 @@ import io.spinecut.cluster.catalog.proto.Replacement;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.Refusals;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

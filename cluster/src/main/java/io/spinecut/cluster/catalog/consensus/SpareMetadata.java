@@ -1,6 +1,6 @@
 package io.spinecut.cluster.catalog.consensus;
 
-import io.spinecut.cluster.catalog.state.DurableFiles;
+import io.spinecut.cluster.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

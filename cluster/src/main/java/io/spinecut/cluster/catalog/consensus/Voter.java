@@ -5,7 +5,7 @@ import io.grpc.Channel;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.rpc.Channels;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

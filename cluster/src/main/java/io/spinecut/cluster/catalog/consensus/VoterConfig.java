@@ -1,6 +1,6 @@
 package io.spinecut.cluster.catalog.consensus;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;

@@ -20,7 +20,7 @@ import io.spinecut.cluster.catalog.state.RocksStore;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.rpc.RpcServer;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -9,7 +9,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Optional;
 

@@ -3,13 +3,12 @@ package io.spinecut.cluster.catalog.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -65,7 +64,7 @@ final class Documents {
 
   Version resolve(String name, long number) {
     Document document = existing(name);
-    if (number == Catalog.LATEST) {
+    if (number == Conventions.LATEST) {
       return current(document.getLatest());
     }
     return Optional.of(number)
@@ -114,7 +113,7 @@ final class Documents {
   }
 
   Version convert(Command.Convert request) {
-    String id = Catalog.converted(request.getUploadId());
+    String id = Conventions.converted(request.getUploadId());
     Optional<Upload> done = uploads.get(id);
     if (done.isPresent()) {
       return current(done.get().getVersion());
@@ -144,7 +143,7 @@ final class Documents {
 
   /** The version with the files that it had or, if those are deleted, with its converted ones. */
   Optional<Version> withFiles(Version version) {
-    return Stream.of(version.getUploadId(), Catalog.converted(version.getUploadId()))
+    return Stream.of(version.getUploadId(), Conventions.converted(version.getUploadId()))
         .filter(this::hasFiles)
         .findFirst()
         .map(id -> version(StringValue.of(id)));

@@ -3,7 +3,7 @@ package io.spinecut.cluster.catalog.state;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Trail;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
 
 /**

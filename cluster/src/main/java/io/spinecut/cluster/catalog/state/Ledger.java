@@ -2,7 +2,6 @@ package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
@@ -38,7 +37,7 @@ final class Ledger {
   }
 
   List<QueryEntry> recent(String user) {
-    return history.first(Catalog.RECENT_QUERIES, user).stream()
+    return history.first(Conventions.RECENT_QUERIES, user).stream()
         .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
         .map(entry -> entry.toBuilder().clearAnswer().clearOptions().build())
         .toList();

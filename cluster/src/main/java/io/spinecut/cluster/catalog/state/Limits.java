@@ -3,9 +3,8 @@ package io.spinecut.cluster.catalog.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Map;
 
 /** What a command may hold. It is checked before the command reaches the log. */
@@ -64,7 +63,7 @@ public final class Limits {
 
   private static int bytesLimit(String field) {
     return switch (field) {
-      case "answer" -> Catalog.MAX_ANSWER_BYTES;
+      case "answer" -> Conventions.MAX_ANSWER_BYTES;
       case "record", "options" -> COMMAND_BYTES;
       default -> DESCRIPTION_BYTES;
     };

@@ -3,7 +3,7 @@ package io.spinecut.cluster.catalog.state;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Optional;
 

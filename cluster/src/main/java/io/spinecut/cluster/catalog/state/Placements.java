@@ -1,12 +1,11 @@
 package io.spinecut.cluster.catalog.state;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +42,11 @@ final class Placements {
     LiveDisks live = new LiveDisks();
     for (int group = 0; group < groups; group++) {
       long machines = live.machines(placement.getGroups(group));
-      if (machines < Catalog.COPIES) {
+      if (machines < Conventions.COPIES) {
         throw SpinecutException.unavailable(
             "PLACEMENT_STALE",
             "Placement group %s has live copies on %s machines, and needs %s."
-                .formatted(group, machines, Catalog.COPIES));
+                .formatted(group, machines, Conventions.COPIES));
       }
     }
   }
@@ -102,7 +101,7 @@ final class Placements {
           had.stream().anyMatch(disk -> !has.contains(disk) && machine(disk).isPresent());
       return !addsLostDisk
           && !has.isEmpty()
-          && (!dropsLiveCopy || machines(after) >= Catalog.COPIES);
+          && (!dropsLiveCopy || machines(after) >= Conventions.COPIES);
     }
 
     private Optional<String> machine(long disk) {

@@ -1,8 +1,8 @@
 package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Result;
-import io.spinecut.tree.SpinecutException;
-import io.spinecut.tree.SpinecutException.Kind;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.SpinecutException.Kind;
 
 /** The catalog's refusals, and how they cross the wire. */
 public final class Refusals {

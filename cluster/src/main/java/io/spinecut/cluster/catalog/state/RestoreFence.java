@@ -1,6 +1,6 @@
 package io.spinecut.cluster.catalog.state;
 
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.UUID;
 import java.util.regex.Pattern;
 

@@ -1,12 +1,11 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.StringValue;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -48,10 +47,10 @@ final class Uploads {
   /** A conversion has no record until its switch, which can't come once its source is deleted. */
   Upload.State state(String id) {
     Optional<Upload> known = get(id);
-    if (known.isPresent() || !id.endsWith(Catalog.CONVERTED)) {
+    if (known.isPresent() || !id.endsWith(Conventions.CONVERTED)) {
       return known.map(Upload::getState).orElse(Upload.State.UNKNOWN);
     }
-    return get(id.substring(0, id.length() - Catalog.CONVERTED.length()))
+    return get(id.substring(0, id.length() - Conventions.CONVERTED.length()))
         .filter(source -> source.getState() == Upload.State.DELETED)
         .map(_ -> Upload.State.ABORTED)
         .orElse(Upload.State.UNKNOWN);

@@ -16,7 +16,8 @@ import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -538,7 +539,7 @@ class VoterChangesTest {
     Catalog catalog = voters.catalogWithout(absent);
     ingest(catalog, "doc");
     long hadUpTo = voters.status(absent).getLastIndex();
-    ByteString large = ByteString.copyFrom(new byte[Catalog.MAX_ANSWER_BYTES]);
+    ByteString large = ByteString.copyFrom(new byte[Conventions.MAX_ANSWER_BYTES]);
     for (int query = 0; query < 10; query++) {
       catalog.pin(query("q" + query, "doc"), LEASE);
       catalog.record(USER, "q" + query, large, LEASE);

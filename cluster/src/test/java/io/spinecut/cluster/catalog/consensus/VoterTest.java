@@ -22,6 +22,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.TestIdentity;
 import java.io.IOException;
@@ -137,7 +138,7 @@ class VoterTest {
       int absent = (voters.leader() + 1) % 5;
       long hadUpTo = voters.status(absent).getLastIndex();
       voters.stop(absent);
-      ByteString large = ByteString.copyFrom(new byte[Catalog.MAX_ANSWER_BYTES]);
+      ByteString large = ByteString.copyFrom(new byte[Conventions.MAX_ANSWER_BYTES]);
       for (int query = 0; query < 40; query++) {
         catalog.pin(query("q" + query, "doc"), LEASE);
         catalog.record(USER, "q" + query, query < 10 ? large : bytes("small"), LEASE);

@@ -99,14 +99,14 @@ class LedgerTest {
       catalog.pin(query("q" + query, "doc"), LEASE);
     }
     List<QueryEntry> recent = catalog.recentQueries(USER);
-    assertThat(recent).hasSize(Catalog.RECENT_QUERIES);
+    assertThat(recent).hasSize(Conventions.RECENT_QUERIES);
     assertThat(recent.getFirst().getId()).isEqualTo("q59");
   }
 
   @Test
   void anAnswerPastTheLimitIsRefused() {
     catalog.pin(query("q", "doc"), LEASE);
-    ByteString large = ByteString.copyFrom(new byte[Catalog.MAX_ANSWER_BYTES + 1]);
+    ByteString large = ByteString.copyFrom(new byte[Conventions.MAX_ANSWER_BYTES + 1]);
     assertRefused("TOO_LARGE", () -> catalog.record(USER, "q", large, LEASE));
   }
 

@@ -110,7 +110,7 @@ class UploadsTest {
     ingest(catalog, "doc");
     assertThat(catalog.versions("doc")).extracting(Version::getNumber).containsExactly(3L, 4L);
     catalog.removeVersion("doc", 4);
-    assertThat(catalog.resolve("doc", Catalog.LATEST, Duration.ZERO).getNumber()).isEqualTo(3);
+    assertThat(catalog.resolve("doc", Conventions.LATEST, Duration.ZERO).getNumber()).isEqualTo(3);
     assertRefused("NO_SUCH_VERSION", () -> catalog.resolve("doc", -1, Duration.ZERO));
     assertThat(ingest(catalog, "doc").getNumber()).isEqualTo(5);
   }

@@ -3,7 +3,7 @@ package io.spinecut.cluster.storage.simulation;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
@@ -52,7 +53,7 @@ final class ConversionTest {
     }
 
     Version latest() {
-      return cluster.catalog.resolve(DOCUMENT, Catalog.LATEST, Duration.ZERO);
+      return cluster.catalog.resolve(DOCUMENT, Conventions.LATEST, Duration.ZERO);
     }
 
     long files(String upload, String kind) {
@@ -184,7 +185,7 @@ final class ConversionTest {
   /** Kills the coordinator when three new files of a kind are there, and starts it again. */
   private void interruptOnce(String kind) {
     site.coordinator.process.fork(site.coordinator.conversions()::pass);
-    while (site.files(converted(), kind) < Catalog.COPIES) {
+    while (site.files(converted(), kind) < Conventions.COPIES) {
       site.cluster.sleep(Duration.ofMillis(1));
     }
     site.coordinator.kill();
@@ -194,7 +195,7 @@ final class ConversionTest {
   }
 
   private String converted() {
-    return Catalog.converted(site.old.getUploadId());
+    return Conventions.converted(site.old.getUploadId());
   }
 
   private Upload.State state(Version version) {

@@ -3,10 +3,10 @@ package io.spinecut.cluster.storage.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionInfo;
@@ -73,7 +73,7 @@ public final class Invariants {
     for (Placement placement : view.placements()) {
       for (String file :
           filesByUpload.computeIfAbsent(placement.getUploadId(), id -> files(id, anywhere))) {
-        if (machines.getOrDefault(file, Set.of()).size() < Catalog.COPIES) {
+        if (machines.getOrDefault(file, Set.of()).size() < Conventions.COPIES) {
           throw new AssertionError("DURABLE: " + file + " is only on " + machines.get(file));
         }
       }
@@ -144,7 +144,7 @@ public final class Invariants {
     assertThat(holders.keySet().stream().filter(file -> !live.contains(file)))
         .as("HEALED: garbage")
         .isEmpty();
-    long racks = Math.min(Catalog.COPIES, racks(inService));
+    long racks = Math.min(Conventions.COPIES, racks(inService));
     holders.forEach((file, workers) -> {
       assertThat(workers).as("HEALED: the holders of " + file).hasSize(3).isSubsetOf(inService);
       assertThat(racks(workers)).as("HEALED: the racks of " + file).isEqualTo(racks);

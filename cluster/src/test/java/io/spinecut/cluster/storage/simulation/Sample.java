@@ -10,7 +10,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -19,7 +19,7 @@ import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.spinecut.cluster.storage.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Node;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
@@ -220,7 +220,7 @@ final class Schedule {
       coordinator.run(coordinator.conversions()::pass);
       cluster.sleep(SimulatedCluster.SETTINGS.uploadLease());
       assertThat(cluster.catalog.versions(OldVersion.DOCUMENT))
-          .allMatch(version -> version.getUploadId().endsWith(Catalog.CONVERTED), "CONVERTED")
+          .allMatch(version -> version.getUploadId().endsWith(Conventions.CONVERTED), "CONVERTED")
           .map(Version::getNumber)
           .containsExactlyElementsOf(oldVersions.keySet());
     }

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.storage.simulation;
 
 import io.spinecut.cluster.storage.Concurrency;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

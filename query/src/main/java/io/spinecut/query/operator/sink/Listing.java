@@ -17,7 +17,7 @@ import io.spinecut.query.plan.Output;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Support;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;

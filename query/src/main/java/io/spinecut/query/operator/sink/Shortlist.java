@@ -1,7 +1,7 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.operator.item.Datum;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.Comparator;
 import java.util.List;

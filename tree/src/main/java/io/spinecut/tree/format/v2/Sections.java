@@ -1,8 +1,8 @@
 package io.spinecut.tree.format.v2;
 
-import io.spinecut.tree.SpinecutException;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;

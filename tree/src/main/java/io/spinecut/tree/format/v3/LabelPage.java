@@ -2,8 +2,8 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.file.Tags;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.spinecut.bench.load;
+package io.spinecut.bench.engine;
 
 import java.util.Locale;
 import java.util.stream.DoubleStream;

@@ -1,8 +1,5 @@
-package io.spinecut.tree.file;
+package io.spinecut.tree;
 
-import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Label;
-import io.spinecut.tree.NodeKind;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

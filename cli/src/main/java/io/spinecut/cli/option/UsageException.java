@@ -1,4 +1,4 @@
-package io.spinecut.cli;
+package io.spinecut.cli.option;
 
 /** The command was called wrongly, in a way that only shows once it runs. Exit status 2. */
 public final class UsageException extends RuntimeException {

@@ -1,4 +1,4 @@
-package io.spinecut.cli;
+package io.spinecut.cli.option;
 
 import java.math.BigDecimal;
 import java.util.Locale;

@@ -1,8 +1,7 @@
-package io.spinecut.cli;
+package io.spinecut.cli.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cli.output.Printable;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;

@@ -1,4 +1,4 @@
-package io.spinecut.tree;
+package io.spinecut.tree.error;
 
 import org.jspecify.annotations.Nullable;
 

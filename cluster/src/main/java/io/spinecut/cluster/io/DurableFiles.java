@@ -1,4 +1,4 @@
-package io.spinecut.cluster.catalog.state;
+package io.spinecut.cluster.io;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;

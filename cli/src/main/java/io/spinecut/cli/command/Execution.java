@@ -1,10 +1,12 @@
-package io.spinecut.cli;
+package io.spinecut.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Printable;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.ApiException;
-import io.spinecut.tree.SpinecutException;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.PrintStream;
@@ -27,7 +29,7 @@ public final class Execution {
   public static final int TRY_AGAIN = 75;
   public static final int CLOSED_PIPE = 141;
 
-  static final int HELP_WIDTH = 100;
+  public static final int HELP_WIDTH = 100;
 
   private Execution() {}
 
@@ -45,7 +47,7 @@ public final class Execution {
   }
 
   /** Runs a command whose fields are already set. */
-  static int run(Callable<Integer> command, Terminal terminal) {
+  public static int run(Callable<Integer> command, Terminal terminal) {
     try {
       return command.call();
     } catch (Exception e) {

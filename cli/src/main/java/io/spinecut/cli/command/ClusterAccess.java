@@ -1,7 +1,9 @@
-package io.spinecut.cli;
+package io.spinecut.cli.command;
 
 import io.spinecut.cli.launch.ClusterFile;
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Printable;
+import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.Authority;
 import io.spinecut.client.ClientSettings;

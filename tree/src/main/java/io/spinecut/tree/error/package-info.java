@@ -1,0 +1,2 @@
+/** The failure that users see. */
+package io.spinecut.tree.error;
