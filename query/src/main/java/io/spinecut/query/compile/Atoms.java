@@ -8,7 +8,7 @@ import io.spinecut.query.compile.Atom.Unit;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.tree.Profile;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,10 +138,10 @@ final class Atoms {
   /** Fails the query on the first live row of the mask, quoting its text. */
   static void refuseValue(Context context, Text text, Mask failing, String code, String message) {
     if (!failing.isNone()) {
-      var head = new Abridgement.Head(4 * (Compilation.QUOTED_CHARACTERS + 1));
+      var head = TextUse.head(TextUse.LONGEST_CHARACTER * (Compilation.QUOTED_CHARACTERS + 1));
       context
           .compilation()
-          .check(context.live().and(failing), code, message, text.abridged(context, head));
+          .check(context.live().and(failing), code, message, text.use(context, head));
     }
   }
 

@@ -10,12 +10,11 @@ import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.syntax.LiteralSet;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -295,8 +294,6 @@ final class Comparisons {
               .reduce(Mask.NONE, Mask::or);
       return ifNone ? differing.not() : differing;
     }
-    var head = new Abridgement.Head(literal.getBytes(StandardCharsets.UTF_8).length + 1);
-    return Mask.of(
-        Strings.compare(left.against(context, head, literal), relation, right.whole(context)));
+    return Mask.of(left.use(context, TextUse.compare(relation, literal)));
   }
 }

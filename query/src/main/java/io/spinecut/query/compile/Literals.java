@@ -5,8 +5,7 @@ import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Atom.Truth;
 import io.spinecut.query.compile.Value.Items;
 import io.spinecut.query.operator.scalar.RowFunctions;
-import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.syntax.LiteralSet;
 import java.math.BigDecimal;
 import java.util.List;
@@ -64,9 +63,8 @@ final class Literals {
     Atom typed = Comparisons.typedLike(value, model);
     Comparisons.requireSameType(typed, model);
     if (typed instanceof Textual text) {
-      var head = new Abridgement.Head(set.longest() + 1);
-      var start = text.text().against(context.where(text.present()), head, set.characters());
-      return text.present().and(Mask.of(Strings.test(set.name(), start, set::hasString)));
+      Context present = context.where(text.present());
+      return text.present().and(Mask.of(text.text().use(present, TextUse.oneOf(set))));
     }
     var numbers = ((Numeric) typed).amounts().operator();
     return Mask.of(

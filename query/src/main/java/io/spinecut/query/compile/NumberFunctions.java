@@ -7,8 +7,7 @@ import io.spinecut.query.compile.Atom.Unit;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
-import io.spinecut.query.operator.text.Abridging;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.syntax.Expr;
 import io.spinecut.query.syntax.Parser;
@@ -124,9 +123,7 @@ final class NumberFunctions {
       return;
     }
     Context present = context.where(text.present());
-    // A value inside one tile comes whole, and has to be judged like one that spans several.
-    var head = new Abridgement.Head(Numeral.MAX_BYTES + 1);
-    var start = Abridging.apply(head, text.text().abridged(present, head));
+    var start = text.text().use(present, TextUse.head(Numeral.MAX_BYTES + 1));
     Atoms.refuseValue(
         present,
         text.text(),

@@ -5,7 +5,7 @@ import io.spinecut.query.compile.Atom.Textual;
 import io.spinecut.query.compile.Value.Nodes;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Field.NodeCase;
 import io.spinecut.query.plan.Field.Whole;
@@ -46,8 +46,7 @@ final class References {
   private static NodeCase start(
       Context context, Nodes self, Mask present, Mask withText, Whole whole) {
     Textual value = Atoms.valueOf(context, self);
-    Operator<Texts> start =
-        value.text().abridged(context, new Abridgement.Head(NodeCase.TEXT_BYTES));
+    Operator<Texts> start = value.text().use(context, TextUse.head(NodeCase.TEXT_BYTES));
     var narrowed = value.text() instanceof Text.StringValue own ? own.starts() : null;
     return new NodeCase(
         present.operator(),

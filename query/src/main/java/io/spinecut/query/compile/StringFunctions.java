@@ -9,12 +9,11 @@ import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** The string functions. Any atom is taken as a string, and an absent one as "". */
 final class StringFunctions {
   private static final BigDecimal HALF = new BigDecimal("0.5");
-  private static final int LONGEST_CHARACTER = 4;
 
   private StringFunctions() {}
 
@@ -47,19 +45,9 @@ final class StringFunctions {
         (context, texts) -> normalized(context, texts.getFirst()));
     addCase(library, "upper-case", TextChanges.UPPER_CASE);
     addCase(library, "lower-case", TextChanges.LOWER_CASE);
-    addSearch(library, "contains", String::contains, Strings::contains, Abridgement.Around::new);
-    addSearch(
-        library,
-        "starts-with",
-        String::startsWith,
-        Strings::startsWith,
-        part -> new Abridgement.Head(bytes(part)));
-    addSearch(
-        library,
-        "ends-with",
-        String::endsWith,
-        Strings::endsWith,
-        part -> new Abridgement.Tail(bytes(part)));
+    addSearch(library, "contains", String::contains, Strings::contains, TextUse::contains);
+    addSearch(library, "starts-with", String::startsWith, Strings::startsWith, TextUse::startsWith);
+    addSearch(library, "ends-with", String::endsWith, Strings::endsWith, TextUse::endsWith);
     addPart(library, "substring-before", 2, with -> TextChanges.before(with.apply(1)));
     addPart(library, "substring-after", 2, with -> TextChanges.after(with.apply(1)));
     addPart(library, "translate", 3, with -> TextChanges.translate(with.apply(1), with.apply(2)));
@@ -111,13 +99,13 @@ final class StringFunctions {
         null);
   }
 
-  /** A search for a literal needs only an abridgement of the text, and so has no limit on it. */
+  /** A search for a literal needs only a part of the text, and so has no limit on it. */
   private static void addSearch(
       Library library,
       String name,
       BiPredicate<String, String> onLiterals,
       BiFunction<Operator<Texts>, Operator<Texts>, Operator<long[]>> onColumns,
-      Function<String, Abridgement> abridgement) {
+      Function<String, TextUse<Operator<long[]>>> forLiteral) {
     library.addOfAtoms(
         name,
         2,
@@ -134,11 +122,7 @@ final class StringFunctions {
                 Mask.of(
                     wanted.isEmpty() || onLiterals.test(String.valueOf(text.literal()), wanted)));
           }
-          return Truth.of(
-              Mask.of(
-                  onColumns.apply(
-                      text.against(context, abridgement.apply(wanted), wanted),
-                      part.whole(context))));
+          return Truth.of(Mask.of(text.use(context, forLiteral.apply(wanted))));
         });
   }
 
@@ -169,10 +153,6 @@ final class StringFunctions {
         });
   }
 
-  private static int bytes(String text) {
-    return text.getBytes(StandardCharsets.UTF_8).length;
-  }
-
   static Text normalized(Context context, Text text) {
     return text instanceof Text.StringValue value
         ? new Text.Normalized(value)
@@ -195,11 +175,10 @@ final class StringFunctions {
     if (start != null && length != null) {
       int from = offset(rounded(start));
       int to = toEnd ? Integer.MAX_VALUE : end(start, length);
-      Operator<Texts> source =
-          to < Text.MAX_BYTES / LONGEST_CHARACTER
-              ? text.abridged(context, new Abridgement.Head(LONGEST_CHARACTER * (to + 1)))
-              : text.whole(context);
-      part = Strings.map("characters " + from + " to " + to, source, TextChanges.between(from, to));
+      part =
+          to < Text.MAX_BYTES / TextUse.LONGEST_CHARACTER
+              ? text.use(context, TextUse.characters(from, to))
+              : Strings.characters(text.whole(context), from, to);
     } else {
       List<Operator<?>> arguments = new ArrayList<>(List.of(text.whole(context)));
       bounds.forEach(bound -> arguments.add(bound.operator()));

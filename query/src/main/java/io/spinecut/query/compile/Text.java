@@ -2,14 +2,11 @@ package io.spinecut.query.compile;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.TextChange;
-import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.operator.scalar.Conversions;
-import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.text.Abridgement;
-import io.spinecut.query.operator.text.Abridging;
 import io.spinecut.query.operator.text.StringValues;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.regex.Regex;
@@ -81,19 +78,14 @@ sealed interface Text {
     return this;
   }
 
-  /** Like {@link #abridged}, for a test that looks only for the characters of a literal. */
-  default Operator<Texts> against(Context context, Abridgement abridgement, String literal) {
-    return abridged(context, abridgement);
-  }
-
   /** The rows on which a pattern has a match. */
   default Mask matches(Context context, Regex regex) {
     return Mask.of(Strings.test("matches " + regex, whole(context), regex));
   }
 
-  /** A string that can't be told from this one by a test that the abridgement suits. */
-  default Operator<Texts> abridged(Context context, Abridgement abridgement) {
-    return whole(context);
+  /** A use that needs only part of the string, and so may have no limit on its length. */
+  default <R> R use(Context context, TextUse<R> use) {
+    return use.of(whole(context));
   }
 
   default Amounts length(Context context) {
@@ -113,9 +105,7 @@ sealed interface Text {
       return number == null ? Amounts.NONE : Amounts.of(number);
     }
     Mask rows = context.candidates(isConstant());
-    return Amounts.of(
-        Conversions.toNumber(
-            rows.operator(), abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));
+    return Amounts.of(use(context, TextUse.number(rows.operator())));
   }
 
   /** False if every string is known to be a number or blank. */
@@ -125,14 +115,12 @@ sealed interface Text {
 
   /** At least the rows whose string is neither a number nor blank, and none on a clean tile. */
   default Mask suspectedNonNumeric(Context context) {
-    return Mask.of(
-        Conversions.mayBeNonNumeric(
-            abridged(context, new Abridgement.Head(Numeral.MAX_BYTES + 1))));
+    return Mask.of(use(context, TextUse.suspectedNonNumeric()));
   }
 
   /** The rows whose string is empty or all whitespace. */
   default Mask blank(Context context) {
-    return Mask.of(Conversions.blank(abridged(context, new Abridgement.Squeezed(2))));
+    return Mask.of(use(context, TextUse.blank()));
   }
 
   /** The string on the target of a route that has at most one. */
@@ -234,13 +222,13 @@ sealed interface Text {
       return !profile.mayHaveChildRows(wanted.labels().toTest());
     }
 
-    private Operator<Texts> abridged(Abridgement abridgement) {
-      return StringValues.of(wanted.labels().toTest(), wanted.operator(), abridgement, profile);
+    private <R> R use(TextUse<R> use) {
+      return StringValues.use(wanted.labels().toTest(), wanted.operator(), use, profile);
     }
 
     @Override
-    public Operator<Texts> abridged(Context context, Abridgement abridgement) {
-      return abridged(abridgement);
+    public <R> R use(Context context, TextUse<R> use) {
+      return use(use);
     }
 
     @Override
@@ -262,13 +250,11 @@ sealed interface Text {
     }
 
     private Column within(Operator<long[]> refused) {
-      Operator<Texts> start = abridged(new Abridgement.Head(MAX_BYTES + 1));
       if (isStored()) {
-        return Text.of(start).column();
+        return Text.of(Nodes.ownValue(wanted.labels().toTest())).column();
       }
-      Operator<long[]> tooLong =
-          Logic.or(refused, Strings.test("too long", start, text -> text.length() > MAX_BYTES));
-      return new Column(Strings.choose(tooLong, Strings.EMPTY, start), Mask.of(tooLong), 1, null);
+      TextUse.Bounded whole = use(TextUse.upTo(MAX_BYTES, refused));
+      return new Column(whole.text(), Mask.of(whole.tooLong()), 1, null);
     }
 
     @Override
@@ -293,9 +279,7 @@ sealed interface Text {
 
     @Override
     public Amounts number(Context context) {
-      Abridgement head = new Abridgement.Head(Numeral.MAX_BYTES + 1);
-      return Amounts.of(
-          Conversions.toNumber((isStored() ? Mask.ALL : wanted).operator(), abridged(head)));
+      return Amounts.of(use(TextUse.number((isStored() ? Mask.ALL : wanted).operator())));
     }
 
     @Override
@@ -318,16 +302,12 @@ sealed interface Text {
     }
 
     @Override
-    public Operator<Texts> against(Context context, Abridgement abridgement, String literal) {
+    public <R> R use(Context context, TextUse<R> use) {
       Mask wanted = source.wanted;
-      return literal.chars().anyMatch(it -> it == SIGMA || it == FINAL_SIGMA)
-          ? whole(context)
-          : StringValues.of(
-              wanted.labels().toTest(),
-              wanted.operator(),
-              this::change,
-              abridgement,
-              source.profile);
+      return use.isBlindTo(SIGMA) && use.isBlindTo(FINAL_SIGMA)
+          ? StringValues.use(
+              wanted.labels().toTest(), wanted.operator(), this::change, use, source.profile)
+          : Text.super.use(context, use);
     }
 
     @Override
@@ -346,27 +326,16 @@ sealed interface Text {
 
   /** A string value with its whitespace normalized, which may be short when the value is not. */
   record Normalized(StringValue source) implements Text {
-    /** Room for a space at each end and for a character that is cut in two. */
-    private static final int SLACK = 6;
-
-    static Operator<Texts> normalize(Operator<Texts> text) {
-      return Strings.map("normalize-space", text, TextChanges.NORMALIZE_SPACE);
-    }
-
-    private Operator<Texts> start(int bytes) {
-      Abridgement squeezed = new Abridgement.Squeezed(bytes + SLACK);
-      return normalize(Abridging.apply(squeezed, source.abridged(squeezed)));
-    }
-
     @Override
-    public Operator<Texts> abridged(Context context, Abridgement abridgement) {
-      return abridgement instanceof Abridgement.Head(int bytes) ? start(bytes) : whole(context);
+    public <R> R use(Context context, TextUse<R> use) {
+      TextUse<R> ofSource = use.afterNormalizing();
+      return ofSource == null ? Text.super.use(context, use) : source.use(ofSource);
     }
 
     @Override
     public Column column() {
       Column whole = source.column();
-      return new Column(normalize(whole.operator), whole.tooLong, 1, null);
+      return new Column(Strings.normalizeSpace(whole.operator), whole.tooLong, 1, null);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -114,6 +115,15 @@ public final class Strings {
   /** Any pure function of one string. Tests on the result still use the input's dictionary. */
   public static Operator<Texts> map(String name, Operator<Texts> text, TextChange body) {
     return Operator.local(name, List.of("map"), List.of(text), frame -> frame.get(text).map(body));
+  }
+
+  public static Operator<Texts> normalizeSpace(Operator<Texts> text) {
+    return map("normalize-space", text, TextChanges.NORMALIZE_SPACE);
+  }
+
+  /** The characters between two offsets. */
+  public static Operator<Texts> characters(Operator<Texts> text, int from, int to) {
+    return map("characters " + from + " to " + to, text, TextChanges.between(from, to));
   }
 
   /** The number of code points, valid on the rows of the guard. */

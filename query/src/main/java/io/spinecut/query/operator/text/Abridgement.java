@@ -13,7 +13,7 @@ import java.util.Arrays;
  * Shortens a text of any length to one that a given test can't tell from it, whatever is put before
  * and after. That makes the short text a summary of constant size.
  */
-public sealed interface Abridgement {
+sealed interface Abridgement {
   byte[] abridge(Slice text);
 
   /** Keeps this many bytes: one more than a constant has, to test equality, order or a prefix. */

@@ -6,10 +6,10 @@ import io.spinecut.tree.Slice;
 import java.util.List;
 
 /** Shortens strings before they are copied or carried. */
-public final class Abridging {
+final class Abridging {
   private Abridging() {}
 
-  public static Operator<Texts> apply(Abridgement abridgement, Operator<Texts> text) {
+  static Operator<Texts> apply(Abridgement abridgement, Operator<Texts> text) {
     return Operator.local(
         "abridged",
         List.of(abridgement),

@@ -39,25 +39,23 @@ public final class StringValues {
   private StringValues() {}
 
   /**
-   * The string value of the rows that pass the test and the guard; other rows hold anything. Parts
-   * of a value that spans tiles are abridged, so it is only good for what the abridgement keeps. If
-   * the profile says that these rows have no child rows, this is the stored column and costs no
-   * pass.
+   * A use of the string value of the rows that pass the test and the guard; other rows hold
+   * anything. If the profile says that these rows have no child rows, it reads the stored column
+   * and costs no pass.
    */
-  public static Operator<Texts> of(
-      LabelTest test, Operator<long[]> guard, Abridgement abridgement, Profile profile) {
-    return of(test, guard, UnaryOperator.identity(), abridgement, profile);
+  public static <R> R use(LabelTest test, Operator<long[]> guard, TextUse<R> use, Profile profile) {
+    return use(test, guard, UnaryOperator.identity(), use, profile);
   }
 
   /** The same, as if each stored value had first gone through a function. */
-  public static Operator<Texts> of(
+  public static <R> R use(
       LabelTest test,
       Operator<long[]> guard,
       UnaryOperator<Operator<Texts>> change,
-      Abridgement abridgement,
+      TextUse<R> use,
       Profile profile) {
     return new Gathering(test, guard, change, Nesting.of(test, profile), (_, _) -> Logic.TRUE)
-        .of(own -> own, source -> new Concatenation(source, abridgement), Strings::choose);
+        .use(use);
   }
 
   /**
@@ -77,10 +75,7 @@ public final class StringValues {
                 UnaryOperator.identity(),
                 nesting,
                 (wanted, valued) -> Scans.shortlyAfter(wanted, valued, bytes))
-            .of(
-                own -> own,
-                source -> new Concatenation(source, new Abridgement.Head(bytes)),
-                Strings::choose);
+            .use(TextUse.head(bytes));
   }
 
   /** Of those rows, the ones whose string value, of any length, has a match. */
@@ -120,6 +115,11 @@ public final class StringValues {
       UnaryOperator<Operator<Texts>> change,
       Nesting nesting,
       BinaryOperator<Operator<long[]>> worthReading) {
+    <R> R use(TextUse<R> use) {
+      return use.of(
+          of(own -> own, source -> new Concatenation(source, use.abridgement()), Strings::choose));
+    }
+
     <C> Operator<C> of(
         Function<Operator<Texts>, Operator<C>> ofLeaves,
         Function<TextScan.Source, Operator<C>> ofParents,

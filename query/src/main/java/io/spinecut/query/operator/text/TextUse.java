@@ -1,0 +1,149 @@
+package io.spinecut.query.operator.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.operator.scalar.Conversions;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.syntax.LiteralSet;
+import io.spinecut.tree.Numeral;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A use of a string that needs only a bounded part of it, and so works on a value of any length.
+ *
+ * <p>Where a value spans tiles, what lies in the others arrives abridged, so the bytes at hand
+ * depend on the cut. They never leave this package: each use here pairs an abridgement with a
+ * function that can't tell the abridged string from the whole, and only its result is handed out.
+ */
+public final class TextUse<R> {
+  public static final int LONGEST_CHARACTER = 4;
+
+  /** Room for a space at each end and for a character that is cut in two. */
+  private static final int SLACK = 6;
+
+  private static final Abridgement NUMERAL = new Abridgement.Head(Numeral.MAX_BYTES + 1);
+
+  /** Whole strings, which are "" on the rows where they are too long. */
+  public record Bounded(Operator<Texts> text, Operator<long[]> tooLong) {}
+
+  private final Abridgement abridgement;
+  private final @Nullable String sought;
+  private final Function<Operator<Texts>, R> body;
+
+  private TextUse(
+      Abridgement abridgement, @Nullable String sought, Function<Operator<Texts>, R> body) {
+    this.abridgement = abridgement;
+    this.sought = sought;
+    this.body = body;
+  }
+
+  /** Exactly the first so many bytes, which may end within a character. */
+  public static TextUse<Operator<Texts>> head(int bytes) {
+    var head = new Abridgement.Head(bytes);
+    return new TextUse<>(head, null, text -> Abridging.apply(head, text));
+  }
+
+  /** The characters between two offsets. */
+  public static TextUse<Operator<Texts>> characters(int from, int to) {
+    return new TextUse<>(
+        new Abridgement.Head(Math.multiplyExact(LONGEST_CHARACTER, to + 1)),
+        null,
+        text -> Strings.characters(text, from, to));
+  }
+
+  /** The strings of at most so many bytes. Those of the refused rows count as longer. */
+  public static TextUse<Bounded> upTo(int bytes, Operator<long[]> refused) {
+    return new TextUse<>(
+        new Abridgement.Head(bytes + 1),
+        null,
+        text -> {
+          Operator<long[]> tooLong =
+              Logic.or(
+                  refused, Strings.test("longer than " + bytes, text, it -> it.length() > bytes));
+          return new Bounded(Strings.choose(tooLong, Strings.EMPTY, text), tooLong);
+        });
+  }
+
+  /** The numbers that the strings spell, valid within the guard. */
+  public static TextUse<Operator<Numbers>> number(Operator<long[]> guard) {
+    return new TextUse<>(NUMERAL, null, text -> Conversions.toNumber(guard, text));
+  }
+
+  /** At least the rows whose string is neither a number nor blank. */
+  public static TextUse<Operator<long[]>> suspectedNonNumeric() {
+    return new TextUse<>(NUMERAL, null, Conversions::mayBeNonNumeric);
+  }
+
+  public static TextUse<Operator<long[]>> blank() {
+    return new TextUse<>(new Abridgement.Squeezed(2), null, Conversions::blank);
+  }
+
+  public static TextUse<Operator<long[]>> compare(Relation relation, String literal) {
+    return new TextUse<>(
+        new Abridgement.Head(bytes(literal) + 1),
+        literal,
+        text -> Strings.compare(text, relation, Strings.constant(literal)));
+  }
+
+  public static TextUse<Operator<long[]>> oneOf(LiteralSet set) {
+    return new TextUse<>(
+        new Abridgement.Head(set.longest() + 1),
+        set.characters(),
+        text -> Strings.test(set.name(), text, set::hasString));
+  }
+
+  public static TextUse<Operator<long[]>> startsWith(String part) {
+    return new TextUse<>(
+        new Abridgement.Head(bytes(part)),
+        part,
+        text -> Strings.startsWith(text, Strings.constant(part)));
+  }
+
+  public static TextUse<Operator<long[]>> endsWith(String part) {
+    return new TextUse<>(
+        new Abridgement.Tail(bytes(part)),
+        part,
+        text -> Strings.endsWith(text, Strings.constant(part)));
+  }
+
+  public static TextUse<Operator<long[]>> contains(String part) {
+    return new TextUse<>(
+        new Abridgement.Around(part), part, text -> Strings.contains(text, Strings.constant(part)));
+  }
+
+  /** The use of strings that are all there. */
+  public R of(Operator<Texts> whole) {
+    return body.apply(whole);
+  }
+
+  /**
+   * The same use of a string whose whitespace is first normalized, or null if that needs it all.
+   */
+  public @Nullable TextUse<R> afterNormalizing() {
+    if (!(abridgement instanceof Abridgement.Head(int bytes))) {
+      return null;
+    }
+    var squeezed = new Abridgement.Squeezed(bytes + SLACK);
+    return new TextUse<>(
+        squeezed, null, text -> of(Strings.normalizeSpace(Abridging.apply(squeezed, text))));
+  }
+
+  /** Whether this is a test against literals that don't have the character. */
+  public boolean isBlindTo(char character) {
+    return sought != null && sought.indexOf(character) < 0;
+  }
+
+  Abridgement abridgement() {
+    return abridgement;
+  }
+
+  private static int bytes(String text) {
+    return text.getBytes(UTF_8).length;
+  }
+}
