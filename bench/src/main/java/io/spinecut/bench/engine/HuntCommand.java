@@ -44,6 +44,8 @@ public final class HuntCommand extends BaseCommand {
 
   private static final int MAX_RULES = 5;
 
+  private static final List<String> JSON_NAMES = List.of("_", "_", "_[l = 'a']", "c", "c", "w");
+
   @Option(names = "--count", paramLabel = "N", description = "Of queries to time. Default: 200.")
   private int count = 200;
 
@@ -95,10 +97,7 @@ public final class HuntCommand extends BaseCommand {
   }
 
   private void hunt(ShapeRace race, ShapeRace larger) throws IOException {
-    // The plain shapes have one field, which has to serve as a label too.
-    String field = notation == Notation.XML ? "attribute-field" : "child-field";
-    var grammar =
-        new Grammar(List.of("queries.grammar"), Map.of("field", field, "label", field), Map.of());
+    Grammar grammar = grammar();
     var random = new SplittableRandom(seed.value());
     int over = 0;
     for (int timed = 0; timed < count; ) {
@@ -114,6 +113,22 @@ public final class HuntCommand extends BaseCommand {
       }
     }
     terminal.println("%d of %d queries were over %s.".formatted(over, count, bound));
+  }
+
+  /** In XML the plain shapes have one field, and in JSON an item's name is a field too. */
+  private Grammar grammar() {
+    boolean isXml = notation == Notation.XML;
+    String field = isXml ? "attribute-field" : "child-field";
+    return new Grammar(
+        List.of("queries.grammar"),
+        isXml
+            ? Map.of("field", field, "label", field)
+            : Map.of("field", field, "label", "json-label", "name", "json-name"),
+        Map.of(
+            "json-label",
+            _ -> "l",
+            "json-name",
+            random -> JSON_NAMES.get(random.nextInt(JSON_NAMES.size()))));
   }
 
   /** It is 0 for a query that is refused, or has an error on some shape. */
