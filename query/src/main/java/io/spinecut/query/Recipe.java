@@ -1,9 +1,9 @@
 package io.spinecut.query;
 
-import io.spinecut.query.compile.Compiler;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
+import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.query.syntax.Parameters;

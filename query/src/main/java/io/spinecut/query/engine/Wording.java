@@ -104,7 +104,7 @@ final class Wording {
     }
     for (Relation relation : Relation.values()) {
       if (relation.equals(first) || relation.name().equals(name)) {
-        String symbol = io.spinecut.query.syntax.Expr.Relation.valueOf(relation.name()).symbol();
+        String symbol = io.spinecut.query.logical.Expr.Relation.valueOf(relation.name()).symbol();
         return String.join(" " + symbol + " ", inputs);
       }
     }

@@ -1,5 +1,9 @@
 package io.spinecut.query.syntax;
 
+import io.spinecut.query.logical.DeclaredType;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.LiteralSet;
+import io.spinecut.query.logical.Source;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;

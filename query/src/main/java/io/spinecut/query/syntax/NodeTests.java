@@ -1,5 +1,7 @@
 package io.spinecut.query.syntax;
 
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.NodeTest;
 import io.spinecut.tree.NodeKind;
 import java.util.Map;
 

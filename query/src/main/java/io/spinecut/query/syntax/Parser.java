@@ -1,8 +1,17 @@
 package io.spinecut.query.syntax;
 
-import io.spinecut.query.syntax.Expr.Operator;
-import io.spinecut.query.syntax.Expr.Relation;
-import io.spinecut.query.syntax.Expr.SetOperator;
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.DeclaredType;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Expr.Operator;
+import io.spinecut.query.logical.Expr.Relation;
+import io.spinecut.query.logical.Expr.SetOperator;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.NodeTest;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Source;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.spinecut.query.syntax;
 
+import io.spinecut.query.logical.Source;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 

@@ -3,6 +3,10 @@ package io.spinecut.query.syntax;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.NodeTest;
+import io.spinecut.query.logical.Program;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;

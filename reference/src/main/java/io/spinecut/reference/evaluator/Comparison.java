@@ -1,6 +1,6 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.syntax.Expr.Relation;
+import io.spinecut.query.logical.Expr.Relation;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.JsonType;
 import java.util.Optional;

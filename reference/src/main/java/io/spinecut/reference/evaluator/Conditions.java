@@ -1,7 +1,7 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.syntax.Axis;
-import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Expr;
 import java.util.List;
 
 /** The truth of a condition. */

@@ -1,9 +1,9 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.syntax.Expr;
-import io.spinecut.query.syntax.FunctionDeclaration;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Parser;
-import io.spinecut.query.syntax.Program;
 import io.spinecut.reference.evaluator.Values.Row;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.error.SpinecutException;

@@ -2,7 +2,7 @@ package io.spinecut.reference.evaluator;
 
 import static java.util.stream.Collectors.joining;
 
-import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.logical.Axis;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;

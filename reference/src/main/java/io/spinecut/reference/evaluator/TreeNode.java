@@ -2,8 +2,8 @@ package io.spinecut.reference.evaluator;
 
 import static java.util.stream.Collectors.joining;
 
-import io.spinecut.query.syntax.Axis;
-import io.spinecut.query.syntax.NodeTest;
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.NodeTest;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.syntax.Clause;
-import io.spinecut.query.syntax.Expr;
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.logical.Axis;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;

@@ -3,7 +3,7 @@ package io.spinecut.reference.differential;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.logical.Axis;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;

@@ -3,10 +3,10 @@ package io.spinecut.reference.differential;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.query.Query;
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Answer.Cell;
 import io.spinecut.query.model.Page;
-import io.spinecut.query.syntax.Axis;
 import io.spinecut.reference.evaluator.Evaluator;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.Outcome.Failure;

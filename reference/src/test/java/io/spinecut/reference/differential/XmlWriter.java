@@ -1,6 +1,6 @@
 package io.spinecut.reference.differential;
 
-import io.spinecut.query.syntax.Axis;
+import io.spinecut.query.logical.Axis;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.tree.JsonType;
 import java.util.ArrayDeque;

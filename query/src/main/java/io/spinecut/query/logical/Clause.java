@@ -1,0 +1,25 @@
+package io.spinecut.query.logical;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A clause of a FLWOR expression. Variables' names have no dollar sign. */
+public sealed interface Clause {
+  int position();
+
+  /** The counter is the variable after {@code at}, if there is one. */
+  record For(int position, String variable, @Nullable String counter, Expr source)
+      implements Clause {}
+
+  record Let(int position, String variable, Expr value) implements Clause {}
+
+  record Where(int position, Expr condition) implements Clause {}
+
+  /** {@code group by $k := e} is parsed as {@code let $k := e group by $k}. */
+  record GroupBy(int position, List<String> variables) implements Clause {}
+
+  record OrderBy(int position, List<OrderKey> keys) implements Clause {}
+
+  /** One key of an {@code order by}. An empty key is least unless the query says otherwise. */
+  record OrderKey(Expr value, boolean descending, boolean emptyGreatest) {}
+}

@@ -1,0 +1,30 @@
+package io.spinecut.query.logical;
+
+import io.spinecut.tree.error.SpinecutException;
+
+/** A query's text, which can point at a place in itself. */
+public record Source(String text) {
+  private static final int EXCERPT_REACH = 60;
+
+  /** A refusal whose message ends with the line in question and a caret under the position. */
+  public SpinecutException error(int position, String code, String message) {
+    return SpinecutException.invalid(code, message + "\n" + pointAt(position));
+  }
+
+  /** Three lines: the line and column, an excerpt, and the caret. */
+  public String pointAt(int position) {
+    int lineStart = text.lastIndexOf('\n', position - 1) + 1;
+    int newline = text.indexOf('\n', position);
+    int lineEnd = newline < 0 ? text.length() : newline;
+    int column = text.codePointCount(lineStart, position);
+    int rest = text.codePointCount(position, lineEnd);
+    int from = text.offsetByCodePoints(position, -Math.min(column, EXCERPT_REACH));
+    int to = text.offsetByCodePoints(position, Math.min(rest, EXCERPT_REACH));
+    String before = (from > lineStart ? "..." : "") + text.substring(from, position);
+    String after = text.substring(position, to) + (to < lineEnd ? "..." : "");
+    long line = text.chars().limit(lineStart).filter(character -> character == '\n').count() + 1;
+    return ("at line " + line + ", column " + (column + 1) + ":\n  ")
+        + (before + after).replaceAll("\\p{Cc}", " ")
+        + ("\n  " + " ".repeat(before.codePointCount(0, before.length())) + "^");
+  }
+}

@@ -1,0 +1,311 @@
+package io.spinecut.query.lower;
+
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Groups;
+import io.spinecut.query.lower.value.Keys;
+import io.spinecut.query.lower.value.Lists;
+import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.OwnOrder;
+import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.SortKey;
+import io.spinecut.query.lower.value.Tables;
+import io.spinecut.query.lower.value.Tables.Flat;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates one FLWOR expression. {@code for}, {@code let} and {@code where} nest like a path's
+ * steps. {@code order by} and {@code group by} need every tuple to have a row of its own.
+ */
+final class Flwors {
+  /** Stands for a tuple. Being an array, it can only be had on the tuple's own row. */
+  private static final Value TUPLE = new Value.Row(Mask.ALL);
+
+  private final Translator translator;
+  private final Set<String> bound = new LinkedHashSet<>();
+  private List<SortKey> order = List.of();
+
+  /** Whether the clauses in hand give tuples to sort or group. */
+  private boolean collecting;
+
+  Flwors(Translator translator) {
+    this.translator = translator;
+  }
+
+  Value translate(Context outer, Expr.Flwor flwor) {
+    Value own = outer.focus().isSingle() ? null : sortOwn(outer, flwor.clauses(), flwor.result());
+    Value listed = own == null ? sortListed(outer, flwor) : own;
+    return listed == null ? overDocument(outer, flwor) : listed;
+  }
+
+  /** Null unless the clauses end by sorting what one {@code for} takes from a list of literals. */
+  private @Nullable Value sortListed(Context outer, Expr.Flwor flwor) {
+    List<Clause> loops = loops(flwor.clauses());
+    if (loops.size() != 2
+        || !(loops.getFirst() instanceof Clause.For each)
+        || !(flwor.clauses().getLast() instanceof Clause.OrderBy sort)
+        || !isListOfLiterals(each.source())) {
+      return null;
+    }
+    Context context = outer.detach();
+    List<Mask> present = new ArrayList<>();
+    List<List<SortKey>> keys = new ArrayList<>();
+    List<Value> results = new ArrayList<>();
+    var _ =
+        nest(
+            context,
+            flwor.clauses().subList(0, flwor.clauses().size() - 1),
+            tuple -> {
+              present.add(tuple.wanted());
+              keys.add(keys(tuple, sort));
+              results.add(translator.translate(tuple, flwor.result()));
+              return TUPLE;
+            });
+    return results.isEmpty()
+        ? new Value.Items(List.of(), false)
+        : Lists.sorted(context, present, keys, results);
+  }
+
+  private static boolean isListOfLiterals(Expr expr) {
+    return (expr instanceof Expr.Range || expr instanceof Expr.Sequence)
+        && Exprs.operands(expr).stream()
+            .allMatch(it -> it instanceof Expr.NumberLiteral || it instanceof Expr.StringLiteral);
+  }
+
+  private static List<Clause> loops(List<Clause> clauses) {
+    return clauses.stream()
+        .filter(it -> !(it instanceof Clause.Let || it instanceof Clause.Where))
+        .toList();
+  }
+
+  /**
+   * Null unless the clauses sort a sequence that depends on the row in hand, with one {@code for}.
+   */
+  private @Nullable Value sortOwn(Context outer, List<Clause> clauses, Expr result) {
+    List<Clause> loops = loops(clauses);
+    if (loops.size() != 2
+        || !(clauses.getFirst() instanceof Clause.For each)
+        || !(loops.getLast() instanceof Clause.OrderBy sort)) {
+      return null;
+    }
+    int checks = outer.compilation().checkCount();
+    Value source = translator.translate(outer, each.source());
+    if (source.isConstant() && !(source instanceof Nodes nodes && nodes.route().isFunctional())) {
+      var _ = outer.compilation().withdrawChecks(checks);
+      return null;
+    }
+    if (source instanceof Value.Arranged distinct
+        && distinct.kind() == Value.Arranged.Kind.DISTINCT
+        && sortsByItem(each, clauses.get(1))) {
+      Value sorted = sort.keys().getFirst().descending() ? Tables.reverse(source) : source;
+      List<Clause> rest = clauses.subList(2, clauses.size());
+      return rest.isEmpty() && isItem(each, result)
+          ? sorted
+          : Mapping.bind(
+              outer,
+              sorted,
+              (context, item, place) ->
+                  nest(
+                      bind(context, each, item, place),
+                      rest,
+                      inner -> translator.translate(inner, result)));
+    }
+    int at = clauses.indexOf(sort);
+    return OwnOrder.sort(
+        outer,
+        source,
+        (context, item, place, keys) ->
+            nest(
+                bind(context, each, item, place),
+                clauses.subList(1, at),
+                tuple -> {
+                  keys.addAll(keys(tuple, sort));
+                  return nest(
+                      tuple,
+                      clauses.subList(at + 1, clauses.size()),
+                      inner -> translator.translate(inner, result));
+                }));
+  }
+
+  /** Whether a clause asks for the order that distinct values have already, or for its reverse. */
+  private static boolean sortsByItem(Clause.For each, Clause next) {
+    return each.counter() == null
+        && next instanceof Clause.OrderBy(_, List<Clause.OrderKey> keys)
+        && keys.size() == 1
+        && !keys.getFirst().emptyGreatest()
+        && isItem(each, keys.getFirst().value());
+  }
+
+  private static boolean isItem(Clause.For each, Expr expr) {
+    return expr instanceof Expr.Variable(_, String name) && name.equals(each.variable());
+  }
+
+  private Value overDocument(Context outer, Expr.Flwor flwor) {
+    List<Clause> clauses = flwor.clauses();
+    Context context = outer;
+    int start = 0;
+    for (int i = 0; i < clauses.size(); i++) {
+      Clause clause = clauses.get(i);
+      if (clause instanceof Clause.OrderBy || clause instanceof Clause.GroupBy) {
+        Context before = start == 0 ? outer.detach() : context;
+        List<Clause> pending = clauses.subList(start, i);
+        context =
+            outer
+                .compilation()
+                .at(clause.position(), () -> reorder(tuples(before, pending), clause));
+        start = i + 1;
+      }
+    }
+    Value rest =
+        nest(
+            context,
+            clauses.subList(start, clauses.size()),
+            inner -> translator.translate(inner, flwor.result()));
+    return start == 0 || context.focus().isSingle()
+        ? rest.where(start == 0 ? Mask.ALL : context.wanted())
+        : new Value.Table(context, order, rest);
+  }
+
+  Value nest(Context context, List<Clause> clauses, Function<Context, Value> result) {
+    if (clauses.isEmpty()) {
+      return result.apply(context);
+    }
+    List<Clause> rest = clauses.subList(1, clauses.size());
+    Clause clause = clauses.getFirst();
+    return context
+        .compilation()
+        .at(
+            clause.position(),
+            () ->
+                switch (clause) {
+                  case Clause.For each ->
+                      Mapping.bind(
+                          context,
+                          source(context, each),
+                          (inner, item, place) ->
+                              nest(bind(inner, each, item, place), rest, result));
+                  case Clause.Let(_, String name, Expr value) ->
+                      nest(bind(context, name, translator.translate(context, value)), rest, result);
+                  case Clause.Where(_, Expr condition) -> {
+                    Mask kept = translator.test(context, condition);
+                    yield nest(context.where(kept), rest, result).where(kept);
+                  }
+                  case Clause.OrderBy _, Clause.GroupBy _ ->
+                      throw new IllegalStateException("not nested");
+                });
+  }
+
+  private Value source(Context context, Clause.For each) {
+    Value source = translator.translate(context, each.source());
+    return collecting ? Lists.ofPaths(context, source) : source;
+  }
+
+  private Context bind(
+      Context context, Clause.For each, Value item, Function<Boolean, Amounts> place) {
+    Context inner = bind(context, each.variable(), item);
+    return each.counter() == null
+        ? inner
+        : bind(inner, each.counter(), Numeric.of(place.apply(false)));
+  }
+
+  private Context bind(Context context, String name, Value value) {
+    bound.add(name);
+    return context.with(name, value);
+  }
+
+  /** The context whose live rows are the tuples that come out of the clauses. */
+  private Context tuples(Context context, List<Clause> clauses) {
+    List<Context> innermost = new ArrayList<>();
+    collecting = true;
+    Value tuples =
+        nest(
+            context,
+            clauses,
+            inner -> {
+              innermost.add(inner);
+              return TUPLE;
+            });
+    collecting = false;
+    if (innermost.size() != 1) {
+      throw Refusal.unsupported(
+          "to sort or group, 'for' has to range over one path: join several with '|'");
+    }
+    Value sequence = context.focus().isSingle() ? tuples : new Value.Table(context, order, tuples);
+    Flat flat = Tables.onePart(context, sequence, "sorting or grouping");
+    order = flat.order();
+    return innermost.getFirst();
+  }
+
+  private Context reorder(Context tuples, Clause clause) {
+    if (clause instanceof Clause.GroupBy(_, List<String> names)) {
+      return group(tuples, names);
+    }
+    order = SortKey.then(keys(tuples, (Clause.OrderBy) clause), order);
+    return tuples;
+  }
+
+  private List<SortKey> keys(Context tuples, Clause.OrderBy clause) {
+    List<SortKey> keys = new ArrayList<>();
+    for (Clause.OrderKey key : clause.keys()) {
+      Atom value = Singles.single(tuples, translator.translate(tuples, key.value()));
+      keys.add(new SortKey(Keys.checked(tuples, value), key.descending(), key.emptyGreatest()));
+    }
+    return keys;
+  }
+
+  private Context group(Context tuples, List<String> names) {
+    // A key that may be of several types is one key for each.
+    Map<String, List<Atom>> typed = new LinkedHashMap<>();
+    names.forEach(name ->
+        typed.put(
+            name, Keys.toGroupBy(tuples, Singles.singleOfEachType(tuples, tuples.variable(name)))));
+    List<Atom> keys = typed.values().stream().flatMap(List::stream).toList();
+    if (!bound.containsAll(names)) {
+      throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
+    }
+    Groups groups = new Groups(tuples, keys);
+    List<SortKey> memberOrder = SortKey.then(order, tuples.naturalOrder());
+    Context grouped = tuples.enter(groups);
+    Map<String, Value> values = new HashMap<>();
+    int first = 0;
+    for (var key : typed.entrySet()) {
+      List<Value> own = List.copyOf(groups.keys().subList(first, first + key.getValue().size()));
+      values.put(key.getKey(), own.size() == 1 ? own.getFirst() : new Value.Items(own, true));
+      first += own.size();
+    }
+    for (String name : bound) {
+      grouped =
+          grouped.with(
+              name,
+              values.get(name) instanceof Value key
+                  ? key
+                  : new Value.Members(
+                      groups,
+                      tuples.variable(name),
+                      Mask.ALL,
+                      memberOrder,
+                      false,
+                      List.of(),
+                      false));
+    }
+    order = List.of();
+    return grouped;
+  }
+}

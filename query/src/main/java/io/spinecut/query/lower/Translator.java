@@ -1,0 +1,250 @@
+package io.spinecut.query.lower;
+
+import io.spinecut.query.analyze.CallGraph;
+import io.spinecut.query.analyze.Headings;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.fold.Folds;
+import io.spinecut.query.lower.function.Library;
+import io.spinecut.query.lower.function.NumberFunctions;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atom.Truth;
+import io.spinecut.query.lower.value.Comparisons;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Dates;
+import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.Sequences;
+import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.Translation;
+import io.spinecut.query.lower.value.Truths;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Value.Items;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Gives each kind of expression its {@link Value}. */
+final class Translator implements Translation {
+  private static final int MAX_PARTS = 2_000;
+
+  private final Program program;
+  private final CallGraph calls;
+  private final Paths paths = new Paths(this);
+
+  Translator(Program program) {
+    this.program = program;
+    this.calls = new CallGraph(program);
+  }
+
+  @Override
+  public Value translate(Context context, Expr expr) {
+    return context.compilation().at(expr.position(), () -> bounded(dispatch(context, expr)));
+  }
+
+  /** Variables can double a value at each step, and everything that takes one walks all of it. */
+  private static Value bounded(Value value) {
+    // The list itself is one part more than its items.
+    if (room(value, MAX_PARTS + 1) < 0) {
+      throw Refusal.tooComplex("a sequence is put together from more than " + MAX_PARTS + " parts");
+    }
+    return value;
+  }
+
+  /** How many parts are left after the value's, or a negative number. */
+  private static int room(Value value, int parts) {
+    List<Value> inner = value instanceof Value.Row row ? row.members() : value.sources();
+    int left = parts - 1;
+    for (int i = 0; i < inner.size() && left >= 0; i++) {
+      left = room(inner.get(i), left);
+    }
+    return left;
+  }
+
+  @Override
+  public Mask test(Context context, Expr expr) {
+    return context
+        .compilation()
+        .at(
+            expr.position(),
+            () ->
+                Truths.truth(
+                    context,
+                    Conditions.checked(context, expr, asCondition(context, expr, this::dispatch))));
+  }
+
+  /** The value of an expression that stands as a condition. */
+  Value condition(Context context, Expr expr) {
+    Value value = existence(context, expr);
+    return context
+        .compilation()
+        .at(expr.position(), () -> Conditions.checked(context, expr, value));
+  }
+
+  /** The value of an expression whose nodes, if it gives nodes, only have to exist. */
+  private Value existence(Context context, Expr expr) {
+    return asCondition(context, expr, this::translate);
+  }
+
+  private Value asCondition(Context context, Expr expr, BiFunction<Context, Expr, Value> plain) {
+    if (expr instanceof Expr.Flwor(_, List<Clause> clauses, Expr result)
+        && clauses.stream().allMatch(Clause.Let.class::isInstance)) {
+      return new Flwors(this).nest(context, clauses, inner -> existence(inner, result));
+    }
+    Value found = new Witnesses(this, context).of(expr);
+    return found != null ? found : plain.apply(context, expr);
+  }
+
+  private Value dispatch(Context context, Expr expr) {
+    return switch (expr) {
+      case Expr.NumberLiteral number -> Numeric.of(Amounts.of(number.value()));
+      case Expr.StringLiteral string -> Textual.of(Text.of(string.value()));
+      case Expr.LongList _ ->
+          throw Refusal.tooComplex(
+              "a parameter with so many values can only be looked in: write x = $list, or not(x = $list)");
+      case Expr.Variable variable -> context.variable(variable.name());
+      case Expr.ContextItem _ -> context.contextItem();
+      case Expr.Root _ -> context.root();
+      case Expr.Step step -> paths.step(context, step);
+      case Expr.Path path -> paths.path(context, path);
+      case Expr.SimpleMap(_, Expr left, Expr right) ->
+          Mapping.map(
+              context,
+              translate(context, left),
+              (inner, item, place) -> translate(inner.withItem(item, place), right));
+      case Expr.Filter(_, Expr base, Expr predicate) ->
+          Predicates.filter(this, context, translate(context, base), predicate, false);
+      case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
+      case Expr.ArrayConstructor(_, List<Expr> members) ->
+          new Value.Row(
+              translateAll(context, members),
+              Headings.of(members),
+              Headings.variables(members),
+              Mask.ALL);
+      case Expr.Range(_, Expr from, Expr to) ->
+          NumberFunctions.range(translate(context, from), translate(context, to));
+      case Expr.Call call -> call(context, call);
+      case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
+          NumberFunctions.arithmetic(
+              context, operator, translate(context, left), translate(context, right));
+      case Expr.Negation(_, Expr operand) ->
+          NumberFunctions.arithmetic(
+              context,
+              Expr.Operator.SUBTRACT,
+              Numeric.of(Amounts.ZERO),
+              translate(context, operand));
+      case Expr.Comparison comparison -> compare(context, comparison);
+      case Expr.NodeComparison(_, Expr.Relation relation, Expr left, Expr right) ->
+          Comparisons.order(
+              context, relation(relation), translate(context, left), translate(context, right));
+      case Expr.And(_, Expr left, Expr right) -> {
+        Mask first = test(context, left);
+        yield Truth.of(first.and(test(context.where(first), right)));
+      }
+      case Expr.Or(_, Expr left, Expr right) -> {
+        Mask first = test(context, left);
+        yield Truth.of(first.or(test(context.where(first.not()), right)));
+      }
+      case Expr.SetOperation(_, Expr.SetOperator operator, Expr left, Expr right) ->
+          NodeSets.combine(context, operator, nodes(context, left), nodes(context, right));
+      case Expr.If choice -> choose(context, choice);
+      case Expr.Quantified quantified -> quantify(context, quantified);
+      case Expr.Flwor flwor -> new Flwors(this).translate(context, flwor);
+    };
+  }
+
+  private List<Value> translateAll(Context context, List<Expr> exprs) {
+    List<Value> values = new ArrayList<>();
+    for (Expr expr : exprs) {
+      values.add(translate(context, expr));
+    }
+    return List.copyOf(values);
+  }
+
+  private Value.Nodes nodes(Context context, Expr expr) {
+    return NodeSets.nodes(context, translate(context, expr));
+  }
+
+  static Relation relation(Expr.Relation relation) {
+    return Relation.valueOf(relation.name());
+  }
+
+  private Value compare(Context context, Expr.Comparison comparison) {
+    Relation relation = relation(comparison.relation());
+    if (comparison.general() && relation == Relation.EQUAL) {
+      if (comparison.right() instanceof Expr.LongList list) {
+        return Truth.of(
+            Comparisons.anyIn(context, translate(context, comparison.left()), list.values()));
+      }
+      if (comparison.left() instanceof Expr.LongList list) {
+        return Truth.of(
+            Comparisons.anyIn(context, translate(context, comparison.right()), list.values()));
+      }
+    }
+    Value left = translate(context, comparison.left());
+    Value right = translate(context, comparison.right());
+    Dates.refuseUnquoted(context, comparison.left(), right);
+    Dates.refuseUnquoted(context, comparison.right(), left);
+    return comparison.general()
+        ? Truth.of(Comparisons.general(context, relation, left, right))
+        : Comparisons.value(context, relation, left, right);
+  }
+
+  private Value choose(Context context, Expr.If choice) {
+    Mask condition = test(context, choice.condition());
+    Value then = translate(context.where(condition), choice.then());
+    Value otherwise = translate(context.where(condition.not()), choice.otherwise());
+    return Sequences.choose(condition, then, otherwise);
+  }
+
+  private Value quantify(Context context, Expr.Quantified quantified) {
+    Value source = translate(context, quantified.source());
+    if (new Witnesses(this, context).of(quantified, source) instanceof Mask found) {
+      return Truth.of(found);
+    }
+    Value witnesses =
+        Mapping.bind(
+            context,
+            source,
+            (inner, item, _) -> {
+              Mask holds = test(inner.with(quantified.variable(), item), quantified.condition());
+              return Truth.of(Mask.ALL).where(quantified.every() ? holds.not() : holds);
+            });
+    Mask witnessed = Sequences.exists(context, witnesses);
+    return Truth.of(quantified.every() ? witnessed.not() : witnessed);
+  }
+
+  private Value call(Context context, Expr.Call call) {
+    if (context.groupOf(call) instanceof Context groups) {
+      return context.adopt(call(groups, call), groups.focus());
+    }
+    FunctionDeclaration function =
+        program.function(call.name(), call.arguments().size()).orElse(null);
+    if (function == null) {
+      Library.Body body = Library.find(program, call.name(), call.arguments().size());
+      return body.call(
+          context,
+          switch (call.name()) {
+            case "exists", "empty" -> List.of(existence(context, call.arguments().getFirst()));
+            case "boolean", "not" -> List.of(condition(context, call.arguments().getFirst()));
+            default -> translateAll(context, call.arguments());
+          });
+    }
+    List<Value> arguments = translateAll(context, function.converted(call.arguments()));
+    if (calls.isRecursive(function)) {
+      return Folds.call(this, context, calls.cycleOf(function), function, arguments);
+    }
+    Context inner = context.forFunction();
+    for (int i = 0; i < arguments.size(); i++) {
+      inner = inner.with(function.parameters().get(i), arguments.get(i));
+    }
+    return translate(inner, function.resultType().convert(function.body()));
+  }
+}

@@ -1,0 +1,267 @@
+package io.spinecut.query.lower.fold;
+
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Link;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.Selection;
+import io.spinecut.query.lower.value.Translation;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Functions that call one another, and what reading their bodies takes whether they give numbers or
+ * Booleans. Whatever doesn't depend on a call within the cycle goes to the ordinary translator.
+ */
+final class Cycle {
+  /**
+   * A place in a body.
+   *
+   * @param deferred the variables whose values depend on a call, which are read again at each use
+   */
+  record Site(Context context, Map<String, Deferred> deferred) {
+    Site in(Context inner) {
+      return new Site(inner, deferred);
+    }
+
+    Site with(String name, Value value) {
+      Map<String, Deferred> rest = new HashMap<>(deferred);
+      rest.remove(name);
+      return new Site(context.with(name, value), rest);
+    }
+  }
+
+  record Deferred(Site site, Expr value) {}
+
+  /** How to make one value of the values of several nodes. */
+  interface Gathering<T> {
+    /** The value on the rows of the mask, and that of no nodes elsewhere. */
+    T where(Mask rows, T value);
+
+    T overChildren(Mask children, T value);
+  }
+
+  private final Translation translator;
+  private final List<FunctionDeclaration> functions;
+  private final Map<String, Value> constants;
+  private Mask entered = Mask.NONE;
+  private boolean forNoNode;
+
+  /** The constants are the arguments after the first, which every call must pass on unchanged. */
+  Cycle(Translation translator, List<FunctionDeclaration> functions, Map<String, Value> constants) {
+    this.translator = translator;
+    this.functions = functions;
+    this.constants = constants;
+  }
+
+  static Refusal refusal(String message) {
+    return new Refusal("NOT_A_FOLD", message);
+  }
+
+  List<FunctionDeclaration> functions() {
+    return functions;
+  }
+
+  /** The rows at which some call read so far may arrive from above. */
+  Mask entered() {
+    return entered;
+  }
+
+  /** What a reader makes of a function's body, on the row's own node. */
+  <T> T body(Context rows, int function, BiFunction<Site, Expr, T> reader) {
+    return reader.apply(
+        start(rows, function, new Nodes(Route.SELF, null)), functions.get(function).body());
+  }
+
+  /** What a function gives for the empty sequence. A call within it would never return. */
+  <T> T ofNoNode(Context rows, int function, BiFunction<Site, Expr, T> reader, T nothing) {
+    if (forNoNode || rows.live().isNone()) {
+      return nothing;
+    }
+    forNoNode = true;
+    T result =
+        reader.apply(
+            start(rows, function, new Nodes(Route.NOWHERE, null)), functions.get(function).body());
+    forNoNode = false;
+    return result;
+  }
+
+  /** The start of a function's body, for a node or the empty sequence. */
+  private Site start(Context rows, int function, Value node) {
+    Context context = rows.forFunction();
+    List<String> parameters = functions.get(function).parameters();
+    for (String name : parameters.subList(1, parameters.size())) {
+      if (constants.get(name) instanceof Value constant) {
+        context = context.with(name, constant);
+      }
+    }
+    return new Site(context.with(parameters.getFirst(), node), Map.of());
+  }
+
+  /** The called function's index in the cycle, or -1. */
+  int indexOf(Expr expr) {
+    for (int index = 0; expr instanceof Expr.Call call && index < functions.size(); index++) {
+      FunctionDeclaration function = functions.get(index);
+      if (function.name().equals(call.name())
+          && function.parameters().size() == call.arguments().size()) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  boolean recurses(Site site, Expr expr) {
+    return Exprs.contains(
+        expr,
+        inner ->
+            indexOf(inner) >= 0
+                || inner instanceof Expr.Variable variable
+                    && site.deferred.containsKey(variable.name()));
+  }
+
+  <T> T at(Site site, Expr expr, Supplier<T> part) {
+    return site.context.compilation().at(expr.position(), part);
+  }
+
+  Value translate(Site site, Expr expr) {
+    return translator.translate(site.context, independent(site, expr));
+  }
+
+  Mask test(Site site, Expr expr) {
+    return translator.test(site.context, independent(site, expr));
+  }
+
+  private Expr independent(Site site, Expr expr) {
+    return at(
+        site,
+        expr,
+        () -> {
+          if (recurses(site, expr)) {
+            throw refusal(
+                "a recursive result can't choose a branch or a node inside its own recursion, as a"
+                    + " chain of such choices has no summary of constant size. Use max or min, or"
+                    + " make the choice in a second function that calls this one");
+          }
+          return expr;
+        });
+  }
+
+  /** Reads a deferred variable's expression where it was written. */
+  <T> T recall(Site site, String name, BiFunction<Site, Expr, T> reader) {
+    Deferred deferred = site.deferred.get(name);
+    if (deferred == null || deferred.site.context.focus() != site.context.focus()) {
+      throw refusal("a node's recursive result can't be handed back down to its children");
+    }
+    return reader.apply(
+        deferred.site.in(deferred.site.context.where(site.context.live())), deferred.value);
+  }
+
+  /** The node that a recursive call is about, having checked its other arguments. */
+  Nodes argument(Site site, Expr.Call call) {
+    List<String> parameters = functions.get(indexOf(call)).parameters();
+    for (int at = 1; at < parameters.size(); at++) {
+      Context.Binding passed =
+          call.arguments().get(at) instanceof Expr.Variable(_, String name)
+                  && !site.deferred.containsKey(name)
+              ? site.context.variables().get(name)
+              : null;
+      if (passed == null || passed.value() != constants.get(parameters.get(at))) {
+        throw refusal(
+            "only the first argument, the node, may change from call to call. For a value that is"
+                + " handed down, use an aggregate over ancestors, as in count($n/ancestor::*)");
+      }
+    }
+    return nodes(site, call.arguments().getFirst());
+  }
+
+  Nodes nodes(Site site, Expr expr) {
+    return NodeSets.nodes(site.context, translate(site, expr));
+  }
+
+  /** Gathers a value of each of some nodes, which lie a fixed number of levels below the row. */
+  <T> T over(Site site, Nodes nodes, Gathering<T> gathering, Function<Site, T> each) {
+    Route route = nodes.route();
+    boolean nowhere = route.absolute() instanceof Link.Jump jump && jump.rows().isNone();
+    if (!nowhere && (nodes.attribute() != null || !route.isDownByLevels())) {
+      throw refusal(
+          "a recursive call has to be about the node's children, or nodes a fixed number of child"
+              + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
+    }
+    Context inner = site.context.enter(nodes);
+    T value = each.apply(site.in(inner.withItem(nodes.each(), Selection.place(route, false))));
+    if (nowhere) {
+      return gathering.where(Mask.NONE, value);
+    }
+    Mask kept = Mask.ALL;
+    entered = route.moves().isEmpty() ? entered : entered.or(route.forward(Mask.ALL));
+    for (Link link : route.links().reversed()) {
+      if (link instanceof Link.Keep(Mask rows)) {
+        kept = rows.and(kept);
+      } else {
+        value = gathering.overChildren(kept, value);
+        kept = Mask.ALL;
+      }
+    }
+    return kept.isAll() ? value : gathering.where(kept, value);
+  }
+
+  /** Reads the clauses of a FLWOR expression, and gathers its result. */
+  <T> T flwor(Site site, List<Clause> clauses, Gathering<T> gathering, Function<Site, T> result) {
+    if (clauses.isEmpty()) {
+      return result.apply(site);
+    }
+    Function<Site, T> rest =
+        inner -> flwor(inner, clauses.subList(1, clauses.size()), gathering, result);
+    return switch (clauses.getFirst()) {
+      case Clause.For(_, String name, String counter, Expr source) ->
+          bind(
+              site,
+              name,
+              source,
+              gathering,
+              inner ->
+                  rest.apply(counter == null ? inner : inner.with(counter, place(site, source))));
+      case Clause.Let(_, String name, Expr value) when recurses(site, value) -> {
+        Map<String, Deferred> more = new HashMap<>(site.deferred);
+        more.put(name, new Deferred(site, value));
+        yield rest.apply(new Site(site.context, more));
+      }
+      case Clause.Let(_, String name, Expr value) ->
+          rest.apply(site.with(name, translate(site, value)));
+      case Clause.Where(_, Expr condition) -> {
+        Mask kept = test(site, condition);
+        yield gathering.where(kept, rest.apply(site.in(site.context.where(kept))));
+      }
+      case Clause.GroupBy _, Clause.OrderBy _ ->
+          throw refusal("recursive results can't be grouped or sorted inside their own recursion");
+    };
+  }
+
+  /** The position of each of some nodes among them, on its own row. */
+  private Value place(Site site, Expr source) {
+    return Numeric.of(Selection.place(nodes(site, source).route(), false).apply(false));
+  }
+
+  /** Binds a variable to each node in turn. Unlike a path, that leaves the context item alone. */
+  <T> T bind(Site site, String name, Expr source, Gathering<T> gathering, Function<Site, T> body) {
+    Nodes nodes = nodes(site, source);
+    return over(
+        site,
+        nodes,
+        gathering,
+        _ -> body.apply(site.in(site.context.enter(nodes)).with(name, nodes.each())));
+  }
+}

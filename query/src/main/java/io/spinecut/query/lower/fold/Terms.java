@@ -1,0 +1,181 @@
+package io.spinecut.query.lower.fold;
+
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.lower.fold.Cycle.Site;
+import io.spinecut.query.lower.fold.Term.Kind;
+import io.spinecut.query.lower.function.NumberFunctions;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Sequences;
+import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Reads the bodies of recursive functions that give numbers. */
+final class Terms {
+  private final Cycle cycle;
+
+  Terms(Cycle cycle) {
+    this.cycle = cycle;
+  }
+
+  Term body(Context rows, int function) {
+    return cycle.body(rows, function, this::number);
+  }
+
+  Term ofNoNode(Context rows, int function) {
+    return cycle.ofNoNode(rows, function, this::number, Term.Known.ABSENT);
+  }
+
+  /** An expression that stands where at most one number may. */
+  private Term number(Site site, Expr expr) {
+    return cycle.at(
+        site, expr, () -> cycle.recurses(site, expr) ? recursive(site, expr) : known(site, expr));
+  }
+
+  private Term known(Site site, Expr expr) {
+    Context context = site.context();
+    Value atoms = Sequences.atomize(context, cycle.translate(site, expr));
+    Singles.requireAtMostOne(context, atoms);
+    Atom atom = Atoms.apply(context, NumberFunctions.operand(context, atoms), Terms::checked);
+    return new Term.Known(((Atom.Numeric) atom.here()).amounts());
+  }
+
+  private static Atom checked(Context context, Atom atom) {
+    Atom.Numeric number = Atoms.operand(context, atom);
+    context.check(number.nan(), "NOT_A_NUMBER", "a recursive function can't work with NaN");
+    return Atom.Numeric.of(number.amounts());
+  }
+
+  private Term recursive(Site site, Expr expr) {
+    return switch (expr) {
+      case Expr.Variable(_, String name) -> cycle.recall(site, name, this::number);
+      case Expr.Negation(_, Expr operand) -> new Term.Negated(number(site, operand));
+      case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
+          switch (operator) {
+            case ADD -> new Term.Plus(number(site, left), number(site, right));
+            case SUBTRACT ->
+                new Term.Plus(number(site, left), new Term.Negated(number(site, right)));
+            default ->
+                throw Cycle.refusal(
+                    "a recursive result can't be multiplied or divided inside its own recursion: on a"
+                        + " deep document its digits would grow with the depth. Do that to the"
+                        + " function's result, outside it");
+          };
+      case Expr.If choice -> choose(site, choice, this::number);
+      case Expr.Call call when cycle.indexOf(call) >= 0 -> call(site, call);
+      case Expr.Call(_, String name, List<Expr> arguments)
+          when arguments.size() == 1 && name.matches("sum|max|min") ->
+          items(site, arguments.getFirst(), Kind.valueOf(name.toUpperCase(Locale.ROOT)));
+      case Expr.Path(_, Expr left, Expr right) ->
+          only(site, cycle.nodes(site, left), inner -> number(inner, right));
+      case Expr.SimpleMap(_, Expr left, Expr right) ->
+          only(site, cycle.nodes(site, left), inner -> number(inner, right));
+      case Expr.Flwor(_, List<Clause> clauses, Expr result)
+          when clauses.stream().noneMatch(Clause.For.class::isInstance) ->
+          cycle.flwor(site, clauses, gathering(Kind.MAX), inner -> number(inner, result));
+      default ->
+          throw Cycle.refusal(
+              "inside its own recursion a recursive number can only go through +, -, sum, max, min,"
+                  + " let and the branches of an if. Do anything else to the function's result,"
+                  + " outside it");
+    };
+  }
+
+  private Term choose(Site site, Expr.If choice, BiFunction<Site, Expr, Term> reader) {
+    Mask condition = cycle.test(site, choice.condition());
+    return choice(
+        condition,
+        reader.apply(site.in(site.context().where(condition)), choice.then()),
+        reader.apply(site.in(site.context().where(condition.not())), choice.otherwise()));
+  }
+
+  private static Term choice(Mask condition, Term chosen, Term others) {
+    return condition.isAll()
+        ? chosen
+        : condition.isNone() ? others : new Term.Choice(condition, chosen, others);
+  }
+
+  private Term call(Site site, Expr.Call call) {
+    int function = cycle.indexOf(call);
+    Nodes node = cycle.argument(site, call);
+    Mask exists = node.route().exists();
+    return choice(
+        exists,
+        only(site, node, _ -> new Term.Call(function)),
+        ofNoNode(site.context().where(exists.not()), function));
+  }
+
+  private Term only(Site site, Nodes node, Function<Site, Term> body) {
+    Singles.requireAtMostOne(site.context(), node);
+    return cycle.over(
+        site,
+        node,
+        new Cycle.Gathering<>() {
+          @Override
+          public Term where(Mask rows, Term value) {
+            return choice(rows, value, Term.Known.ABSENT);
+          }
+
+          @Override
+          public Term overChildren(Mask children, Term value) {
+            return new Term.Only(new Term.Over(Kind.SUM, children, value));
+          }
+        },
+        body);
+  }
+
+  /** The sum, maximum or minimum of a sequence. */
+  private Term items(Site site, Expr expr, Kind kind) {
+    if (!cycle.recurses(site, expr)) {
+      String aggregate = kind.name().toLowerCase(Locale.ROOT);
+      return number(site, new Expr.Call(expr.position(), aggregate, List.of(expr)));
+    }
+    return cycle.at(
+        site,
+        expr,
+        () ->
+            switch (expr) {
+              case Expr.Variable(_, String name) ->
+                  cycle.recall(site, name, (there, value) -> items(there, value, kind));
+              case Expr.Sequence(_, List<Expr> items) ->
+                  items.stream()
+                      .map(item -> items(site, item, kind))
+                      .reduce((left, right) -> new Term.Combined(kind, left, right))
+                      .orElseThrow();
+              case Expr.If choice ->
+                  choose(site, choice, (inner, branch) -> items(inner, branch, kind));
+              case Expr.Path(_, Expr left, Expr right) -> each(site, left, right, kind);
+              case Expr.SimpleMap(_, Expr left, Expr right) -> each(site, left, right, kind);
+              case Expr.Flwor(_, List<Clause> clauses, Expr result) ->
+                  cycle.flwor(site, clauses, gathering(kind), inner -> items(inner, result, kind));
+              default -> new Term.Combined(kind, recursive(site, expr), kind.nothing());
+            });
+  }
+
+  private Term each(Site site, Expr nodes, Expr body, Kind kind) {
+    return cycle.over(
+        site, cycle.nodes(site, nodes), gathering(kind), inner -> items(inner, body, kind));
+  }
+
+  private static Cycle.Gathering<Term> gathering(Kind kind) {
+    return new Cycle.Gathering<>() {
+      @Override
+      public Term where(Mask rows, Term value) {
+        return choice(rows, value, kind.nothing());
+      }
+
+      @Override
+      public Term overChildren(Mask children, Term value) {
+        return new Term.Over(kind, children, value);
+      }
+    };
+  }
+}

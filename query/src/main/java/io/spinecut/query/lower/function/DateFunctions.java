@@ -1,0 +1,85 @@
+package io.spinecut.query.lower.function;
+
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Unit;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Dates;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToIntFunction;
+
+/** Makes dates, and takes them apart in the zone that they were written in. */
+final class DateFunctions {
+  private static final Amounts FIRST = seconds("0000-01-01T00:00:00Z");
+  private static final Amounts AFTER_LAST = seconds("+10000-01-01T00:00:00Z");
+  private static final long LARGEST_PART = 10_000;
+  private static final long LARGEST_SECOND = LARGEST_PART * 366 * Dates.DAY;
+
+  private DateFunctions() {}
+
+  static void register(Library library) {
+    add(library, "xs:date", (context, atom) -> Dates.cast(context, atom, Unit.DATE));
+    add(library, "xs:dateTime", (context, atom) -> Dates.cast(context, atom, Unit.DATE_TIME));
+    for (Unit unit : new Unit[] {Unit.DATE, Unit.DATE_TIME}) {
+      addPart(library, "year", unit, ofDay(LocalDate::getYear));
+      addPart(library, "month", unit, ofDay(LocalDate::getMonthValue));
+      addPart(library, "day", unit, ofDay(LocalDate::getDayOfMonth));
+    }
+    addPart(library, "hours", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, Dates.DAY) / 3600);
+    addPart(library, "minutes", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, 3600) / 60);
+    add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
+    add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.instant(context, atom)));
+    add(library, "from-unix-time", DateFunctions::fromUnixTime);
+  }
+
+  private static void add(Library library, String name, BiFunction<Context, Atom, Atom> body) {
+    library.addOfAtoms(name, 1, 1, (context, atoms) -> body.apply(context, atoms.getFirst()));
+  }
+
+  private static void addPart(
+      Library library, String part, Unit unit, LongUnaryOperator ofSeconds) {
+    add(
+        library,
+        part + (unit == Unit.DATE ? "-from-date" : "-from-dateTime"),
+        (context, atom) ->
+            Numeric.of(Dates.local(context, atom).ofFloor(part, LARGEST_PART, ofSeconds)));
+  }
+
+  private static LongUnaryOperator ofDay(ToIntFunction<LocalDate> field) {
+    return seconds -> field.applyAsInt(LocalDate.ofEpochDay(Math.floorDiv(seconds, Dates.DAY)));
+  }
+
+  private static Atom secondsOfMinute(Context context, Atom atom) {
+    Amounts local = Dates.local(context, atom);
+    return Numeric.of(
+        local.minus(local.ofFloor("minute", LARGEST_SECOND, it -> it - Math.floorMod(it, 60))));
+  }
+
+  private static Atom fromUnixTime(Context context, Atom atom) {
+    Numeric number = Atoms.operand(context, atom);
+    Amounts seconds = number.amounts();
+    Mask inRange =
+        seconds
+            .compare(Relation.GREATER_OR_EQUAL, FIRST)
+            .and(seconds.compare(Relation.LESS, AFTER_LAST));
+    context.check(
+        number.present().and(inRange.not()),
+        "NOT_A_DATE",
+        "expected seconds since 1970, within the years 0 to 9999: divide milliseconds by 1000");
+    // Further decimals would be taken for a zone.
+    return (Numeric)
+        Dates.comparable(new Numeric(seconds.where(inRange), Mask.NONE, Unit.DATE_TIME));
+  }
+
+  private static Amounts seconds(String instant) {
+    return Amounts.of(BigDecimal.valueOf(Instant.parse(instant).getEpochSecond()));
+  }
+}

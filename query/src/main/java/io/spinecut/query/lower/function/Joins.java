@@ -1,0 +1,187 @@
+package io.spinecut.query.lower.function;
+
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Dates;
+import io.spinecut.query.lower.value.DerivedTexts;
+import io.spinecut.query.lower.value.Fields;
+import io.spinecut.query.lower.value.Flattening;
+import io.spinecut.query.lower.value.Groups;
+import io.spinecut.query.lower.value.ItemSets;
+import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.Sequences;
+import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.SortKey;
+import io.spinecut.query.lower.value.Tables;
+import io.spinecut.query.lower.value.Tables.Flat;
+import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Parted;
+import io.spinecut.query.lower.value.Words;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.plan.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * {@code string-join}. A document-wide sequence is listed in its order. A row's own is gathered as
+ * a set of strings with their places, so that any path will do.
+ */
+final class Joins {
+  private final Text separator;
+
+  private Joins(Text separator) {
+    this.separator = separator;
+  }
+
+  static Value join(Context context, List<Value> arguments) {
+    Text separator =
+        arguments.size() == 1
+            ? Text.of("")
+            : Atoms.text(Singles.single(context, arguments.getLast()));
+    Value atoms = Sequences.atomize(context, arguments.getFirst());
+    return Textual.of(Atoms.text(new Joins(separator).join(context, atoms, false)));
+  }
+
+  /** Absent where the sequence is empty. */
+  private Atom join(Context context, Value atoms, boolean backward) {
+    if (Singles.isAtMostOne(atoms)) {
+      return Atoms.string(Singles.anyOne(context, atoms).here());
+    }
+    if (atoms instanceof Arranged(Value items, Arranged.Kind kind, _)
+        && kind == Arranged.Kind.REVERSED) {
+      return join(context, items, !backward);
+    }
+    if (atoms instanceof Words words) {
+      return join(context, words.onRows(context), backward);
+    }
+    if (atoms instanceof Items(List<Value> items, _)) {
+      List<Atom> parts = items.stream().map(item -> join(context, item, backward)).toList();
+      return new Textual(
+          DerivedTexts.join(context, backward ? parts.reversed() : parts, separator),
+          parts.stream().map(Atom::present).reduce(Mask.NONE, Mask::or),
+          false);
+    }
+    if (!separator.isConstant()) {
+      throw Refusal.join("string-join of a path takes one separator for the whole document");
+    }
+    return atoms.isConstant() && !(atoms instanceof Arranged)
+        ? listed(context, backward ? Tables.reverse(atoms) : atoms)
+        : gathered(context, atoms, backward);
+  }
+
+  private Atom listed(Context context, Value atoms) {
+    List<List<Flat>> runs = Flattening.runs(context.detach(), atoms);
+    if (runs.isEmpty()) {
+      return Atoms.ABSENT;
+    }
+    List<Output.Part> parts =
+        Tables.parts(
+            runs.getFirst(),
+            flat -> {
+              Atom item = Atoms.string(Singles.anyOne(flat.rows(), flat.item()).here());
+              return List.of(Fields.key(flat.rows(), item));
+            });
+    return new Textual(
+        Text.of(Listing.joined(parts, separator.whole(context))),
+        Sequences.exists(context, atoms),
+        false);
+  }
+
+  private Atom gathered(Context context, Value atoms, boolean backward) {
+    ItemSets sets =
+        switch (atoms) {
+          case Each each -> inOrder(context, each, List.of(SortKey.DOCUMENT_ORDER), backward);
+          case Members members -> ofMembers(context, members, backward);
+          case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
+              when kind == Arranged.Kind.SORTED ->
+              inOrder(context, each, keys, backward);
+          case Arranged arranged -> distinct(context, arranged.items(), backward);
+          case Parted parted -> ofParts(context, parted, backward);
+          default -> throw new IllegalArgumentException("not a row's own sequence");
+        };
+    sets.checked(
+        context, "string-join", "take fewer, with [position() <= 10], or give each item a row");
+    // Every item starts with the separator, which so counts toward the limit.
+    var joined =
+        RowFunctions.text(
+            "drop the first separator",
+            List.of(sets.concatenated().whole(context), separator.whole(context)),
+            row -> {
+              String text = row.text(0);
+              return text.substring(Math.min(text.length(), row.text(1).length()));
+            });
+    return new Textual(Text.of(joined), sets.present(), false);
+  }
+
+  private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {
+    Context inner = context.enter(each.over());
+    return placed(inner, order, join(inner, each.body(), backward), backward)
+        .along(each.over().route());
+  }
+
+  private ItemSets ofParts(Context context, Parted parted, boolean backward) {
+    Context inner = parted.enter(context);
+    ItemSets sets =
+        placed(
+            inner, List.of(parted.rows().order()), join(inner, parted.body(), backward), backward);
+    return new ItemSets(sets.union(), parted.total(new Carried<>(sets.union()), sets.cells()));
+  }
+
+  private ItemSets ofMembers(Context context, Members members, boolean backward) {
+    if (!members.followsMembers() && !(members.body() instanceof Each)) {
+      throw Refusal.unsupported(
+          "string-join takes a path from the members of one 'group by', and not of two in a row");
+    }
+    Groups groups = members.grouping();
+    Context inner = members.enter(context);
+    ItemSets sets =
+        !members.followsMembers() && members.body() instanceof Each each
+            ? inOrder(inner, each, members.nodeOrder(), backward)
+            : placed(inner, members.order(), join(inner, members.body(), backward), backward);
+    Carried<ItemSet> gather = new Carried<>(sets.union());
+    return new ItemSets(
+        sets.union(), gather.keep(members.groups(), gather.grouped(groups, sets.cells())));
+  }
+
+  private ItemSets distinct(Context context, Value atoms, boolean backward) {
+    var _ = ItemTypes.oneType(context, atoms);
+    Dates.requireOneZoneEach(context, atoms);
+    ItemSet.Union union = union(List.of(SortKey.DOCUMENT_ORDER), backward);
+    return new ItemSets(
+        union,
+        Sequences.total(
+            context,
+            atoms,
+            new Carried<>(union),
+            (inner, item) -> {
+              Atom atom = ((Atom) item).here();
+              return placed(inner, List.of(SortKey.ascending(atom)), atom, backward).cells();
+            }));
+  }
+
+  /** On each row that has a string, the set of it after its keys. */
+  private ItemSets placed(Context context, List<SortKey> order, Atom string, boolean backward) {
+    Context present = context.where(string.present());
+    List<Atom> values = new ArrayList<>(order.stream().map(SortKey::value).toList());
+    List<Atom> parts = List.of(Textual.of(separator), string);
+    values.add(Textual.of(DerivedTexts.join(present, parts, Text.of(""))));
+    return ItemSets.singletons(present, union(order, backward), values);
+  }
+
+  private static ItemSet.Union union(List<SortKey> order, boolean backward) {
+    return new ItemSet.Union(
+        SortKey.ordering(backward ? SortKey.reversed(order) : order), order.size() + 1, 0);
+  }
+}

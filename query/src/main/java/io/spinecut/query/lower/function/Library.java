@@ -1,0 +1,138 @@
+package io.spinecut.query.lower.function;
+
+import io.spinecut.query.analyze.Spelling;
+import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in functions. A new one is one line in one of the classes that register here. */
+public final class Library {
+  /** Translates a call. */
+  public interface Body {
+    Value call(Context context, List<Value> arguments);
+  }
+
+  private record Function(int fewest, int most, Body body) {}
+
+  private static final Library STANDARD = standard();
+
+  /** What to write instead of some functions that aren't here. */
+  private static final Map<String, String> ADVICE =
+      Map.of(
+          "sort",
+          "to sort by a key, use 'for ... order by'",
+          "format-dateTime",
+          "take a part of the text, as in substring(@date, 1, 7) for the month",
+          "doc",
+          "a query runs on one document, which is '/'",
+          "id",
+          "write //*[@id = '...']",
+          "namespace-uri",
+          "names match as written in the file: write prefix:*",
+          "node-name",
+          "use name()",
+          "xs:dayTimeDuration",
+          "subtract seconds, as in to-unix-time($b) - to-unix-time($a)",
+          "current-date",
+          "an answer never changes, so write the date: xs:date('2026-01-31')",
+          "current-dateTime",
+          "an answer never changes, so write the time in xs:dateTime('...')",
+          "format-number",
+          "use round(x, places)");
+
+  private final Map<String, Function> functions = new TreeMap<>();
+
+  private Library() {}
+
+  private static Library standard() {
+    Library library = new Library();
+    SequenceFunctions.register(library);
+    NodeFunctions.register(library);
+    NumberFunctions.register(library);
+    StringFunctions.register(library);
+    DateFunctions.register(library);
+    return library;
+  }
+
+  void add(String name, int fewest, int most, Body body) {
+    functions.put(name, new Function(fewest, most, body));
+  }
+
+  /** A function of one sequence. */
+  void add(String name, BiFunction<Context, Value, Value> body) {
+    add(name, 1, 1, (context, arguments) -> body.apply(context, arguments.getFirst()));
+  }
+
+  /** A function of one sequence, which is the context item if it is left out. */
+  void addOfItem(String name, BiFunction<Context, Value, Value> body) {
+    add(
+        name,
+        0,
+        1,
+        (context, arguments) ->
+            body.apply(
+                context, arguments.isEmpty() ? context.contextItem() : arguments.getFirst()));
+  }
+
+  /** A function of single atoms. If it may be called with none, it then takes the context item. */
+  void addOfAtoms(String name, int fewest, int most, BiFunction<Context, List<Atom>, Atom> body) {
+    add(
+        name,
+        fewest,
+        most,
+        (context, arguments) -> {
+          List<Value> given = arguments.isEmpty() ? List.of(context.contextItem()) : arguments;
+          return Atoms.apply(
+              context,
+              given.stream()
+                  .map(value -> Singles.single(context, ItemTypes.convertible(context, value)))
+                  .toList(),
+              body);
+        });
+  }
+
+  public static Body find(Program program, String name, int arity) {
+    Function function = STANDARD.functions.get(name);
+    if (function != null && arity >= function.fewest && arity <= function.most) {
+      return function.body;
+    }
+    List<String> declared = program.functions().stream().map(FunctionDeclaration::name).toList();
+    if (function != null || declared.contains(name)) {
+      throw new Refusal(
+          "UNKNOWN_FUNCTION",
+          name
+              + " doesn't take "
+              + arity
+              + (arity == 1 ? " argument" : " arguments")
+              + arities(function));
+    }
+    Stream<String> names = Stream.concat(STANDARD.functions.keySet().stream(), declared.stream());
+    String advice =
+        Optional.ofNullable(ADVICE.get(name))
+            .map(text -> ": " + text)
+            .or(() -> Spelling.closest(name, names).map(close -> "; did you mean " + close + "?"))
+            .orElse("");
+    throw new Refusal("UNKNOWN_FUNCTION", "there is no function " + name + advice);
+  }
+
+  private static String arities(@Nullable Function function) {
+    if (function == null) {
+      return "";
+    }
+    String most = function.most == Integer.MAX_VALUE ? " or more" : " to " + function.most;
+    return ", but " + function.fewest + (function.most == function.fewest ? "" : most);
+  }
+}

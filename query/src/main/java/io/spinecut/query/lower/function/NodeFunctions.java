@@ -1,0 +1,126 @@
+package io.spinecut.query.lower.function;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.logical.Expr.SetOperator;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Link;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Reach;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atom.Truth;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.Serialization;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** The functions of nodes as such, rather than of their values. */
+final class NodeFunctions {
+  private NodeFunctions() {}
+
+  static void register(Library library) {
+    library.addOfItem("name", (context, value) -> text(context, value, self -> name(self, false)));
+    library.addOfItem(
+        "local-name", (context, value) -> text(context, value, self -> name(self, true)));
+    library.addOfItem(
+        "json-type", (context, value) -> text(context, value, NodeFunctions::jsonType));
+    library.addOfItem(
+        "has-children",
+        (context, value) ->
+            Truth.of(Atoms.truth(context, ofNode(context, value, NodeFunctions::hasChildren))));
+    library.add(
+        "serialize",
+        (context, value) ->
+            Atoms.apply(
+                context,
+                ofNode(context, value, NodeFunctions::serialize),
+                (_, atom) -> Textual.of(Atoms.text(atom))));
+    library.addOfItem("root", NodeFunctions::root);
+    library.add("outermost", (context, value) -> without(context, value, Reach.ANCESTOR));
+    library.add("innermost", (context, value) -> without(context, value, Reach.DESCENDANT));
+  }
+
+  private static Atom ofNode(
+      Context context, Value value, BiFunction<Context, Nodes, Atom> function) {
+    return Singles.single(
+        context,
+        Mapping.map(
+            context,
+            value,
+            (inner, item, _) -> function.apply(inner, NodeSets.nodes(inner, item))));
+  }
+
+  /** A string of at most one node, which is "" if there is none. */
+  private static Atom text(Context context, Value value, Function<Nodes, Text> function) {
+    Atom found = ofNode(context, value, (_, self) -> Textual.of(function.apply(self)));
+    return Atoms.apply(context, found, (_, atom) -> Textual.of(Atoms.text(atom)));
+  }
+
+  private static Text name(Nodes self, boolean local) {
+    return self.attribute() == null
+        ? new Text.Name(local)
+        : Text.of(self.isOwnText() ? "" : Text.Name.of(local, self.attribute()));
+  }
+
+  private static Text jsonType(Nodes self) {
+    return self.attribute() != null ? Text.of("") : new Text.TypeName();
+  }
+
+  private static Atom hasChildren(Context context, Nodes self) {
+    context.compilation().requireExpandedView();
+    return Truth.of(Mask.of(Labels.CHILDREN).scan(Axis.CHILD));
+  }
+
+  private static Atom serialize(Context context, Nodes self) {
+    context.compilation().requireExpandedView();
+    Mask containers = Mask.of(Labels.CONTAINERS);
+    context.check(
+        containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");
+    Mask asked = context.wanted().and(containers);
+    Mask nested = asked.scan(Axis.ANCESTOR);
+    context.check(
+        nested,
+        "NESTED_SUBTREES",
+        "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)");
+    var text = new Serialization(asked.and(nested.not()).operator(), Text.MAX_BYTES);
+    var tooLong = Strings.test("too long to serialize", text, Serialization::isTooLong);
+    context.check(
+        Mask.of(tooLong),
+        "STRING_TOO_LONG",
+        "serialize gives at most " + Text.MAX_BYTES + " bytes: use export --path for any size");
+    return Textual.of(Text.of(Strings.choose(tooLong, Strings.EMPTY, text)));
+  }
+
+  private static Value root(Context context, Value value) {
+    Nodes nodes = NodeSets.nodes(context, value);
+    Singles.requireAtMostOne(context, value);
+    return new Nodes(nodes.route().then(Route.ROOT), null);
+  }
+
+  /** The nodes that see no other of them within reach. */
+  private static Value without(Context context, Value value, Reach reach) {
+    Nodes nodes = NodeSets.nodes(context, value);
+    if (nodes.attribute() != null
+        || nodes.route().isDownByLevels()
+        || nodes.route().isFunctional()) {
+      return nodes;
+    }
+    Link.Jump jump = nodes.route().absolute();
+    if (jump == null) {
+      Nodes seeing = nodes.along(nodes.route().then(Route.move(reach.inverse())));
+      return NodeSets.combine(context, SetOperator.EXCEPT, nodes, seeing);
+    }
+    Mask rows = jump.rows().and(reach.gather(Gathers.ANY, jump.rows()).not());
+    return nodes.along(Route.SELF.then(new Link.Jump(rows, false, true)));
+  }
+}

@@ -1,0 +1,2 @@
+/** The built-in functions. */
+package io.spinecut.query.lower.function;

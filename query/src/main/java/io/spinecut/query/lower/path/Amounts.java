@@ -1,0 +1,141 @@
+package io.spinecut.query.lower.path;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of numbers, with what is known about it.
+ *
+ * @param valid exactly the rows that have a number
+ * @param literal the number on all those rows, if it stands in the query
+ */
+public record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal literal) {
+  public static final Amounts NONE = new Amounts(Arithmetic.NONE, Mask.NONE, null);
+  public static final Amounts ZERO = new Amounts(Arithmetic.ZERO, Mask.ALL, BigDecimal.ZERO);
+  public static final Amounts ONE = new Amounts(Arithmetic.ONE, Mask.ALL, BigDecimal.ONE);
+
+  /** Each node's place in document order. */
+  public static final Amounts RANK = everywhere(Nodes.POSITION);
+
+  public static Amounts of(long value) {
+    return of(BigDecimal.valueOf(value));
+  }
+
+  public static Amounts of(BigDecimal value) {
+    return new Amounts(Arithmetic.constant(value), Mask.ALL, value);
+  }
+
+  /** A column that has a number on every row. */
+  public static Amounts everywhere(Operator<Numbers> operator) {
+    return new Amounts(operator, Mask.ALL, null);
+  }
+
+  public static Amounts of(Operator<Numbers> operator) {
+    return within(Mask.ALL, operator);
+  }
+
+  /** A column that is known to have no number outside the mask. */
+  public static Amounts within(Mask rows, Operator<Numbers> operator) {
+    return new Amounts(operator, rows.and(Mask.of(Arithmetic.valid(operator))), null);
+  }
+
+  public boolean isConstant() {
+    return operator.scope() == Operator.Scope.CONSTANT;
+  }
+
+  public Amounts where(Mask rows) {
+    if (valid.implies(rows)) {
+      return this;
+    }
+    Mask both = valid.and(rows);
+    return both.isNone()
+        ? NONE
+        : new Amounts(Arithmetic.where(rows.operator(), operator), both, literal);
+  }
+
+  /** These where they are valid, and the others elsewhere. */
+  public Amounts orElse(Amounts others) {
+    if (valid.isAll() || others.valid.isNone()) {
+      return this;
+    }
+    return valid.isNone() ? others : either(Arithmetic::orElse, others);
+  }
+
+  public Amounts orZero() {
+    return orElse(ZERO);
+  }
+
+  /** Applies an operator whose result is valid where either operand is. */
+  Amounts either(BinaryOperator<Operator<Numbers>> body, Amounts other) {
+    return new Amounts(body.apply(operator, other.operator), valid.or(other.valid), null);
+  }
+
+  /** Applies an operator whose result is valid where both operands are. */
+  public Amounts both(BinaryOperator<Operator<Numbers>> body, Amounts other) {
+    Mask rows = valid.and(other.valid);
+    return rows.isNone() ? NONE : new Amounts(body.apply(operator, other.operator), rows, null);
+  }
+
+  /** A pure function of each number on some rows, which the name tells from all others. */
+  public Amounts map(Mask rows, String name, UnaryOperator<BigDecimal> body) {
+    var result =
+        RowFunctions.number(
+            name,
+            rows.operator(),
+            List.of(operator),
+            row -> row.number(0) instanceof BigDecimal value ? body.apply(value) : null);
+    return new Amounts(result, valid, null);
+  }
+
+  /** The same for each number rounded down, given a bound on the results' magnitudes. */
+  public Amounts ofFloor(String name, long bound, LongUnaryOperator body) {
+    var whole = Arithmetic.round(operator, 0, RoundingMode.FLOOR);
+    return new Amounts(Arithmetic.ofWhole(name, whole, bound, body), valid, null);
+  }
+
+  public Amounts plus(Amounts other) {
+    return literal != null && other.literal != null
+        ? of(literal.add(other.literal)).where(valid.and(other.valid))
+        : both(Arithmetic::add, other);
+  }
+
+  public Amounts minus(Amounts other) {
+    return other.literal != null && literal != null
+        ? of(literal.subtract(other.literal)).where(valid.and(other.valid))
+        : both(Arithmetic::subtract, other);
+  }
+
+  /** False where either has no number. */
+  public Mask compare(Relation relation, Amounts other) {
+    if (valid.isNone() || other.valid.isNone()) {
+      return Mask.NONE;
+    }
+    if (literal != null && other.literal != null) {
+      return Mask.of(relation.holds(literal.compareTo(other.literal))).and(valid).and(other.valid);
+    }
+    return Mask.of(Arithmetic.compare(operator, relation, other.operator));
+  }
+
+  public Mask atLeast(int least) {
+    return compare(Relation.GREATER_OR_EQUAL, of(least));
+  }
+
+  Mask atMost(int most) {
+    return compare(Relation.LESS_OR_EQUAL, of(most));
+  }
+
+  public Mask equalTo(Amounts other) {
+    return compare(Relation.EQUAL, other);
+  }
+}

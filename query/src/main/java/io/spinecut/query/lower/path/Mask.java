@@ -1,0 +1,234 @@
+package io.spinecut.query.lower.path;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.logical.Effort;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scan.Scans;
+import io.spinecut.query.operator.scan.Totals;
+import io.spinecut.query.plan.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of rows, kept as a conjunction so that it can be simplified: a test on labels, which is
+ * cheap and so comes first, and then any other factors in the order in which they were added.
+ */
+public final class Mask {
+  public static final Mask ALL = new Mask(Labels.ROWS, List.of());
+  public static final Mask NONE = new Mask(Labels.NONE, List.of());
+
+  /** How far below two operators to look in deciding that they are the same. */
+  private static final int LIKENESS_DEPTH = 4;
+
+  private final Labels labels;
+  private final List<Factor> factors;
+  private @Nullable Operator<long[]> operator;
+
+  /** A range in which a column of positions lies. */
+  record Place(Operator<?> positions, PositionRange range) {
+    private boolean excludes(@Nullable Place other) {
+      return other != null
+          && (range.high() < other.range.low() || other.range.high() < range.low())
+          && alike(positions, other.positions, 3 * LIKENESS_DEPTH);
+    }
+  }
+
+  /**
+   * An operator, and what is known of its rows: their labels, and perhaps the mask that it negates
+   * and their place.
+   */
+  private record Factor(
+      Operator<long[]> operator, Labels implied, @Nullable Mask negated, @Nullable Place place) {
+    boolean excludes(List<Factor> others) {
+      return place != null && others.stream().anyMatch(other -> place.excludes(other.place));
+    }
+
+    boolean isIn(List<Factor> others) {
+      return others.stream().anyMatch(other -> alike(operator, other.operator, LIKENESS_DEPTH));
+    }
+  }
+
+  private Mask(Labels labels, List<Factor> factors) {
+    this.labels = labels;
+    this.factors = factors;
+  }
+
+  public static Mask of(boolean value) {
+    return value ? ALL : NONE;
+  }
+
+  public static Mask of(Labels labels) {
+    return new Mask(labels, List.of());
+  }
+
+  public static Mask of(Operator<long[]> operator) {
+    return of(operator, Labels.ROWS);
+  }
+
+  private static Mask of(Operator<long[]> operator, Labels implied) {
+    if (operator.equals(Logic.TRUE) || operator.equals(Logic.FALSE)) {
+      return of(operator.equals(Logic.TRUE));
+    }
+    return new Mask(implied, List.of(new Factor(operator, implied, null, null)));
+  }
+
+  public static Mask hasAttribute(String name) {
+    return of(Nodes.hasAttribute(name), Labels.ELEMENTS);
+  }
+
+  public static Mask hasOwnValue(Labels labels) {
+    return of(labels).and(of(Nodes.present(Nodes.ownValue(labels.toTest()))));
+  }
+
+  /** No row of the mask has any other label. */
+  public Labels labels() {
+    return labels;
+  }
+
+  public boolean isAll() {
+    return factors.isEmpty() && labels.equals(Labels.ROWS);
+  }
+
+  /** Whether it asks for more than a label. */
+  boolean hasConditions() {
+    return !factors.isEmpty();
+  }
+
+  public boolean isNone() {
+    return labels.isEmpty();
+  }
+
+  public Operator.Scope scope() {
+    return operator().scope();
+  }
+
+  public boolean isConstant() {
+    return scope() == Operator.Scope.CONSTANT;
+  }
+
+  /** Whether every row of this mask can be seen to be in the other. */
+  public boolean implies(Mask other) {
+    return isNone()
+        || (other.labels.includes(labels)
+            && other.factors.stream().allMatch(factor -> factor.isIn(factors)));
+  }
+
+  public Mask and(Mask other) {
+    if (implies(other) || other.implies(this)) {
+      return implies(other) ? this : other;
+    }
+    List<Factor> both = new ArrayList<>(factors);
+    other.factors.stream().filter(factor -> !factor.isIn(factors)).forEach(both::add);
+    Mask all = new Mask(labels.and(other.labels), List.copyOf(both));
+    boolean contradictory =
+        both.stream()
+            .anyMatch(factor ->
+                (factor.negated != null && all.implies(factor.negated)) || factor.excludes(both));
+    return all.isNone() || contradictory ? NONE : all;
+  }
+
+  /** The same rows, known to be just those in a place, so that none of them is in another. */
+  Mask at(Place place) {
+    Mask negated = factors.size() == 1 ? factors.getFirst().negated : null;
+    return factors.isEmpty()
+        ? this
+        : new Mask(
+            labels,
+            List.of(
+                new Factor(
+                    operator(), labels, labels.equals(Labels.ROWS) ? negated : null, place)));
+  }
+
+  public Mask or(Mask other) {
+    if (implies(other) || other.implies(this)) {
+      return implies(other) ? other : this;
+    }
+    Labels either = labels.or(other.labels);
+    if (factors.isEmpty() && other.factors.isEmpty()) {
+      return of(either);
+    }
+    return of(Logic.or(operator(), other.operator()), either);
+  }
+
+  public Mask not() {
+    if (isAll() || isNone()) {
+      return of(isNone());
+    }
+    Mask original = factors.size() == 1 ? factors.getFirst().negated : null;
+    if (original != null && labels.equals(Labels.ROWS)) {
+      return original;
+    }
+    return new Mask(
+        Labels.ROWS, List.of(new Factor(Logic.not(operator()), Labels.ROWS, this, null)));
+  }
+
+  /** The rows that see one of these on an axis. */
+  public Mask scan(Axis axis) {
+    boolean aboveAll =
+        (axis == Axis.ANCESTOR && of(Labels.DOCUMENT).implies(this))
+            || (axis == Axis.PARENT && of(Labels.CONTAINERS).implies(this));
+    return aboveAll ? of(Labels.CHILDREN.or(Labels.ATTRIBUTES)) : of(Scans.any(axis, operator()));
+  }
+
+  /** The constant that says whether there is any row. */
+  public Mask any() {
+    if (isConstant()) {
+      return this;
+    }
+    return of(Labels.DOCUMENT).implies(this) ? ALL : of(Totals.any(operator()));
+  }
+
+  /** The number 1 on each of these rows. */
+  public Amounts indicator() {
+    return Amounts.ONE.where(this);
+  }
+
+  public Operator<long[]> operator() {
+    if (operator == null) {
+      Labels implied = factors.stream().map(Factor::implied).reduce(Labels.ROWS, Labels::and);
+      Operator<long[]> all =
+          isNone()
+              ? Logic.FALSE
+              : labels.includes(implied) ? Logic.TRUE : Nodes.labelled(labels.toTest());
+      for (Factor factor : factors) {
+        all = Logic.and(all, factor.operator);
+      }
+      operator = all;
+    }
+    return operator;
+  }
+
+  private static boolean alike(Operator<?> left, Operator<?> right, int depth) {
+    Effort.spend(1);
+    if (left.equals(right)) {
+      return true;
+    }
+    if (depth == 0
+        || left.getClass() != right.getClass()
+        || !left.name().equals(right.name())
+        || !left.parameters().equals(right.parameters())
+        || left.inputs().size() != right.inputs().size()) {
+      return false;
+    }
+    for (int i = 0; i < left.inputs().size(); i++) {
+      if (!alike(left.inputs().get(i), right.inputs().get(i), depth - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Equal masks have the same rows, but masks with the same rows need not be equal. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Mask mask && implies(mask) && mask.implies(this);
+  }
+
+  @Override
+  public int hashCode() {
+    return labels.hashCode();
+  }
+}

@@ -1,0 +1,253 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.scan.PartColumns;
+import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Parts;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one attempt to translate a query. */
+public final class Compilation {
+  /** The most expressions to translate, counting each again for every call and list item. */
+  static final int MAX_EXPRESSIONS = 10_000;
+
+  /** How deep expressions may nest once calls are inlined. */
+  static final int MAX_DEPTH = 220;
+
+  /** The most characters of a value that an error quotes. */
+  static final int QUOTED_CHARACTERS = 40;
+
+  /** In a check's message, it stands for the name of the node at fault. */
+  public static final String NODE_NAME = "{name}";
+
+  /** Abandons an attempt in the stored view. */
+  public static final class ExpandedViewNeeded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ExpandedViewNeeded() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Program program;
+  private final Profile profile;
+  private final AnswerForm form;
+  private final boolean expanded;
+  private final List<List<Grouping.Aggregate>> foreseen;
+  private final List<List<Grouping.Aggregate>> requested = new ArrayList<>();
+  private final List<Output.Check> checks = new ArrayList<>();
+  private int position;
+  private int expressions;
+  private int depth;
+
+  /**
+   * @param foreseen the totals that an earlier attempt asked of each grouping in turn
+   */
+  public Compilation(
+      Program program,
+      Profile profile,
+      AnswerForm form,
+      boolean expanded,
+      List<List<Grouping.Aggregate>> foreseen) {
+    this.program = program;
+    this.profile = expanded ? new ExpandedProfile(profile) : profile;
+    this.form = form;
+    this.expanded = expanded;
+    this.foreseen = foreseen;
+  }
+
+  /** In the expanded view an element's text always has a row of its own. */
+  private record ExpandedProfile(Profile stored) implements Profile {
+    @Override
+    public boolean mayOccur(LabelTest test) {
+      return stored.mayOccur(test);
+    }
+
+    @Override
+    public boolean mayHaveChildRows(LabelTest test) {
+      return test.kinds().contains(NodeKind.ELEMENT) || stored.mayHaveChildRows(test);
+    }
+
+    @Override
+    public boolean mayBeNonNumeric(LabelTest test) {
+      return stored.mayBeNonNumeric(test);
+    }
+
+    @Override
+    public boolean mayHaveType(LabelTest test, JsonType type) {
+      return stored.mayHaveType(test, type);
+    }
+  }
+
+  public Program program() {
+    return program;
+  }
+
+  public Profile profile() {
+    return profile;
+  }
+
+  public boolean mayOccur(Labels labels) {
+    return profile.mayOccur(labels.toTest());
+  }
+
+  boolean showsWholeValues() {
+    return form == AnswerForm.WHOLE_TABLE;
+  }
+
+  public boolean isExpanded() {
+    return expanded;
+  }
+
+  public void requireExpandedView() {
+    if (!expanded) {
+      throw new ExpandedViewNeeded();
+    }
+  }
+
+  /** Runs a part of the translation whose refusals and errors point at a place in the query. */
+  public <T> T at(int place, Supplier<T> part) {
+    int outer = position;
+    position = place;
+    try {
+      spend();
+      if (++depth > MAX_DEPTH) {
+        throw Refusal.tooComplex("calls and expressions nest more than " + MAX_DEPTH + " deep");
+      }
+      return part.get();
+    } catch (Refusal refusal) {
+      throw error(refusal);
+    } finally {
+      position = outer;
+      depth--;
+    }
+  }
+
+  private SpinecutException error(Refusal refusal) {
+    return program.source().error(position, refusal.code(), Objects.toString(refusal.getMessage()));
+  }
+
+  /** Accounts for one more expression. */
+  public void spend() {
+    if (++expressions > MAX_EXPRESSIONS) {
+      throw Refusal.tooComplex(
+          "with its calls and lists written out, the query has more than "
+              + MAX_EXPRESSIONS
+              + " expressions");
+    }
+  }
+
+  /**
+   * Makes the query fail if the mask has a row, naming the first.
+   *
+   * @param value the start of a value to quote, if any
+   */
+  void check(Mask failing, String code, String message, @Nullable Operator<Texts> value) {
+    if (failing.isNone()) {
+      return;
+    }
+    if (failing.scope() == Operator.Scope.PARTS) {
+      // An error names a node, and parts have no order across tiles.
+      var parts = Parts.under(failing.operator());
+      var ones = Carrying.ofNumbers(failing.indicator().operator());
+      var owners = Carrying.valid(PartColumns.toOwner(parts, NumberCombiner.MAX, ones));
+      check(Mask.of(owners), code, message, null);
+      return;
+    }
+    boolean inDocument = failing.scope() == Operator.Scope.DOCUMENT;
+    List<Operator<?>> facts = new ArrayList<>(List.of(value == null ? Strings.EMPTY : value));
+    if (inDocument) {
+      facts.add(new Text.Name(false).column().operator());
+      facts.add(Nodes.POSITION);
+    }
+    Operator<Texts> subject =
+        RowFunctions.text("subject of an error", facts, row -> subject(row, inDocument));
+    int place = position;
+    checks.add(
+        new Output.Check(
+            failing.operator(),
+            Field.of(new Field.StringCase(failing.operator(), subject)),
+            code,
+            cell -> message(message, (Answer.Atom) cell) + "\n" + program.source().pointAt(place)));
+  }
+
+  private static String message(String template, Answer.Atom subject) {
+    String[] lines = subject.text().split("\n", 2);
+    return template.replace(NODE_NAME, lines[0].isEmpty() ? "json" : lines[0]) + lines[1];
+  }
+
+  /** The node's name on one line, and the end of the message on the next. */
+  private static String subject(RowFunctions.Row row, boolean inDocument) {
+    String found = row.text(0).isEmpty() ? "" : "; found '" + quoted(row.text(0)) + "'";
+    if (!inDocument) {
+      return "\n" + found;
+    }
+    String name = quoted(row.text(1));
+    String node = name.isEmpty() ? "the node" : "'" + name + "'";
+    return name
+        + "\n"
+        + found
+        + " (at "
+        + node
+        + ", position "
+        + row.number(2)
+        + " in the document)";
+  }
+
+  private static String quoted(String text) {
+    int kept = Math.min(text.codePointCount(0, text.length()), QUOTED_CHARACTERS);
+    String start = text.substring(0, text.offsetByCodePoints(0, kept));
+    return start.replaceAll("\\p{Cc}", " ") + (start.length() < text.length() ? "..." : "");
+  }
+
+  public int checkCount() {
+    return checks.size();
+  }
+
+  /**
+   * Takes back the checks after the first so many, and returns the constant that says if any fails.
+   */
+  public Mask withdrawChecks(int kept) {
+    List<Output.Check> later = checks.subList(kept, checks.size());
+    Mask failing =
+        later.stream().map(check -> Mask.of(check.failing()).any()).reduce(Mask.NONE, Mask::or);
+    later.clear();
+    return failing;
+  }
+
+  public List<Output.Check> checks() {
+    return List.copyOf(checks);
+  }
+
+  /** Starts a grouping that will add its totals to the list, and returns those foreseen for it. */
+  List<Grouping.Aggregate> startGrouping(List<Grouping.Aggregate> totals) {
+    requested.add(totals);
+    return requested.size() <= foreseen.size() ? foreseen.get(requested.size() - 1) : List.of();
+  }
+
+  public List<List<Grouping.Aggregate>> requestedTotals() {
+    return requested;
+  }
+}

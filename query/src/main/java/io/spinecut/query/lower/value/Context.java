@@ -1,0 +1,225 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Link;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.tree.NodeKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where an expression stands.
+ *
+ * @param live the rows for which it is really evaluated, and so those on which it can fail
+ * @param wanted the rows for which values are computed. It is the live ones, except that a
+ *     document-wide sequence doesn't wait to learn whether anything asks for it
+ * @param grouping the groups, if they are the rows in hand
+ * @param item the context item, which a function's body lacks
+ */
+public record Context(
+    Compilation compilation,
+    Focus focus,
+    Mask live,
+    Mask wanted,
+    @Nullable Groups grouping,
+    @Nullable Item item,
+    Map<String, Binding> variables) {
+
+  /** A value and the focus whose rows it is for. */
+  public record Binding(Value value, Focus focus) {}
+
+  /** A context item. Given whether to count from the last, its place gives its position. */
+  record Item(Binding binding, Function<Boolean, Amounts> place) {}
+
+  public static Context outermost(Compilation compilation) {
+    return new Context(compilation, Focus.outermost(), Mask.ALL, Mask.ALL, null, null, Map.of())
+        .withItem(new Nodes(Route.ROOT, null), _ -> Amounts.ONE);
+  }
+
+  /** The context for the rows of some nodes. The context item and variables stay what they were. */
+  public Context enter(Nodes nodes) {
+    Route route = nodes.route();
+    Mask targets = route.forward(live);
+    Mask computed;
+    if (!wanted.isConstant()
+        && !route.links().isEmpty()
+        && route.links().getLast() instanceof Link.Jump jump) {
+      computed = jump.rows();
+    } else {
+      computed = wanted.equals(live) ? targets : route.forward(wanted);
+    }
+    return at(focus.enter(wanted, route), targets, computed, null);
+  }
+
+  /** A context of one row, for what doesn't depend on the rows in hand. */
+  public Context detach() {
+    return focus.isSingle() ? this : at(focus.detach(), live.any(), Mask.ALL, null);
+  }
+
+  /** The context whose rows are groups. Only constants can be brought in from this one. */
+  public Context enter(Groups groups) {
+    Mask asked = live.equals(wanted) ? Mask.ALL : live.any();
+    return at(focus.jump(), groups.all().and(asked), groups.all(), groups);
+  }
+
+  /** The context for the rows of another, which doesn't depend on the rows in hand. */
+  Context enter(Context rows) {
+    if (grouping != null && grouping.members().focus.equals(rows.focus)) {
+      return at(
+          focus.members(this, grouping),
+          rows.live.and(grouping.membersOf(this)),
+          rows.wanted,
+          rows.grouping);
+    }
+    return at(focus.jump(rows.focus), rows.live.and(live.any()), rows.wanted, rows.grouping);
+  }
+
+  /** The context for the parts of the rows in hand. */
+  Context enter(PartRows parts) {
+    return at(focus.enter(parts), parts.ownedBy(live), parts.ownedBy(wanted), null);
+  }
+
+  /** Whether the rows in hand are the document's own. */
+  boolean isInDocument() {
+    return !focus.isSingle() && grouping == null && focus.parts() == null;
+  }
+
+  public Context where(Mask rows) {
+    return at(focus, live.and(rows), wanted.and(rows), grouping);
+  }
+
+  private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {
+    return new Context(compilation, place, liveRows, wantedRows, groups, item, variables);
+  }
+
+  public Context withItem(Value value, Function<Boolean, Amounts> place) {
+    Item next = new Item(new Binding(value, focus), place);
+    return new Context(compilation, focus, live, wanted, grouping, next, variables);
+  }
+
+  public Context with(String name, Value value) {
+    Map<String, Binding> more = new HashMap<>(variables);
+    more.put(name, new Binding(value, focus));
+    return new Context(compilation, focus, live, wanted, grouping, item, more);
+  }
+
+  /** The context in which a function's body starts. */
+  public Context forFunction() {
+    return new Context(compilation, focus, live, wanted, grouping, null, Map.of());
+  }
+
+  public Value adopt(Value value, Focus owner) {
+    return focus.adopt(value, owner);
+  }
+
+  /** A number of a context around this one. */
+  Amounts adopt(Amounts amounts, Context owner) {
+    return ((Numeric) ((Atom) adopt(Numeric.of(amounts), owner.focus)).here()).amounts();
+  }
+
+  /** The order of the rows in hand where nothing else decides it. */
+  public List<SortKey> naturalOrder() {
+    if (focus.parts() instanceof PartRows parts) {
+      return List.of(
+          SortKey.ascending(SortKey.DOCUMENT_ORDER.value().via(parts.toOwner())), parts.order());
+    }
+    return grouping == null
+        ? List.of(SortKey.DOCUMENT_ORDER)
+        : grouping.keys().stream().map(SortKey::ascending).toList();
+  }
+
+  public Value variable(String name) {
+    Binding binding = variables.get(name);
+    if (binding == null) {
+      throw new Refusal(
+          "UNKNOWN_VARIABLE",
+          "no variable $%1$s is bound here; for a JSON key, write *[name() = '$%1$s']"
+              .formatted(name));
+    }
+    return adopt(binding.value(), binding.focus());
+  }
+
+  /** Whether an expression mentions a variable whose value depends on the row. */
+  public boolean isUsedBy(Expr expr) {
+    return Exprs.contains(
+        expr,
+        inner ->
+            inner instanceof Expr.Variable(_, String name)
+                && variables.get(name) instanceof Binding binding
+                && !binding.value().isConstant());
+  }
+
+  /**
+   * The context of the groups around this one, if an expression is about a whole group and uses
+   * nothing else that is in hand here. Otherwise null.
+   */
+  public @Nullable Context groupOf(Expr expr) {
+    Context groups = focus.groupsAround();
+    if (groups == null || Exprs.usesContextItem(expr)) {
+      return null;
+    }
+    List<String> names = Exprs.variables(expr);
+    boolean same =
+        names.stream().allMatch(name -> variables.get(name) == groups.variables.get(name));
+    boolean whole =
+        names.stream().anyMatch(name -> variables.get(name) instanceof Binding(Value.Members _, _));
+    return same && whole ? groups : null;
+  }
+
+  public Value contextItem() {
+    Binding binding = requireItem().binding();
+    return adopt(binding.value(), binding.focus());
+  }
+
+  /** The document node, which a query can only reach from a node. */
+  public Nodes root() {
+    if (requireItem().binding().value() instanceof Atom atom) {
+      throw Refusal.type("a path can't start at " + atom.type() + ": bind '/' to a variable first");
+    }
+    return new Nodes(Route.ROOT, null);
+  }
+
+  /** The context item's position, counted from the first item or from the last. */
+  public Value position(boolean fromLast) {
+    Item known = requireItem();
+    return adopt(Atom.Numeric.of(known.place().apply(fromLast)), known.binding().focus());
+  }
+
+  private Item requireItem() {
+    if (item == null) {
+      throw new Refusal(
+          "NO_CONTEXT_ITEM", "a function's body has no context item: start from a parameter");
+    }
+    return item;
+  }
+
+  /** The labels that the nodes of a route from the rows in hand may have. */
+  public Labels labelsOf(Nodes nodes) {
+    if (nodes.isOwnText()) {
+      return Labels.of(NodeKind.TEXT);
+    }
+    return nodes.attribute() != null
+        ? Labels.named(NodeKind.ATTRIBUTE, nodes.attribute())
+        : nodes.route().labelsFrom(wanted.labels());
+  }
+
+  /** The rows on which a value is worth computing: more than the live ones, but free to find. */
+  public Mask candidates(boolean constant) {
+    return constant ? Mask.ALL : Mask.of(wanted.labels());
+  }
+
+  /** Makes the query fail if any live row is in the mask. */
+  public void check(Mask failing, String code, String message) {
+    compilation.check(live.and(failing), code, message, null);
+  }
+}

@@ -1,0 +1,209 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.DateReading;
+import io.spinecut.query.column.DateReading.Kind;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.ZonedDate;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Remote;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atom.Unit;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.Conversions;
+import io.spinecut.query.operator.scalar.Instants;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.tree.Slice;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Dates, held as the stamps of {@link ZonedDate}s. They are carried and ordered as they are, but
+ * only their {@linkplain #comparable instants} tell whether two are equal. A blank text is no date,
+ * and no error.
+ */
+public final class Dates {
+  public static final long DAY = 86_400;
+
+  private static final Pattern UNQUOTED = Pattern.compile("[0-9]{4}-[01][0-9]-[0-3][0-9]\\b");
+
+  private Dates() {}
+
+  public static Numeric cast(Context context, Atom atom, Unit unit) {
+    if (atom instanceof Numeric date && date.unit() == unit) {
+      return date;
+    }
+    Amounts stamps =
+        isDate(atom)
+            ? changeUnit(context, (Numeric) atom, unit)
+            : read(context, atom, reading(Kind.STAMP, unit));
+    return new Numeric(stamps, Mask.NONE, unit);
+  }
+
+  private static Amounts changeUnit(Context context, Numeric date, Unit unit) {
+    return date.amounts()
+        .map(
+            context.candidates(date.amounts().isConstant()),
+            "stamp of " + unit + " of " + date.unit(),
+            stamp -> {
+              ZonedDate zoned = ZonedDate.ofStamp(stamp, places(date.unit()));
+              return (unit == Unit.DATE ? zoned.midnight() : zoned).stamp(places(unit));
+            });
+  }
+
+  /** A text as a date that is only going to be compared, and so needs no zone. */
+  static Numeric beside(Context context, Textual text, Unit unit) {
+    return new Numeric(read(context, text, reading(Kind.INSTANT, unit)), Mask.NONE, unit);
+  }
+
+  /** An atom for comparing, sorting or grouping: a date without its zone, or any other as it is. */
+  public static Atom comparable(Atom atom) {
+    return switch (atom) {
+      case Numeric(Amounts stamps, Mask nan, Unit unit) when unit != Unit.NUMBER ->
+          new Numeric(instants(stamps, unit), nan, unit);
+      case Remote(Value.Nodes node, Atom there, Atom otherwise) ->
+          new Remote(node, comparable(there), comparable(otherwise));
+      default -> atom;
+    };
+  }
+
+  /** The same for each item of an atomized sequence. */
+  static Value comparable(Context context, Value atoms) {
+    return isDate(ItemTypes.sample(atoms))
+        ? Mapping.map(context, atoms, (_, item, _) -> comparable((Atom) item))
+        : atoms;
+  }
+
+  static boolean isDate(Atom atom) {
+    return atom instanceof Numeric number && number.unit() != Unit.NUMBER;
+  }
+
+  /** As an instant a date is only its first moment, which is seldom what a comparison means. */
+  static void requireSameUnit(Atom left, Atom right) {
+    if (isDate(left) && isDate(right) && ((Numeric) left).unit() != ((Numeric) right).unit()) {
+      throw Refusal.type(
+          "can't compare a date with a date and time: use xs:date() or xs:dateTime() on one");
+    }
+  }
+
+  /** Fails the query on any item that is compared with a subtraction such as 2024-01-31. */
+  public static void refuseUnquoted(Context context, Expr side, Value others) {
+    if (!(side
+        instanceof Expr.Arithmetic(_, _, Expr.Arithmetic(_, _, Expr.NumberLiteral year, _), _))) {
+      return;
+    }
+    Matcher date =
+        UNQUOTED.matcher(
+            context.compilation().program().source().text().substring(year.position()));
+    if (date.lookingAt()) {
+      String message =
+          "%1$s is a subtraction: write xs:date('%1$s') or xs:dateTime('%1$s 00:00')"
+              .formatted(date.group());
+      var _ =
+          Sequences.total(
+              context,
+              Sequences.atomize(context, others),
+              Gathers.ANY,
+              (inner, item) -> {
+                Textual found = Atoms.string(((Atom) item).here());
+                Atoms.refuseValue(inner, found.text(), found.present(), "TYPE_ERROR", message);
+                return Mask.NONE;
+              });
+    }
+  }
+
+  /** For a use that lists a row's distinct values as they are written. */
+  public static void requireOneZoneEach(Context context, Value atoms) {
+    if (isDate(ItemTypes.sample(atoms))) {
+      Amounts instants = ValueSets.of(context, comparable(context, atoms)).size();
+      context.check(
+          instants
+              .atLeast(1)
+              .and(instants.compare(Relation.LESS, ValueSets.of(context, atoms).size())),
+          "TYPE_ERROR",
+          "one instant is written in two time zones: list these distinct values in UTC, with"
+              + " from-unix-time(to-unix-time(.))");
+    }
+  }
+
+  /** The instant of a date, or of a text that spells one with or without a time of day. */
+  public static Amounts instant(Context context, Atom atom) {
+    return atom instanceof Numeric date && isDate(date)
+        ? instants(date.amounts(), date.unit())
+        : read(context, atom, new DateReading(Kind.INSTANT, true, true));
+  }
+
+  /** The same, as the seconds since 1970 on the clocks of its own zone. */
+  public static Amounts local(Context context, Atom atom) {
+    if (!(atom instanceof Numeric(Amounts stamps, _, Unit unit) && isDate(atom))) {
+      return read(context, atom, new DateReading(Kind.LOCAL, true, true));
+    }
+    Amounts instants = instants(stamps, unit);
+    BigDecimal shift = BigDecimal.ONE.movePointRight(places(unit) + ZonedDate.ZONE_PLACES);
+    Amounts codes = stamps.minus(instants).both(Arithmetic::multiply, Amounts.of(shift));
+    return instants.plus(codes.ofFloor("offset", DAY, code -> 60 * ZonedDate.offsetOf(code)));
+  }
+
+  private static Amounts instants(Amounts stamps, Unit unit) {
+    return stamps.literal() instanceof BigDecimal stamp
+        ? Amounts.of(ZonedDate.instantOf(stamp, places(unit))).where(stamps.valid())
+        : new Amounts(Instants.of(stamps.operator(), places(unit)), stamps.valid(), null);
+  }
+
+  private static DateReading reading(Kind kind, Unit unit) {
+    return new DateReading(kind, unit == Unit.DATE, unit == Unit.DATE_TIME);
+  }
+
+  private static Amounts read(Context context, Atom atom, DateReading reading) {
+    if (!(atom instanceof Textual given)) {
+      throw Refusal.type("a date is made from a string or a node, not from " + atom.type());
+    }
+    Textual text = Coercions.scalar(context, given);
+    if (text.text().literal() instanceof String literal
+        && reading.read(Slice.of(literal)) instanceof BigDecimal number) {
+      return Amounts.of(number).where(text.present());
+    }
+    Context present = context.where(text.present());
+    Mask rows = context.candidates(text.isConstant());
+    var whole = text.text().whole(present);
+    Amounts amounts =
+        Amounts.of(Conversions.toDate(reading, rows.and(text.present()).operator(), whole));
+    String form =
+        !reading.withTime()
+            ? "2015-01-31 (with a time of day, use xs:dateTime)"
+            : reading.withoutTime()
+                ? "2015-01-31 or 2015-01-31T18:30:00"
+                : "2015-01-31T18:30:00 (without a time of day, use xs:date)";
+    Atoms.refuseValue(
+        present,
+        text.text(),
+        Mask.of(Conversions.mayBeNoDate(reading, whole))
+            .and(amounts.valid().not())
+            .and(Text.of(whole).blank(present).not()),
+        "NOT_A_DATE",
+        "expected the form " + form);
+    return amounts;
+  }
+
+  private static int places(Unit unit) {
+    return unit == Unit.DATE ? 0 : ZonedDate.TIME_PLACES;
+  }
+
+  static Text print(Numeric date) {
+    Unit unit = date.unit();
+    return Text.of(
+        RowFunctions.text(
+            "print " + unit,
+            List.of(date.amounts().operator()),
+            row ->
+                row.number(0) instanceof BigDecimal stamp
+                    ? ZonedDate.ofStamp(stamp, places(unit)).print(unit == Unit.DATE_TIME)
+                    : ""));
+  }
+}

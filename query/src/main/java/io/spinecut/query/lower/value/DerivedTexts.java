@@ -1,0 +1,62 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.tree.Slice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Strings that are made from others. */
+public final class DerivedTexts {
+  private DerivedTexts() {}
+
+  /** A function of one string, which makes it at most {@code growth} times as long. */
+  public static Text map(Context context, String name, Text text, long growth, TextChange body) {
+    String literal = text.literal();
+    if (growth == 1 && literal != null) {
+      return Text.of(body.apply(literal));
+    }
+    return new Text.Column(
+        Strings.map(name, text.whole(context), body),
+        Mask.NONE,
+        growth * text.column().growth(),
+        null);
+  }
+
+  public static Text normalized(Context context, Text text) {
+    return text instanceof Text.StringValue value
+        ? new Text.Normalized(value)
+        : map(context, "normalize-space", text, 1, TextChanges.NORMALIZE_SPACE);
+  }
+
+  public static Text join(Context context, List<Atom> atoms, Text separator) {
+    List<Operator<?>> arguments = new ArrayList<>(List.of(separator.whole(context)));
+    long growth =
+        "".equals(separator.literal()) ? 0 : (atoms.size() - 1) * separator.column().growth();
+    for (Atom atom : atoms) {
+      Textual string = Atoms.string(atom);
+      arguments.add(string.present().operator());
+      arguments.add(string.text().whole(context.where(string.present())));
+      growth += string.text().column().growth();
+    }
+    var joined = RowFunctions.utf8("concat", arguments, row -> join(row, atoms.size()));
+    return new Text.Column(joined, Mask.NONE, Math.max(growth, 1), null);
+  }
+
+  /** The arguments are the separator, and then whether each part is present and the part. */
+  private static byte[] join(RowFunctions.Row row, int count) {
+    List<Slice> parts = new ArrayList<>(count);
+    for (int at = 0; at < count; at++) {
+      if (row.holds(2 * at + 1)) {
+        parts.add(row.bytes(2 * at + 2));
+      }
+    }
+    return Utf8.join(parts, row.bytes(0));
+  }
+}

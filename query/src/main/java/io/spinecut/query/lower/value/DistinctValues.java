@@ -1,0 +1,112 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.lower.value.Value.Parted;
+import io.spinecut.query.lower.value.Value.Row;
+import io.spinecut.query.lower.value.Value.Table;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.plan.Field;
+import java.util.ArrayList;
+import java.util.List;
+
+/** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
+public final class DistinctValues {
+  private static final String ADVICE =
+      "count them below nodes of which none is inside another, such as /a/b or outermost(//b), or"
+          + " go through the nodes and use 'group by'";
+
+  private DistinctValues() {}
+
+  /** Rows that between them have every atom of a constant sequence, in any order, at least once. */
+  static List<Tables.Flat> distinctRows(Context context, Value atoms) {
+    return switch (atoms) {
+      case Atom atom -> List.of(new Tables.Flat(context.where(atom.present()), List.of(), atom));
+      case Each(Nodes over, Value body) ->
+          distinctRows(context.enter(over).where(over.route().forward(context.wanted())), body);
+      case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
+      case Items items ->
+          items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
+      case Arranged arranged -> distinctRows(context, arranged.items());
+      case Words words -> distinctRows(context, words.onRows(context));
+      case Parted parted -> distinctRows(parted.enter(context), parted.body());
+      case Members _ -> throw Refusal.unsupported("aggregate a group's items first");
+      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
+    };
+  }
+
+  /** The distinct values, in ascending order. */
+  public static Value distinct(Context context, Value value) {
+    Value all = Sequences.atomize(context, value);
+    Value atoms = Keys.toTellApart(context, all, !all.isConstant());
+    if (!all.isConstant()) {
+      return Singles.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
+    }
+    Context detached = context.detach();
+    List<Tables.Flat> parts = distinctRows(detached, atoms);
+    Tables.Flat merged =
+        parts.size() > 1 ? Lists.ofValues(detached, parts, Keys.model(context, atoms)) : null;
+    Tables.Flat part = merged != null ? merged : Tables.only(context, parts, "distinct-values");
+    Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
+    return new Table(detached.enter(groups), List.of(), groups.key(0));
+  }
+
+  /** The distinct values of each row's own sequence, on rows of their own. */
+  static Value eachDistinct(Context context, Value atoms) {
+    if (!(atoms instanceof Words
+        || (atoms instanceof Each each && context.focus().leadsBack(each.over().route())))) {
+      throw Refusal.unsupported(
+          "the distinct values of a group, or of a path that several nodes share, can be counted,"
+              + " compared and joined. To go through them, add them to the keys of a 'group by'");
+    }
+    Dates.requireOneZoneEach(context, atoms);
+    PartRows rows =
+        ItemSets.of(context, ItemSets.DISTINCT, atoms)
+            .checked(context, "distinct-values", ADVICE)
+            .parts(context);
+    return new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
+  }
+
+  /**
+   * On the rows where some fields give a group's keys, how many distinct values that group has. Its
+   * rows are grouped with the value as one more key, and those groups again without it.
+   */
+  static Amounts countByKeys(GroupMembers.Flat flat, List<Field> fields) {
+    List<Atom> keys = new ArrayList<>(flat.keys());
+    keys.add(Singles.anyOne(flat.rows(), flat.item()).here());
+    Groups pairs = new Groups(flat.rows().where(keys.getLast().present()), keys);
+    return Amounts.of(pairs.countByFirstKeys(fields));
+  }
+
+  /** How many distinct values each row's own sequence has. */
+  static Amounts countDistinct(Context context, Value atoms) {
+    var _ = ItemTypes.oneType(context, atoms);
+    Amounts ofGroups =
+        atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
+    if (ofGroups != null) {
+      return ofGroups;
+    }
+    ValueSets sets = ValueSets.of(context, Dates.comparable(context, atoms));
+    if (!context.isInDocument()
+        || !(atoms instanceof Each each && context.focus().leadsBack(each.over().route()))) {
+      return sets.checked(context, "distinct-values", ADVICE).size();
+    }
+    // A set is small and stays where it is. The values of the few nodes with more are grouped.
+    Mask large =
+        Sequences.count(context, atoms).atLeast(ItemSet.MAX_ITEMS + 1).and(sets.tooLarge());
+    Context owners = context.where(large);
+    List<Atom> key = List.of(Atom.Numeric.of(Amounts.RANK));
+    if (!(GroupMembers.flatten(owners, key, atoms) instanceof GroupMembers.Flat flat)) {
+      return sets.checked(context, "distinct-values", ADVICE).size();
+    }
+    Amounts grouped = countByKeys(flat, List.of(Fields.key(owners, key.getFirst().where(large))));
+    return grouped.orElse(
+        sets.checked(context.where(large.not()), "distinct-values", ADVICE).size());
+  }
+}

@@ -1,0 +1,173 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Link;
+import io.spinecut.query.lower.path.Link.Jump;
+import io.spinecut.query.lower.path.Link.Move;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Reach;
+import io.spinecut.query.lower.path.Route;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows for which an expression is being translated: the targets of a route from the rows of the
+ * focus around it. The outermost focus has one row, and all of its values are constants.
+ */
+public final class Focus {
+  /** What is known of the rows. */
+  private record Rows(boolean single, boolean apart, @Nullable PartRows parts) {
+    static final Rows ONE = new Rows(true, false, null);
+    static final Rows ANY = new Rows(false, false, null);
+  }
+
+  private final @Nullable Focus outer;
+  private final UnaryOperator<Value> inward;
+  private final Rows rows;
+
+  /** The context of the groups, if these rows are their members. */
+  private final @Nullable Context groups;
+
+  /** The operator brings in a value of the outer focus that isn't constant. */
+  private Focus(
+      @Nullable Focus outer, UnaryOperator<Value> inward, Rows rows, @Nullable Context groups) {
+    this.outer = outer;
+    this.inward = inward;
+    this.rows = rows;
+    this.groups = groups;
+  }
+
+  static Focus outermost() {
+    return new Focus(null, UnaryOperator.identity(), Rows.ONE, null);
+  }
+
+  /** The targets of some rows of this focus. */
+  Focus enter(Mask starts, Route route) {
+    boolean apart =
+        !route.links().isEmpty() && route.links().getLast() instanceof Jump jump
+            ? jump.apart()
+            : rows.apart && route.isDownByLevels();
+    return new Focus(
+        this,
+        value -> route.moves().isEmpty() ? value : value.via(back(starts, route)),
+        new Rows(false, apart, null),
+        null);
+  }
+
+  /** The parts of this focus's rows. */
+  Focus enter(PartRows parts) {
+    return new Focus(
+        this, value -> value.via(parts.toOwner()), new Rows(false, false, parts), null);
+  }
+
+  /** A focus of rows that have nothing to do with this one's. */
+  Focus jump() {
+    return new Focus(this, Focus::refuse, Rows.ANY, null);
+  }
+
+  /** A focus with the rows of another, into which only constants can be brought. */
+  Focus jump(Focus other) {
+    return new Focus(this, Focus::refuse, other.several(), null);
+  }
+
+  /** The members of the groups that are this focus's rows. */
+  Focus members(Context context, Groups grouping) {
+    return new Focus(
+        this,
+        value -> GroupMembers.send(context, grouping, value),
+        grouping.members().focus().several(),
+        context);
+  }
+
+  private Rows several() {
+    return new Rows(false, rows.apart, rows.parts);
+  }
+
+  /** A focus of one row, into which only constants can be brought. */
+  Focus detach() {
+    return new Focus(
+        this,
+        _ -> {
+          throw Refusal.join(
+              "grouping, and sorting with several 'for', work on the whole document and can't depend"
+                  + " on the node or group in hand. Move the 'for' to the outside, and 'group by' both"
+                  + " keys at once. A second 'group by' can then drop one of them");
+        },
+        Rows.ONE,
+        null);
+  }
+
+  /** Null unless the rows are parts. */
+  @Nullable PartRows parts() {
+    return rows.parts;
+  }
+
+  /** The context of the groups whose members this focus is at or inside, if any. */
+  @Nullable Context groupsAround() {
+    return groups != null || outer == null ? groups : outer.groupsAround();
+  }
+
+  public boolean isSingle() {
+    return rows.single;
+  }
+
+  /** Whether none of the rows is above another. */
+  boolean isApart() {
+    return rows.apart;
+  }
+
+  /**
+   * Whether each target of a route from these rows has only one start, whose values it can so use.
+   */
+  public boolean leadsBack(Route route) {
+    return route.isDownByLevels() || (rows.apart && route.staysInside());
+  }
+
+  /** A value of a focus around this one, for the rows of this one. */
+  Value adopt(Value value, Focus owner) {
+    if (owner == this || outer == null) {
+      return value;
+    }
+    Value outside = outer.adopt(value, owner);
+    return outside.isConstant() ? outside : inward.apply(outside);
+  }
+
+  /** The route from each target to its one start. */
+  Route back(Mask starts, Route route) {
+    if (!leadsBack(route)) {
+      throw route.anyLink(Jump.class::isInstance) ? joinByValue() : joinByPath(route);
+    }
+    if (!route.isDownByLevels()) {
+      return Route.SELF.then(new Move(Reach.ANCESTOR_OR_SELF, true)).keep(starts);
+    }
+    Route back = Route.SELF;
+    for (Link _ : route.moves()) {
+      back = back.then(Route.move(Reach.PARENT));
+    }
+    return back.keep(Mask.of(starts.labels()));
+  }
+
+  private static Value refuse(Value value) {
+    throw joinByValue();
+  }
+
+  private static Refusal joinByValue() {
+    return Refusal.join(
+        "this goes through the document again for each item in hand, which is a join and can take"
+            + " quadratic time. Bring equal values together with 'group by', as in for $p in //a group"
+            + " by $k := $p/@k return [$k, count($p)]; over //a | //b, with the key ($p/@id, $p/@ref),"
+            + " it matches two kinds of node. To test for a match, write [@ref = //b/@id]");
+  }
+
+  private static Refusal joinByPath(Route route) {
+    return Refusal.join(
+        "this pairs every node of a path with the node where the path starts, which is a join and"
+            + " can take quadratic time. "
+            + (route.staysInside()
+                ? "Start from nodes of which none is inside another, such as /a/b or outermost(//b),"
+                    + " or take child steps. Or compare with the whole path, as in @k = .//a/@k"
+                : "Compare with the whole path, as in @k = ancestor::a/@k, with an aggregate, as in"
+                    + " @w > max(ancestor::a/@w), or with the nearest node, ancestor::a[1]")
+            + ". To count the nodes that share a value, use 'group by'");
+  }
+}

@@ -1,0 +1,211 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.path.Walks;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.sink.Lookup;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes values between groups and their members, by looking up their keys. */
+public final class GroupMembers {
+  private GroupMembers() {}
+
+  /** Each group's total of the objects on its members. */
+  static <V> Operator<Cells<V>> total(
+      Groups groups, Combiner<V> combiner, Operator<Cells<V>> values) {
+    return byKey(groups.members(), groups.memberKeys(), combiner, values)
+        .at(groups.all().operator(), fields(groups.members(), groups.keys()));
+  }
+
+  private static <V> Lookup<V> byKey(
+      Context rows, List<Atom> keys, Combiner<V> combiner, Operator<Cells<V>> values) {
+    return new Lookup<>(
+        combiner, fields(rows, keys), Carrying.where(rows.wanted().operator(), values));
+  }
+
+  /** The keys were checked when the groups were made. */
+  public static List<Field> fields(Context context, List<Atom> keys) {
+    return keys.stream()
+        .map(key -> Fields.key(context.where(Mask.NONE), Dates.comparable(key)))
+        .toList();
+  }
+
+  /** A value of each group, on the rows of its members. */
+  static Value send(Context context, Groups groups, Value value) {
+    if (!Singles.isAtMostOne(value) || !ItemTypes.isAtoms(value)) {
+      throw Refusal.unsupported(
+          "a group's members can use its keys and single values, but not all of its items. Name the"
+              + " aggregate first, as in let $top := max($p/@w) return $p[@w = $top]");
+    }
+    Atom atom = Singles.anyOne(context, value).here();
+    ItemSet.Union one = ItemSets.ONE;
+    Tagging tagging = new Tagging(atom);
+    Context rows = context.where(atom.present());
+    ItemSets own = ItemSets.singletons(rows, one, List.of(tagging.tagged(rows, atom)));
+    Context members = groups.members();
+    var sent =
+        byKey(context, groups.keys(), one, own.cells())
+            .at(members.wanted().operator(), fields(members, groups.memberKeys()));
+    return tagging.untagged(new ItemSets(one, sent).first(tagging.taggedModel()));
+  }
+
+  /** Each group's items in a range of positions. */
+  static Value select(Context context, Members members, PositionRange range) {
+    if (members.overlapping() || !Leaders.reach(range)) {
+      throw refusePosition();
+    }
+    Context all = members.enter(context);
+    List<Atom> keys = members.grouping().memberKeys();
+    Value body = members.byNode();
+    Value kept;
+    if (body instanceof Each(Nodes over, Value item)
+        && Singles.isAtMostOne(item)
+        && all.focus().leadsBack(over.route())) {
+      Context rows = all.enter(over);
+      Mask inRange =
+          inRange(
+              rows.where(Sequences.exists(rows, item)),
+              adopted(rows, keys, all),
+              orderOfNodes(members, all, rows),
+              range);
+      Nodes nodes = over.along(over.route().keep(inRange));
+      kept = members.body() instanceof Nodes ? nodes : new Each(nodes, item);
+    } else if (Singles.isAtMostOne(body) && (members.single() || members.followsMembers())) {
+      Mask inRange = inRange(all.where(Sequences.exists(all, body)), keys, members.order(), range);
+      kept = members.body().where(inRange);
+    } else {
+      throw refusePosition();
+    }
+    if (range.isSingle() && !Singles.isAtMostOne(kept)) {
+      // Only one item of the group is left, so each member's first is all that it has.
+      kept = Selection.select(all, kept, PositionRange.FIRST, false);
+    }
+    return new Members(
+        members.grouping(),
+        kept,
+        members.groups(),
+        members.order(),
+        false,
+        members.nodeOrder(),
+        range.isSingle());
+  }
+
+  /** The order in each group of the nodes that the body starts with, on their own rows. */
+  static List<SortKey> orderOfNodes(Members members, Context all, Context nodes) {
+    return members.followsMembers()
+        ? SortKey.then(SortKey.adopted(nodes, members.order(), all.focus()), nodes.naturalOrder())
+        : members.nodeOrder();
+  }
+
+  private static Refusal refusePosition() {
+    return Refusal.unsupported(
+        "a group takes positions up to "
+            + Leaders.MAX_POSITION
+            + " from either end, among its members or their children: write $p[1]/.. for ($p/..)[1]");
+  }
+
+  private static List<Atom> adopted(Context rows, List<Atom> keys, Context owner) {
+    return keys.stream().map(key -> (Atom) rows.adopt(key, owner.focus())).toList();
+  }
+
+  /** The rows of a context whose position among those with the same keys is in a range. */
+  private static Mask inRange(
+      Context rows, List<Atom> keys, List<SortKey> order, PositionRange range) {
+    return Leaders.inRange(
+        rows,
+        order,
+        range,
+        own ->
+            new ItemSets(
+                own.union(),
+                byKey(rows, keys, own.union(), own.cells())
+                    .at(rows.wanted().operator(), fields(rows, keys))));
+  }
+
+  /**
+   * The same items, each from one member only. The members that lead to one node meet there, and in
+   * each group the first of them keeps it, with its children.
+   */
+  public static Members withoutOverlap(Context context, Members members) {
+    Value body = members.body();
+    Nodes nodes = body instanceof Each each ? each.over() : body instanceof Nodes all ? all : null;
+    Route route = nodes == null ? Route.NOWHERE : nodes.route();
+    Route toShared = route.upTo(route.functionalPrefix());
+    Route plain = Walks.unpicked(toShared);
+    if (nodes == null || plain == null || !route.from(route.functionalPrefix()).isDownByLevels()) {
+      throw new Refusal(
+          "AMBIGUOUS_PATH",
+          "the members of a group may share the nodes of this path, as when one is inside another."
+              + " If each is to count them all, write sum($p/count(.//a)). Or group nodes of which none"
+              + " is inside another, such as /a/b or outermost(//b). min, max and exists take any path");
+    }
+    Context rows = members.enter(context);
+    List<Atom> keys = members.grouping().memberKeys();
+    List<Atom> item = new ArrayList<>(keys);
+    rows.naturalOrder().forEach(key -> item.add(key.value()));
+    ItemSets own =
+        ItemSets.singletons(rows, new ItemSet.Union(Ordering.ASCENDING, item.size(), 0), item);
+    ItemSets sharing =
+        new ItemSets(own.union(), plain.spread(new Carried<>(own.union()), own.cells()))
+            .along(toShared)
+            .checked(
+                rows,
+                "counting a node that members share",
+                "count the distinct values of an ID, or let each member count it with sum($p/count(..))");
+    return new Members(
+        members.grouping(),
+        body.where(Mask.of(ItemSet.comesFirst(own.cells(), sharing.cells(), keys.size()))),
+        members.groups(),
+        members.order(),
+        false,
+        members.nodeOrder(),
+        members.single());
+  }
+
+  /** At most one item on each of some rows, and the keys of the row's group. */
+  public record Flat(Context rows, List<Atom> keys, Value item) {}
+
+  /** A group's items on rows of their own. Null unless each of those rows has one member. */
+  public static @Nullable Flat flatten(Context context, Members members) {
+    return flatten(members.enter(context), members.grouping().memberKeys(), members.body());
+  }
+
+  /** The same for the items of any rows, which have some keys. */
+  static @Nullable Flat flatten(Context owners, List<Atom> ownKeys, Value items) {
+    Context rows = owners;
+    List<Atom> keys = ownKeys;
+    Value body = items;
+    while (body instanceof Each(Nodes over, Value inner) && rows.focus().leadsBack(over.route())) {
+      Context outer = rows;
+      rows = outer.enter(over);
+      keys = adopted(rows, keys, outer);
+      body = inner;
+    }
+    return Singles.isAtMostOne(body) ? new Flat(rows, keys, body) : null;
+  }
+
+  /** How many distinct values each group has, or null if its items can't be {@link #flatten}ed. */
+  static @Nullable Amounts countDistinct(Context context, Members members) {
+    if (!(flatten(context, members) instanceof Flat flat)) {
+      return null;
+    }
+    List<Field> keys = fields(context, members.grouping().keys());
+    return DistinctValues.countByKeys(flat, keys).where(members.groups()).orZero();
+  }
+}

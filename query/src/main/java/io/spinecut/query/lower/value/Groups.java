@@ -1,0 +1,132 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Membership;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atom.Truth;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.KeyCounts;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The live rows of a context, grouped by some keys.
+ *
+ * <p>A sink has to know its totals when it is made, before the expressions that ask for them are
+ * translated. So a query with groups is translated twice, and the first attempt only finds them
+ * out.
+ */
+public final class Groups implements Membership {
+  private final Context members;
+  private final List<Atom> keys;
+  private final List<Field> fields;
+  private final List<Grouping.Aggregate> requested = new ArrayList<>();
+  private final int foreseen;
+  private final Grouping sink;
+
+  public Groups(Context members, List<Atom> keys) {
+    this.members = members;
+    this.keys = keys.stream().map(Atom::here).toList();
+    this.fields =
+        this.keys.stream().map(key -> Fields.key(members, Dates.comparable(key))).toList();
+    List<Grouping.Aggregate> totals = members.compilation().startGrouping(requested);
+    this.foreseen = totals.size();
+    this.sink = new Grouping(members.wanted().operator(), fields, totals);
+  }
+
+  Context members() {
+    return members;
+  }
+
+  /** The keys on the members' rows. */
+  List<Atom> memberKeys() {
+    return keys;
+  }
+
+  /** The keys on the groups' rows. */
+  public List<Atom> keys() {
+    return IntStream.range(0, keys.size()).mapToObj(this::key).toList();
+  }
+
+  Mask all() {
+    return Mask.of(sink.groups());
+  }
+
+  Atom key(int index) {
+    return switch (keys.get(index)) {
+      case Numeric date when Dates.isDate(date) ->
+          new Numeric(total(NumberCombiner.MIN, date.amounts()), Mask.NONE, date.unit());
+      case Numeric number -> {
+        Amounts amounts = Amounts.of(sink.keyNumber(index));
+        Mask nan = has(index, Answer.Type.NUMBER).and(amounts.valid().not());
+        yield new Numeric(amounts, number.nan().isNone() ? Mask.NONE : nan, number.unit());
+      }
+      case Textual text ->
+          new Textual(
+              text.text().derived(sink.keyText(index)),
+              has(index, Answer.Type.EMPTY).not(),
+              text.untyped(),
+              Fields.typesOfKeys(text.types(), type -> has(index, type)));
+      default -> {
+        Mask present = has(index, Answer.Type.BOOLEAN);
+        var isTrue = Strings.startsWith(sink.keyText(index), Strings.constant("true"));
+        yield new Truth(present.and(Mask.of(isTrue)), present);
+      }
+    };
+  }
+
+  private Mask has(int index, Answer.Type type) {
+    return Mask.of(sink.keyIs(index, type));
+  }
+
+  @Override
+  public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
+    return GroupMembers.total(this, combiner, values);
+  }
+
+  @Override
+  public Amounts total(NumberCombiner kind, Amounts values) {
+    if (values.valid().isNone()) {
+      return values;
+    }
+    var aggregate = new Grouping.Aggregate(kind, values.operator());
+    requested.add(aggregate);
+    return Amounts.of(
+        requested.size() <= foreseen
+            ? sink.total(requested.size() - 1)
+            : new Grouping(members.wanted().operator(), fields, List.of(aggregate)).total(0));
+  }
+
+  /** On any rows, how many groups have first keys that some fields give. Not valid for none. */
+  Operator<Numbers> countByFirstKeys(List<Field> firstKeys) {
+    return new KeyCounts(sink, firstKeys.size()).countAt(firstKeys);
+  }
+
+  /** The rows that are members of the wanted groups of a context. */
+  Mask membersOf(Context groups) {
+    if (all().implies(groups.wanted())) {
+      return Mask.ALL;
+    }
+    List<Field> liveKeys =
+        IntStream.range(0, keys.size())
+            .mapToObj(index -> Fields.key(groups, Dates.comparable(key(index))))
+            .toList();
+    return Mask.of(new Grouping(groups.wanted().operator(), liveKeys, List.of()).contains(fields));
+  }
+
+  /** The rows of another context on which a value of the one key's type is some group's key. */
+  Mask contain(Context context, Atom value) {
+    return value.present().and(Mask.of(sink.contains(List.of(Fields.key(context, value)))));
+  }
+}

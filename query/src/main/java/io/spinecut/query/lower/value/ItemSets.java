@@ -1,0 +1,134 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
+/**
+ * A set of items for each row, gathered along any path. It gives what needs more than one number of
+ * a row's own sequence: the least string, or all items in order.
+ */
+public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
+  static final ItemSet.Union DISTINCT = new ItemSet.Union(Ordering.ASCENDING, 1, 0);
+
+  static final ItemSet.Union ONE = new ItemSet.Union(Ordering.ASCENDING, 1, 1);
+
+  /** The set of one item, made of some values, on the wanted rows. */
+  public static ItemSets singletons(Context context, ItemSet.Union union, List<Atom> values) {
+    List<Field> fields = values.stream().map(value -> Fields.key(context, value)).toList();
+    return new ItemSets(union, union.singletons(context.wanted().operator(), fields));
+  }
+
+  /** The values of an atomized sequence. */
+  static ItemSets of(Context context, ItemSet.Union union, Value atoms) {
+    return new ItemSets(
+        union,
+        gather(context, atoms, union, (rows, field) -> union.singletons(rows, List.of(field))));
+  }
+
+  /** Totals the sets of one value each that are made of an atomized sequence. */
+  static <V> Operator<Cells<V>> gather(
+      Context context,
+      Value atoms,
+      Combiner<V> union,
+      BiFunction<Operator<long[]>, Field, Operator<Cells<V>>> singletons) {
+    return Sequences.total(
+        context,
+        atoms,
+        new Carried<>(union),
+        (inner, item) -> {
+          Atom atom = ((Atom) item).here();
+          // Unlike the wanted rows, those with the right labels take no pass to find.
+          Mask rows = inner.candidates(atom.isConstant()).and(atom.present());
+          return singletons.apply(rows.operator(), Fields.key(inner, atom));
+        });
+  }
+
+  /** The least or greatest of an atomized sequence. NaN is the least. */
+  static Atom extreme(Context context, Value atoms, boolean greatest) {
+    Ordering order = new Ordering(List.of(new Ordering.Direction(greatest, false)));
+    Tagging tagging = new Tagging(Keys.model(context, atoms));
+    if (tagging.keysAreFaithful()) {
+      return of(context, new ItemSet.Union(order, 1, 1), atoms).first(tagging.model());
+    }
+    ItemSet.Union union = new ItemSet.Union(order, 2, 1);
+    var best =
+        Sequences.total(
+            context,
+            atoms,
+            new Carried<>(union),
+            (inner, item) -> {
+              Atom atom = ((Atom) item).here();
+              Context rows = inner.where(atom.present());
+              return singletons(rows, union, List.of(atom, tagging.tagged(rows, atom))).cells();
+            });
+    return tagging.untagged(new ItemSets(union, best).first(tagging.taggedModel()));
+  }
+
+  /** Each start's union of the sets on its targets. */
+  public ItemSets along(Route route) {
+    return new ItemSets(union, route.backward(new Carried<>(union), cells));
+  }
+
+  public Mask present() {
+    return Mask.of(Carrying.valid(cells));
+  }
+
+  /** Fails the query on the live rows whose set is past the limits. */
+  public ItemSets checked(Context context, String use, String advice) {
+    refuse(context, Carrying.test("too many", cells, ItemSet::tooLarge), use, advice);
+    return this;
+  }
+
+  static void refuse(Context context, Operator<long[]> tooLarge, String use, String advice) {
+    context.check(
+        Mask.of(tooLarge),
+        "TOO_MANY_ITEMS",
+        "%s takes at most %d values and %d characters for each node or group: %s"
+            .formatted(use, ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS, advice));
+  }
+
+  Mask meets(ItemSets other) {
+    return Mask.of(ItemSet.meet(cells, other.cells));
+  }
+
+  /** The last value of each set's first item, which is of the same type as the model. */
+  Atom first(Atom model) {
+    return Fields.atom(firstValues(), model);
+  }
+
+  Operator<Cells<Datum>> firstValues() {
+    return Carrying.map("first", cells, set -> set.items().first().getLast());
+  }
+
+  /** A part for the last value of each item. */
+  PartRows parts(Context context) {
+    var wanted = Carrying.where(context.wanted().operator(), cells);
+    return PartRows.of(
+        context,
+        Carrying.map("items", wanted, set -> set.items().stream().map(List::getLast).toList()));
+  }
+
+  /** The last values of each set's items, one after another. */
+  public Text concatenated() {
+    return Text.of(
+        Carrying.texts(
+            "concat",
+            cells,
+            set ->
+                set.items().stream()
+                    .map(item -> item.getLast().text())
+                    .collect(Collectors.joining())));
+  }
+}

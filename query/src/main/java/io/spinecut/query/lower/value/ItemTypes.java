@@ -1,0 +1,141 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Remote;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.lower.value.Value.Parted;
+import io.spinecut.query.lower.value.Value.Row;
+import io.spinecut.query.lower.value.Value.Table;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the query alone shows of the types of a sequence's items. */
+public final class ItemTypes {
+  private ItemTypes() {}
+
+  /** Whether every item is sure to be a node. */
+  public static boolean isNodes(Value value) {
+    return leaves(value).allMatch(Nodes.class::isInstance);
+  }
+
+  /** Whether every item is sure to be an atom. */
+  public static boolean isAtoms(Value value) {
+    return leaves(value).allMatch(leaf -> leaf instanceof Atom || leaf instanceof Words);
+  }
+
+  private static Stream<Value> leaves(Value value) {
+    return value.sources().isEmpty() && !(value instanceof Items)
+        ? Stream.of(value)
+        : value.sources().stream().flatMap(ItemTypes::leaves);
+  }
+
+  /** A typical item of an atomized sequence, which tells the type. */
+  public static Atom sample(Value atoms) {
+    return switch (atoms) {
+      case Items(List<Value> items, _) ->
+          items.stream()
+              .map(ItemTypes::sample)
+              .filter(atom -> !(atom instanceof Textual text && text.untyped()))
+              .findFirst()
+              .orElse(Atoms.ABSENT);
+      case Atom atom -> atom.here();
+      case Words words -> words.source();
+      default -> sample(atoms.sources().getFirst());
+    };
+  }
+
+  /** A typical item of an atomized sequence whose items all have to be of one type. */
+  public static Atom oneType(Context context, Value atoms) {
+    Atom model = sample(atoms);
+    var _ =
+        Sequences.total(
+            context,
+            atoms,
+            Gathers.ANY,
+            (_, item) -> {
+              Atom atom = ((Atom) item).here();
+              if (!atom.present().isNone()) {
+                Comparisons.requireSameType(atom, model);
+              }
+              return Mask.NONE;
+            });
+    return model;
+  }
+
+  /**
+   * The items for a function that converts its argument to a type of its own. Where some are
+   * numbers and some untyped, as in {@code (@w, 0)[1]}, the numbers become untyped too.
+   */
+  public static Value convertible(Context context, Value value) {
+    Value atoms = Sequences.atomize(context, value);
+    if (!hasUntyped(atoms) || !Atoms.isNumber(sample(atoms))) {
+      return atoms;
+    }
+    return Mapping.map(
+        context,
+        atoms,
+        (_, item, _) -> {
+          Atom atom = ((Atom) item).here();
+          return Atoms.isNumber(atom)
+              ? new Textual(Atoms.string(atom).text(), atom.present(), true)
+              : atom;
+        });
+  }
+
+  static boolean hasUntyped(Value atoms) {
+    return anyUntyped(atoms, _ -> true);
+  }
+
+  /** Whether the sequence has nodes' values that pass a test of what is known about them. */
+  static boolean anyUntyped(Value atoms, Predicate<Textual> test) {
+    return leaves(atoms)
+        .anyMatch(leaf -> model(leaf) instanceof Textual text && text.untyped() && test.test(text));
+  }
+
+  /** A leaf of an atomized sequence, as it is on its own rows. */
+  private static Atom model(Value leaf) {
+    return leaf instanceof Remote remote ? model(remote.there()) : sample(leaf);
+  }
+
+  /** The items of each type in turn. Nodes' values are one type. */
+  static List<Value> byType(Value atoms) {
+    return leaves(atoms)
+        .map(leaf -> model(leaf).type())
+        .distinct()
+        .map(type -> Objects.requireNonNull(only(atoms, atom -> atom.type().equals(type))))
+        .toList();
+  }
+
+  /** The items that are of a type, or null if none can be. */
+  static @Nullable Value ofType(Value atoms, Class<?> type) {
+    return only(atoms, type::isInstance);
+  }
+
+  private static @Nullable Value only(Value atoms, Predicate<Atom> test) {
+    List<Value> kept =
+        atoms.sources().stream().map(item -> only(item, test)).filter(Objects::nonNull).toList();
+    if (kept.isEmpty()) {
+      boolean leaf = atoms instanceof Atom || atoms instanceof Words;
+      return leaf && test.test(model(atoms)) ? atoms : null;
+    }
+    Value body = kept.getFirst();
+    return switch (atoms) {
+      case Items items -> kept.size() == 1 ? body : new Items(kept, items.exclusive());
+      case Each each -> new Each(each.over(), body);
+      case Table table -> new Table(table.rows(), table.order(), body);
+      case Members members -> members.with(body);
+      case Parted parted -> parted.with(body);
+      case Arranged arranged -> arranged.with(body);
+      case Atom _, Words _, Nodes _, Row _ -> throw new IllegalStateException("it has no sources");
+    };
+  }
+}

@@ -1,0 +1,82 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Link;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
+import io.spinecut.query.lower.path.Positions;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.path.Walks;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.plan.Field;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Positions in any order, by gathering the keys of the first few rows. In classes that don't
+ * overlap, such as groups, those are handed back, and a row is among them if it finds its own.
+ */
+final class Leaders {
+  /** The farthest position that can be taken from either end. */
+  static final int MAX_POSITION = 1_000;
+
+  private Leaders() {}
+
+  static boolean reach(PositionRange range) {
+    return range.depth() <= MAX_POSITION;
+  }
+
+  /**
+   * The rows of a context whose position in their class is in a range.
+   *
+   * @param order in which no two rows of a class tie
+   * @param share gives each row the union of the sets in its class
+   */
+  static Mask inRange(
+      Context rows, List<SortKey> order, PositionRange range, UnaryOperator<ItemSets> share) {
+    List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;
+    Mask upTo = range.isBounded() ? leading(rows, fromEnd, range.high(), share) : Mask.ALL;
+    return upTo.and(leading(rows, fromEnd, range.low() - 1, share).not());
+  }
+
+  /**
+   * A route's targets in a range of positions, in any order, or null if that is past the limits.
+   */
+  static @Nullable Route among(
+      Context context, Nodes nodes, List<SortKey> order, PositionRange range) {
+    Route route = nodes.route();
+    if (range.low() == 1 && !range.isBounded()) {
+      return route;
+    }
+    Context rows = context.enter(nodes);
+    if (range.high() > 1 && reach(range) && context.focus().leadsBack(route)) {
+      Route back = context.focus().back(context.wanted(), route);
+      return route.keep(inRange(rows, order, range, sets -> sets.along(route).along(back)));
+    }
+    Route open = route.from(route.functionalPrefix());
+    boolean oneStep = open.moves().size() == 1 && open.moves().getFirst() instanceof Link.Move;
+    Route plain = range.isBounded() || oneStep ? Walks.unpicked(open) : Walks.once(open);
+    // Each start now has its own list of the first few, which costs more where more are full.
+    if (plain == null || range.depth() > Positions.MAX_HOPS) {
+      return null;
+    }
+    List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;
+    List<Field> keys = fromEnd.stream().map(key -> Fields.key(rows, key.value())).toList();
+    return route
+        .upTo(route.functionalPrefix())
+        .then(new Link.Ranked(plain, SortKey.ordering(fromEnd), keys, range))
+        .keep(Mask.of(route.labelsFrom(Labels.ROWS)));
+  }
+
+  private static Mask leading(
+      Context rows, List<SortKey> order, int count, UnaryOperator<ItemSets> share) {
+    if (count == 0) {
+      return Mask.NONE;
+    }
+    ItemSet.Union union = new ItemSet.Union(SortKey.ordering(order), order.size(), count);
+    ItemSets own = ItemSets.singletons(rows, union, order.stream().map(SortKey::value).toList());
+    return own.meets(share.apply(own));
+  }
+}

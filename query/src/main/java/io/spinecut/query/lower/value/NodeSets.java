@@ -1,0 +1,79 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Expr.SetOperator;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.path.SetOperations;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.lower.value.Value.Parted;
+import io.spinecut.query.lower.value.Value.Row;
+import io.spinecut.query.lower.value.Value.Table;
+import java.util.List;
+import java.util.Objects;
+
+/** Sequences of nodes as sets, without order or duplicates. */
+public final class NodeSets {
+  private NodeSets() {}
+
+  /** The set of a sequence's nodes, without order or duplicates. */
+  public static Nodes nodes(Context context, Value value) {
+    return switch (value) {
+      case Nodes nodes -> nodes;
+      case Each(Nodes over, Value body) -> nodes(context.enter(over), body).via(over.route());
+      case Table(Context rows, _, Value body) when rows.grouping() == null ->
+          nodes(context.enter(rows), body).via(Route.jump(rows.wanted(), false));
+      case Items items -> {
+        Nodes all = new Nodes(Route.NOWHERE, null);
+        for (Value item : items.items()) {
+          all =
+              items.exclusive()
+                  ? either(context, all, nodes(context, item))
+                  : combine(context, SetOperator.UNION, all, nodes(context, item));
+        }
+        yield all;
+      }
+      case Arranged arranged -> nodes(context, arranged.items());
+      case Table _, Members _ ->
+          throw Refusal.unsupported(
+              "a group's nodes can be counted, or followed along child and attribute steps");
+      case Parted parted when ItemTypes.isNodes(parted) ->
+          throw Refusal.unsupported(
+              "a path can't go on from nodes that words lead to: test the words in a predicate");
+      case Atom atom -> throw Refusal.type("expected nodes but found " + atom.type());
+      case Words _, Parted _ -> throw Refusal.type("expected nodes but found values");
+      case Row _ -> throw Refusal.type("expected nodes but found an array");
+    };
+  }
+
+  /** The union of two sets of which at most one has any nodes. */
+  private static Nodes either(Context context, Nodes left, Nodes right) {
+    return inOneView(context, left, right)
+        .along(SetOperations.fork(List.of(left.route(), right.route()), true));
+  }
+
+  public static Nodes combine(Context context, SetOperator operator, Nodes left, Nodes right) {
+    Nodes view = inOneView(context, left, right);
+    Route route = SetOperations.combine(operator, left.route(), right.route());
+    if (route == null) {
+      throw Refusal.join(
+          "these paths are too long for a set operation, or go on from 'intersect', 'except' or a"
+              + " position in brackets. Try a predicate, as in .//a[not(ancestor::b)]");
+    }
+    return view.along(route);
+  }
+
+  /** Returns the one that tells which attribute, if any, both stand for. */
+  private static Nodes inOneView(Context context, Nodes left, Nodes right) {
+    if (left.route().equals(Route.NOWHERE) || right.route().equals(Route.NOWHERE)) {
+      return left.route().equals(Route.NOWHERE) ? right : left;
+    }
+    if (!Objects.equals(left.attribute(), right.attribute())) {
+      context.compilation().requireExpandedView();
+    }
+    return left;
+  }
+}

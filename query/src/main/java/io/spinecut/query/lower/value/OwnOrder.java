@@ -1,0 +1,111 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
+import io.spinecut.query.lower.path.Positions;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * {@code order by} over each node's or group's own sequence. Nothing is sorted: the keys stay with
+ * the sequence, for whatever takes its first item, joins it or lists it.
+ */
+public final class OwnOrder {
+  /** Translates the clauses after the {@code for}, given an item, and tells the keys. */
+  public interface Rest {
+    Value at(Context context, Value item, Function<Boolean, Amounts> place, List<SortKey> keys);
+  }
+
+  private OwnOrder() {}
+
+  public static Value sort(Context context, Value source, Rest rest) {
+    if (source instanceof Members members) {
+      return sort(members.enter(context), members, rest);
+    }
+    List<SortKey> keys = new ArrayList<>();
+    Each sorted = onNodes(context, source, rest, keys);
+    return new Arranged(
+        sorted, Arranged.Kind.SORTED, SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
+  }
+
+  private static Value sort(Context all, Members members, Rest rest) {
+    List<SortKey> keys = new ArrayList<>();
+    if (members.followsMembers() && isOneItem(members.body())) {
+      Value body = onItem(all, members.body(), rest, keys);
+      return members.with(body).sorted(SortKey.then(keys, members.order()));
+    }
+    Each sorted = onNodes(all, members.byNode(), rest, keys);
+    List<SortKey> before = GroupMembers.orderOfNodes(members, all, all.enter(sorted.over()));
+    return members.with(sorted).withNodesSorted(SortKey.then(keys, before));
+  }
+
+  /**
+   * What the clauses make of a path's nodes, or of one item from each. The keys are on their rows.
+   */
+  private static Each onNodes(Context context, Value source, Rest rest, List<SortKey> keys) {
+    if (source instanceof Nodes nodes) {
+      var place = Selection.place(nodes.route(), false);
+      return new Each(nodes, rest.at(context.enter(nodes), nodes.each(), place, keys));
+    }
+    if (source instanceof Each(Nodes over, Value body) && isOneItem(body)) {
+      return new Each(over, onItem(context.enter(over), body, rest, keys));
+    }
+    throw Refusal.unsupported(
+        "inside a node or a group, a sort takes one path, or one value from each of its nodes."
+            + " Join several paths with '|'");
+  }
+
+  private static Value onItem(Context rows, Value one, Rest rest, List<SortKey> keys) {
+    Value item = one instanceof Nodes ? one : Singles.anyOne(rows, one);
+    Mask present = Sequences.exists(rows, item);
+    return rest.at(rows.where(present), item, Mapping.UNKNOWN_PLACE, keys).where(present);
+  }
+
+  private static boolean isOneItem(Value value) {
+    return Singles.isAtMostOne(value) && (value instanceof Nodes || ItemTypes.isAtoms(value));
+  }
+
+  /** The items of a node's sorted sequence in a range of positions. */
+  static Value select(Context context, Arranged sorted, PositionRange range) {
+    Each each = (Each) sorted.items();
+    Context all = context.enter(each.over());
+    if (!Singles.isAtMostOne(each.body())) {
+      return select(context, onChildren(all, sorted), range);
+    }
+    Mask giving = Sequences.exists(all, each.body());
+    Route among = each.over().route().keep(giving);
+    Route kept = Leaders.among(context, each.over().along(among), sorted.keys(), range);
+    if (kept == null) {
+      throw Positions.refusal();
+    }
+    if (!kept.isFunctional()) {
+      return sorted.with(new Each(each.over().along(kept), each.body()));
+    }
+    return each.body() instanceof Nodes nodes
+        ? nodes.via(kept)
+        : new Each(each.over().along(kept), each.body());
+  }
+
+  /** The same sequence, going through the children that its nodes give instead. */
+  private static Arranged onChildren(Context rows, Arranged sorted) {
+    Each each = (Each) sorted.items();
+    Value body = each.body() instanceof Nodes nodes ? new Each(nodes, nodes.each()) : each.body();
+    if (!(body instanceof Each(Nodes children, Value item)) || !children.route().isDownByLevels()) {
+      throw Refusal.unsupported(
+          "a node's own sorted sequence takes positions if each node gives one item, or its children");
+    }
+    List<SortKey> keys = SortKey.adopted(rows.enter(children), sorted.keys(), rows.focus());
+    return new Arranged(
+        new Each(children.via(each.over().route()), item),
+        Arranged.Kind.SORTED,
+        SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
+  }
+}

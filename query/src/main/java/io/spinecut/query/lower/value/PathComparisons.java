@@ -1,0 +1,175 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Positions;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * General comparisons in which each row has its own sequence on both sides. One value goes down
+ * child steps, an order is decided by the least and the greatest item, and equality by a set of
+ * values.
+ */
+final class PathComparisons {
+  private final Context context;
+
+  /** A side, and whether it is known that no cheaper form of it is left to try. */
+  private record Side(Value atoms, boolean crowded) {
+    boolean isSingle() {
+      return Singles.isAtMostOne(atoms);
+    }
+  }
+
+  private PathComparisons(Context context) {
+    this.context = context;
+  }
+
+  static Mask compare(Context context, Relation relation, Value left, Value right) {
+    return new PathComparisons(context)
+        .compare(relation, new Side(left, false), new Side(right, false));
+  }
+
+  private Mask compare(Relation relation, Side left, Side right) {
+    if (left.isSingle() && right.isSingle()) {
+      return Comparisons.atoms(context, relation, only(left), only(right));
+    }
+    if (left.isSingle()) {
+      return compare(relation.swapped(), right, left);
+    }
+    if (right.isSingle() && isChildren(left.atoms)) {
+      Atom one = only(right).here();
+      return Comparisons.any(
+          context,
+          left.atoms,
+          (inner, atom) ->
+              Comparisons.atoms(inner, relation, atom, (Atom) inner.adopt(one, context.focus())));
+    }
+    boolean equality = relation == Relation.EQUAL || relation == Relation.NOT_EQUAL;
+    if (relation != Relation.EQUAL && Comparisons.isNumeric(left.atoms, right.atoms)) {
+      if (right.isSingle()) {
+        return Comparisons.byExtremes(context, relation.swapped(), only(right), left.atoms);
+      } else if (!equality) {
+        boolean greater = relation.holds(1);
+        return Comparisons.extreme(context, left.atoms, greater, left.atoms, right.atoms)
+            .compare(
+                relation,
+                Comparisons.extreme(context, right.atoms, !greater, left.atoms, right.atoms));
+      }
+    }
+    boolean leftFirst = isChildren(right.atoms) && !isChildren(left.atoms);
+    Mask split = split(relation, left, right, leftFirst);
+    split = split == null ? split(relation, left, right, !leftFirst) : split;
+    if (split != null) {
+      return split;
+    }
+    requireSameType(left.atoms, right.atoms);
+    requireSameType(right.atoms, left.atoms);
+    return relation == Relation.EQUAL
+        ? bySets(left.atoms, right.atoms)
+        : byExtremes(relation, left.atoms, right.atoms);
+  }
+
+  /**
+   * A field nearly always has one item, which is cheap to carry. So any one of its items is
+   * compared that way, and only the fields that have several are gathered as sets. Null if the side
+   * is no field.
+   */
+  private @Nullable Mask split(Relation relation, Side left, Side right, boolean splitLeft) {
+    if (splitLeft) {
+      return split(relation.swapped(), right, left, false);
+    }
+    if (right.crowded
+        || right.isSingle()
+        || !(right.atoms instanceof Each(Nodes over, Atom body))) {
+      return null;
+    }
+    Mask crowded = Positions.accompanied(over.route());
+    if (crowded == null) {
+      return null;
+    }
+    Side several = new Side(new Each(over.along(over.route().keep(crowded)), body), true);
+    return compare(relation, left, new Side(only(right), false))
+        .or(compare(relation, left, several));
+  }
+
+  private Atom only(Side side) {
+    return Singles.anyOne(context, side.atoms);
+  }
+
+  private void requireSameType(Value atoms, Value others) {
+    Atom model = ItemTypes.sample(others);
+    var _ =
+        Comparisons.any(
+            context,
+            atoms,
+            (_, item) -> {
+              Atom atom = Comparisons.typedLike(item.here(), model);
+              Comparisons.requireSameType(atom, Comparisons.typedLike(model, atom));
+              return Mask.NONE;
+            });
+  }
+
+  private Mask byExtremes(Relation relation, Value left, Value right) {
+    Mask holds = Mask.NONE;
+    for (boolean greater : List.of(false, true)) {
+      if (relation.holds(greater ? 1 : -1)) {
+        holds =
+            holds.or(
+                Comparisons.atoms(
+                    context, relation, extreme(left, greater), extreme(right, !greater)));
+      }
+    }
+    return holds;
+  }
+
+  private Atom extreme(Value atoms, boolean greatest) {
+    return Singles.isAtMostOne(atoms)
+        ? Singles.anyOne(context, atoms)
+        : ItemSets.extreme(context, atoms, greatest);
+  }
+
+  private Mask bySets(Value left, Value right) {
+    if (!isField(left) && !isField(right)) {
+      throw Refusal.join(
+          "this compares every node of one path with every node of another, for each node, which is"
+              + " a join and can take quadratic time. Let one side be a single value or a field, as in"
+              + " @id = ancestor::a/@id, or a path from the root. Or bring equal values together with"
+              + " 'group by'");
+    }
+    ValueSets first = values(left);
+    ValueSets second = values(right);
+    String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
+    first.checked(context.where(second.present()), "'=' with a path", advice);
+    second.checked(context.where(first.present()), "'=' with a path", advice);
+    return first.meets(second);
+  }
+
+  /** NaN equals nothing, and so is left out. */
+  private ValueSets values(Value atoms) {
+    Value comparable =
+        Mapping.map(
+            context,
+            atoms,
+            (_, item, _) ->
+                item instanceof Numeric number ? number.where(number.nan().not()) : item);
+    return ValueSets.of(context, comparable);
+  }
+
+  /** Whether a value of the row in hand can be taken to the rows of the items. */
+  private static boolean isChildren(Value atoms) {
+    return atoms instanceof Members
+        || (atoms instanceof Each(Nodes over, Atom _) && over.route().isDownByLevels());
+  }
+
+  private static boolean isField(Value atoms) {
+    return Singles.isAtMostOne(atoms)
+        || atoms instanceof Members
+        || (atoms instanceof Each(Nodes over, Atom _) && over.route().isField());
+  }
+}

@@ -1,0 +1,165 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Counting;
+import io.spinecut.query.lower.path.Gather;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.path.Walks;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.lower.value.Value.Parted;
+import io.spinecut.query.lower.value.Value.Row;
+import io.spinecut.query.lower.value.Value.Table;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** What can be done with any sequence: choose it, atomize it, or total its items. */
+public final class Sequences {
+  private Sequences() {}
+
+  /** One value on the rows of the mask, and another elsewhere. */
+  public static Value choose(Mask condition, Value chosen, Value others) {
+    if (chosen instanceof Atom first
+        && others instanceof Atom second
+        && first.type().equals(second.type())) {
+      Atom either =
+          Atoms.orElse(first.here().where(condition), second.here().where(condition.not()));
+      return first.present().isAll() && second.present().isAll()
+          ? Atoms.alwaysPresent(either)
+          : either;
+    }
+    return new Items(List.of(chosen.where(condition), others.where(condition.not())), true);
+  }
+
+  /** Nodes become their values, and arrays their members. */
+  public static Value atomize(Context context, Value value) {
+    return ItemTypes.isAtoms(value)
+        ? value
+        : Mapping.map(
+            context,
+            value,
+            (inner, item, _) ->
+                switch (item) {
+                  case Nodes self -> Atoms.valueOf(inner, self);
+                  case Row row -> atomize(inner, new Items(row.members(), false));
+                  default -> item;
+                });
+  }
+
+  /**
+   * Converts each node's value in an atomized sequence, on the row where it is. The order of the
+   * items is lost, and so is their being distinct.
+   */
+  public static Value convertUntyped(
+      Context context, Value atoms, BiFunction<Context, Atom.Textual, Atom> conversion) {
+    if (!ItemTypes.hasUntyped(atoms)) {
+      return atoms;
+    }
+    return switch (atoms) {
+      case Atom atom ->
+          Atoms.apply(
+              context,
+              atom,
+              (there, one) ->
+                  one instanceof Atom.Textual text && text.untyped()
+                      ? conversion.apply(there, text)
+                      : one);
+      case Items(List<Value> items, boolean exclusive) ->
+          new Items(
+              items.stream().map(item -> convertUntyped(context, item, conversion)).toList(),
+              exclusive);
+      case Each(Nodes over, Value body) ->
+          new Each(over, convertUntyped(context.enter(over), body, conversion));
+      case Table(Context rows, List<SortKey> order, Value body) ->
+          new Table(rows, order, convertUntyped(context.enter(rows), body, conversion));
+      case Members members ->
+          members.with(convertUntyped(members.enter(context), members.body(), conversion));
+      case Parted parted ->
+          parted.with(convertUntyped(parted.enter(context), parted.body(), conversion));
+      case Arranged arranged -> convertUntyped(context, arranged.items(), conversion);
+      case Nodes _, Row _, Words _ -> throw new IllegalArgumentException("not a node's value");
+    };
+  }
+
+  /** The total of what each item gives. An item is an atom, a row or the row's node. */
+  public static <T> T total(
+      Context context, Value value, Gather<T> gather, BiFunction<Context, Value, T> share) {
+    context.compilation().spend();
+    return switch (value) {
+      case Nodes nodes -> along(nodes, gather, share.apply(context.enter(nodes), nodes.each()));
+      case Each(Nodes over, Value body) ->
+          along(over, gather, total(context.enter(over), body, gather, share));
+      case Atom atom -> share.apply(context, atom);
+      case Row row -> share.apply(context, row);
+      case Items items ->
+          items.items().stream()
+              .map(item -> total(context, item, gather, share))
+              .reduce(gather::join)
+              .orElse(gather.nothing());
+      case Table(Context rows, _, Value body) ->
+          gather.whole(gather.keep(rows.wanted(), total(context.enter(rows), body, gather, share)));
+      case Words words -> total(context, words.onRows(context), gather, share);
+      case Parted parted ->
+          parted.total(gather, total(parted.enter(context), parted.body(), gather, share));
+      case Arranged arranged ->
+          total(
+              context,
+              gather.counts() && arranged.kind() == Arranged.Kind.DISTINCT
+                  ? DistinctValues.eachDistinct(context, arranged.items())
+                  : arranged.items(),
+              gather,
+              share);
+      case Members members when members.overlapping() && gather.counts() ->
+          total(context, GroupMembers.withoutOverlap(context, members), gather, share);
+      case Members members ->
+          gather.keep(
+              members.groups(),
+              gather.grouped(
+                  members.grouping(),
+                  total(members.enter(context), members.body(), gather, share)));
+    };
+  }
+
+  private static <T> T along(Nodes nodes, Gather<T> gather, T values) {
+    Route route = gather.counts() ? Counting.once(nodes.route()) : nodes.route();
+    route = route == null ? Walks.once(nodes.route()) : route;
+    if (route == null) {
+      throw Refusal.ambiguousPath();
+    }
+    return route.backward(gather, values);
+  }
+
+  /** The rows on which an item is there. */
+  static Mask presence(Value item) {
+    return switch (item) {
+      case Atom atom -> atom.present();
+      case Row row -> row.present();
+      default -> Mask.ALL;
+    };
+  }
+
+  public static Amounts count(Context context, Value value) {
+    if (value instanceof Words words) {
+      return words.count(context);
+    }
+    if (value instanceof Arranged(Value atoms, Arranged.Kind kind, _)
+        && kind == Arranged.Kind.DISTINCT) {
+      return DistinctValues.countDistinct(context, atoms);
+    }
+    return total(context, value, Gathers.SUM, (_, item) -> presence(item).indicator()).orZero();
+  }
+
+  public static Mask exists(Context context, Value value) {
+    if (value instanceof Words words) {
+      return words.count(context).compare(Relation.GREATER, Amounts.ZERO);
+    }
+    return total(context, value, Gathers.ANY, (_, item) -> presence(item));
+  }
+}

@@ -1,0 +1,143 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Counting;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Remote;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atom.Truth;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
+import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.lower.value.Value.Parted;
+import io.spinecut.query.lower.value.Value.Row;
+import io.spinecut.query.lower.value.Value.Table;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Takes the only item of a sequence, and fails the query where there are more. */
+public final class Singles {
+  private Singles() {}
+
+  /** For an operator that gives nothing if either operand is empty, however many the other has. */
+  public static void requireOperands(Context context, Value first, Value second) {
+    if (!isAtMostOne(first) || !isAtMostOne(second)) {
+      requireAtMostOne(context.where(Sequences.exists(context, second)), first);
+      requireAtMostOne(context.where(Sequences.exists(context, first)), second);
+    }
+  }
+
+  /** The rows on which a sequence has two items or more. */
+  static Mask several(Context context, Value value) {
+    if (isAtMostOne(value)) {
+      return Mask.NONE;
+    }
+    Value counted =
+        value instanceof Each(Nodes over, Atom body)
+            ? over.along(over.route().keep(body.present()))
+            : value;
+    if (counted instanceof Nodes(Route route, _) && Counting.once(route) == null) {
+      return route
+          .backward(Gathers.MINIMUM, Amounts.RANK)
+          .compare(Relation.LESS, route.backward(Gathers.MAXIMUM, Amounts.RANK));
+    }
+    return Sequences.count(context, counted).compare(Relation.GREATER, Amounts.ONE);
+  }
+
+  /** Whether the query alone shows that there can't be two items. */
+  public static boolean isAtMostOne(Value value) {
+    return switch (value) {
+      case Atom _, Row _ -> true;
+      case Nodes nodes -> nodes.route().isFunctional();
+      case Each each -> isAtMostOne(each.over()) && isAtMostOne(each.body());
+      case Items(List<Value> items, boolean exclusive) ->
+          (exclusive || items.size() <= 1) && items.stream().allMatch(Singles::isAtMostOne);
+      case Members members -> members.single() && isAtMostOne(members.body());
+      case Table _, Arranged _, Parted _, Words _ -> false;
+    };
+  }
+
+  public static void requireAtMostOne(Context context, Value value) {
+    context.check(
+        several(context, value),
+        "MORE_THAN_ONE",
+        "expected at most one item but found more: take one with [1], or aggregate them");
+  }
+
+  /** The atomized value of the only item, failing the query where there are more. */
+  public static Atom single(Context context, Value value) {
+    Value atoms = Sequences.atomize(context, value);
+    requireAtMostOne(context, atoms);
+    return anyOne(context, atoms);
+  }
+
+  /** As {@link #single}, where the item may be of several types: one atom for each. */
+  public static List<Atom> singleOfEachType(Context context, Value value) {
+    Value atoms = Sequences.atomize(context, value);
+    requireAtMostOne(context, atoms);
+    List<Class<?>> types =
+        Stream.<Class<?>>of(Textual.class, Truth.class, Numeric.class)
+            .filter(type -> ItemTypes.ofType(atoms, type) != null)
+            .toList();
+    return types.size() < 2
+        ? List.of(anyOne(context, atoms))
+        : types.stream()
+            .map(type -> anyOne(context, Objects.requireNonNull(ItemTypes.ofType(atoms, type))))
+            .toList();
+  }
+
+  /** Whether it is at most the node of the row in hand. */
+  static boolean isOwnNode(Value value) {
+    return value instanceof Nodes nodes && nodes.route().moves().isEmpty();
+  }
+
+  /** The item of an atomized sequence, on the rows where it has at most one. */
+  public static Atom anyOne(Context context, Value atoms) {
+    return switch (atoms) {
+      case Atom atom -> atom;
+      case Words words -> words.at(context, PositionRange.FIRST);
+      case Each(Nodes over, Value body) -> {
+        Atom item = anyOne(context.enter(over), body);
+        if (over.route().links().isEmpty()) {
+          yield item;
+        }
+        Atom there = item.here();
+        yield new Remote(
+            over.along(over.route().keep(there.present())),
+            Atoms.alwaysPresent(there),
+            Atoms.ABSENT);
+      }
+      case Items items ->
+          items.items().stream()
+              .map(item -> anyOne(context, item).here())
+              .reduce(Atoms::orElse)
+              .orElse(Atoms.ABSENT);
+      case Table(Context rows, _, Value body) ->
+          Extremes.extreme(context.enter(rows), anyOne(context.enter(rows), body), true);
+      case Parted _ -> ItemSets.extreme(context, atoms, false);
+      case Arranged arranged -> anyOne(context, arranged.items());
+      case Members(Groups groups, Value body, Mask kept, _, _, _, _) ->
+          switch (anyOne(context.where(kept).enter(groups.members()), body).here()) {
+            case Numeric(Amounts amounts, Mask nan, Atom.Unit unit) ->
+                new Numeric(
+                        Gathers.MAXIMUM.grouped(groups, amounts),
+                        Gathers.ANY.grouped(groups, nan),
+                        unit)
+                    .where(kept);
+            case Truth(Mask truth, Mask present) ->
+                new Truth(Gathers.ANY.grouped(groups, truth), Gathers.ANY.grouped(groups, present))
+                    .where(kept);
+            case Atom text -> ItemSets.extreme(context, ((Members) atoms).with(text), false);
+          };
+      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
+    };
+  }
+}

@@ -1,0 +1,347 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Nearest;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.operator.scalar.Conversions;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.StringValues;
+import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.regex.Regex;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.TileLimits;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A string on every row. An element's string value may be as long as the document, so a use says
+ * how much of it it needs, and a use that needs all of it fails where it is past the limit.
+ */
+public sealed interface Text {
+  /** The most bytes of a string value that can be used whole. */
+  int MAX_BYTES = TileLimits.DEFAULT.fragmentBytes();
+
+  /** How many times longer than its longest part a string may be made. */
+  int MAX_GROWTH = 256;
+
+  static Text of(String literal) {
+    return new Column(Strings.constant(literal), Mask.NONE, 1, literal);
+  }
+
+  static Text of(Operator<Texts> operator) {
+    return new Column(operator, Mask.NONE, 1, null);
+  }
+
+  /** The whole string, where it isn't too long. */
+  Column column();
+
+  /** Strings that are made from this one, and are no longer than it. */
+  default Text derived(Operator<Texts> operator) {
+    return new Column(operator, Mask.NONE, column().growth(), null);
+  }
+
+  default boolean isConstant() {
+    return false;
+  }
+
+  /** The string, if it stands in the query. */
+  default @Nullable String literal() {
+    return null;
+  }
+
+  /** The whole string, failing the query where that is too long on a live row. */
+  default Operator<Texts> whole(Context context) {
+    Column column = column();
+    context.check(
+        column.tooLong,
+        "STRING_TOO_LONG",
+        ("a string value can't be used whole if it has more than "
+                + MAX_BYTES
+                + " bytes, or if the")
+            + (" same text would be read for more than "
+                + StringValues.MAX_READS
+                + " elements above it.")
+            + " Use a node further down, or only measure the value, compare it with a literal, or"
+            + " search it with contains or matches");
+    return column.operator;
+  }
+
+  /** The same string, for a use that reads it only on the rows of one page. */
+  default Text forShowing() {
+    return this;
+  }
+
+  /** The rows on which a pattern has a match. */
+  default Mask matches(Context context, Regex regex) {
+    return Mask.of(Strings.test("matches " + regex, whole(context), regex));
+  }
+
+  /** A use that needs only part of the string, and so may have no limit on its length. */
+  default <R> R use(Context context, TextUse<R> use) {
+    return use.of(whole(context));
+  }
+
+  default Amounts length(Context context) {
+    String literal = literal();
+    if (literal != null) {
+      return Amounts.of(literal.codePointCount(0, literal.length()));
+    }
+    Mask rows = context.candidates(isConstant());
+    return Amounts.everywhere(Strings.length(rows.operator(), whole(context)));
+  }
+
+  /** The number that the string spells, if it does. */
+  default Amounts number(Context context) {
+    String literal = literal();
+    if (literal != null) {
+      var number = Numeral.parse(literal);
+      return number == null ? Amounts.NONE : Amounts.of(number);
+    }
+    Mask rows = context.candidates(isConstant());
+    return Amounts.of(use(context, TextUse.number(rows.operator())));
+  }
+
+  /** False if every string is known to be a number or blank. */
+  default boolean mayBeNonNumeric() {
+    return true;
+  }
+
+  /** At least the rows whose string is neither a number nor blank, and none on a clean tile. */
+  default Mask suspectedNonNumeric(Context context) {
+    return Mask.of(use(context, TextUse.suspectedNonNumeric()));
+  }
+
+  /** The rows whose string is empty or all whitespace. */
+  default Mask blank(Context context) {
+    return Mask.of(use(context, TextUse.blank()));
+  }
+
+  /** The string on the target of a route that has at most one. */
+  default Text via(Route route) {
+    if (route.moves().isEmpty() || isConstant()) {
+      return this;
+    }
+    Column column = column();
+    return new Column(
+        Nearest.text(route, column.operator),
+        route.backward(Gathers.ANY, column.tooLong),
+        column.growth,
+        null);
+  }
+
+  static Text choose(Mask condition, Text chosen, Text others) {
+    if (condition.isAll() || condition.isNone()) {
+      return condition.isAll() ? chosen : others;
+    }
+    Column first = chosen.column();
+    Column second = others.column();
+    return new Column(
+        Strings.choose(condition.operator(), first.operator, second.operator),
+        condition.and(first.tooLong).or(condition.not().and(second.tooLong)),
+        Math.max(first.growth, second.growth),
+        null);
+  }
+
+  /**
+   * Strings that are all there.
+   *
+   * @param tooLong the rows on which the string is missing for that reason
+   * @param growth a bound on how many times longer it is than the strings it was made from
+   */
+  record Column(Operator<Texts> operator, Mask tooLong, long growth, @Nullable String literal)
+      implements Text {
+    public Column {
+      if (growth > MAX_GROWTH) {
+        throw Refusal.tooComplex("a string is made of more than " + MAX_GROWTH + " parts");
+      }
+    }
+
+    @Override
+    public Column column() {
+      return this;
+    }
+
+    @Override
+    public boolean isConstant() {
+      return operator.scope() == Operator.Scope.CONSTANT && tooLong.isConstant();
+    }
+  }
+
+  /** The value of an attribute, on its element's row. */
+  record Attribute(String name, boolean mayBeNonNumeric) implements Text {
+    @Override
+    public Column column() {
+      return new Column(Nodes.attribute(name), Mask.NONE, 1, null);
+    }
+
+    @Override
+    public Amounts number(Context context) {
+      return Amounts.within(
+          Mask.hasAttribute(name),
+          Conversions.toNumber(Mask.ALL.operator(), Nodes.attribute(name)));
+    }
+  }
+
+  /** The JSON type of the row's node, or "" if it has none. */
+  record TypeName() implements Text {
+    static String of(JsonType type) {
+      return type == JsonType.NONE ? "" : type.name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public Column column() {
+      return Text.of(Nodes.labelText("json-type", label -> of(label.type()))).column();
+    }
+  }
+
+  /** The name of the row's node, or only the part after any prefix. */
+  record Name(boolean local) implements Text {
+    public static String of(boolean local, String name) {
+      return local ? name.substring(name.indexOf(':') + 1) : name;
+    }
+
+    @Override
+    public Column column() {
+      return Text.of(
+              Nodes.labelText(
+                  local ? "local-name" : "name", (Label label) -> of(local, label.name())))
+          .column();
+    }
+  }
+
+  /** The string value of the wanted rows. */
+  record StringValue(Mask wanted, Profile profile) implements Text {
+    private boolean isStored() {
+      return !profile.mayHaveChildRows(wanted.labels().toTest());
+    }
+
+    private <R> R use(TextUse<R> use) {
+      return StringValues.use(wanted.labels().toTest(), wanted.operator(), use, profile);
+    }
+
+    @Override
+    public <R> R use(Context context, TextUse<R> use) {
+      return use(use);
+    }
+
+    @Override
+    public Column column() {
+      return isStored()
+          ? forShowing()
+          : within(StringValues.overlapping(wanted.labels().toTest(), wanted.operator()));
+    }
+
+    /** For a few of the wanted rows, as much of their values as a node shows. */
+    Function<Operator<long[]>, Operator<Texts>> starts() {
+      return StringValues.starts(
+          wanted.labels().toTest(), wanted.operator(), Field.NodeCase.TEXT_BYTES, profile);
+    }
+
+    @Override
+    public Column forShowing() {
+      return within(Mask.NONE.operator());
+    }
+
+    private Column within(Operator<long[]> refused) {
+      if (isStored()) {
+        return Text.of(Nodes.ownValue(wanted.labels().toTest())).column();
+      }
+      TextUse.Bounded whole = use(TextUse.upTo(MAX_BYTES, refused));
+      return new Column(whole.text(), Mask.of(whole.tooLong()), 1, null);
+    }
+
+    @Override
+    public Mask matches(Context context, Regex regex) {
+      return regex.hasSmallEffects()
+          ? matches(UnaryOperator.identity(), regex)
+          : Text.super.matches(context, regex);
+    }
+
+    private Mask matches(UnaryOperator<Operator<Texts>> change, Regex regex) {
+      return Mask.of(
+          StringValues.matching(
+              wanted.labels().toTest(), wanted.operator(), change, regex, profile));
+    }
+
+    @Override
+    public Amounts length(Context context) {
+      return Amounts.everywhere(
+          StringValues.length(
+              wanted.labels().toTest(), (isStored() ? Mask.ALL : wanted).operator(), profile));
+    }
+
+    @Override
+    public Amounts number(Context context) {
+      return Amounts.of(use(TextUse.number((isStored() ? Mask.ALL : wanted).operator())));
+    }
+
+    @Override
+    public boolean mayBeNonNumeric() {
+      return profile.mayBeNonNumeric(wanted.labels().toTest());
+    }
+  }
+
+  /**
+   * A string value in one case. A test changes each stored value once, and not once for each
+   * element above it, unless it could tell the difference: whether a capital sigma becomes a final
+   * one depends on its neighbours.
+   */
+  record Cased(StringValue source, String name, TextChange body) implements Text {
+    private static final char SIGMA = 'σ';
+    private static final char FINAL_SIGMA = 'ς';
+
+    private Operator<Texts> change(Operator<Texts> text) {
+      return Strings.map(name, text, body);
+    }
+
+    @Override
+    public <R> R use(Context context, TextUse<R> use) {
+      Mask wanted = source.wanted;
+      return use.isBlindTo(SIGMA) && use.isBlindTo(FINAL_SIGMA)
+          ? StringValues.use(
+              wanted.labels().toTest(), wanted.operator(), this::change, use, source.profile)
+          : Text.super.use(context, use);
+    }
+
+    @Override
+    public Mask matches(Context context, Regex regex) {
+      return !regex.hasSmallEffects() || regex.tellsApart(SIGMA, FINAL_SIGMA)
+          ? Text.super.matches(context, regex)
+          : source.matches(this::change, regex);
+    }
+
+    @Override
+    public Column column() {
+      Column whole = source.column();
+      return new Column(change(whole.operator), whole.tooLong, 1, null);
+    }
+  }
+
+  /** A string value with its whitespace normalized, which may be short when the value is not. */
+  record Normalized(StringValue source) implements Text {
+    @Override
+    public <R> R use(Context context, TextUse<R> use) {
+      TextUse<R> ofSource = use.afterNormalizing();
+      return ofSource == null ? Text.super.use(context, use) : source.use(ofSource);
+    }
+
+    @Override
+    public Column column() {
+      Column whole = source.column();
+      return new Column(Strings.normalizeSpace(whole.operator), whole.tooLong, 1, null);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Value.Items;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** What a sequence is as a condition. */
+public final class Truths {
+  private Truths() {}
+
+  /** The effective Boolean value. */
+  public static Mask truth(Context context, Value value) {
+    return decide(context, value, Atoms::truth);
+  }
+
+  /** A number in a predicate asks for that position. */
+  public static Mask verdict(Context context, Value value) {
+    return decide(
+        context,
+        value,
+        (inner, atom) ->
+            atom.here() instanceof Atom.Numeric number && Atoms.isNumber(number)
+                ? Atoms.number(inner, Singles.single(inner, inner.position(false)))
+                    .amounts()
+                    .equalTo(number.amounts())
+                : Atoms.truth(inner, atom));
+  }
+
+  private static Mask decide(Context context, Value value, BiFunction<Context, Atom, Mask> ofAtom) {
+    if (ItemTypes.isNodes(value)) {
+      return Sequences.exists(context, value);
+    }
+    if (value instanceof Value.Row) {
+      throw Refusal.type("an array is neither true nor false");
+    }
+    if (!(value instanceof Items(List<Value> items, boolean exclusive))) {
+      if (!ItemTypes.isAtoms(value)) {
+        throw Refusal.unsupported(
+            "this is neither all nodes nor all values: test it with exists()");
+      }
+      return ofAtom.apply(context, Singles.single(context, value));
+    }
+    Mask truth = Mask.NONE;
+    Mask started = Mask.NONE;
+    Mask startedWithAtom = Mask.NONE;
+    for (Value item : items) {
+      Mask present = Sequences.exists(context, item);
+      context.check(
+          startedWithAtom.and(present),
+          "MORE_THAN_ONE",
+          "several values are neither true nor false");
+      truth = truth.or(started.not().and(decide(context.where(started.not()), item, ofAtom)));
+      if (!exclusive) {
+        startedWithAtom =
+            startedWithAtom.or(ItemTypes.isNodes(item) ? Mask.NONE : started.not().and(present));
+        started = started.or(present);
+      }
+    }
+    return truth;
+  }
+}

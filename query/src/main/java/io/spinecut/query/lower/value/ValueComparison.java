@@ -1,0 +1,236 @@
+package io.spinecut.query.lower.value;
+
+import static io.spinecut.tree.JsonType.ARRAY;
+import static io.spinecut.tree.JsonType.BOOLEAN;
+import static io.spinecut.tree.JsonType.NONE;
+import static io.spinecut.tree.JsonType.NULL;
+import static io.spinecut.tree.JsonType.NUMBER;
+import static io.spinecut.tree.JsonType.OBJECT;
+import static io.spinecut.tree.JsonType.STRING;
+
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atom.Truth;
+import io.spinecut.tree.JsonType;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/**
+ * Reduces a comparison with nodes' values, whose types only the document knows, to comparisons of
+ * one type each. Whether a value is at fault depends only on which types the other side has, so it
+ * is checked on its own row, whatever form the comparison then takes. The census usually leaves one
+ * comparison and no check.
+ */
+final class ValueComparison {
+  private final Context context;
+  private final Relation relation;
+
+  /** Compares two sequences of one type, from which missing values have been left out. */
+  private final BiFunction<Value, Value, Mask> typed;
+
+  private ValueComparison(
+      Context context, Relation relation, BiFunction<Value, Value, Mask> typed) {
+    this.context = context;
+    this.relation = relation;
+    this.typed = typed;
+  }
+
+  /** The rows where some pair of two atomized sequences compares so. */
+  static Mask of(
+      Context context,
+      Relation relation,
+      Value left,
+      Value right,
+      BiFunction<Value, Value, Mask> typed) {
+    if (!ItemTypes.hasUntyped(left) && !ItemTypes.hasUntyped(right)) {
+      return typed.apply(left, right);
+    }
+    var forward = new ValueComparison(context, relation, typed);
+    var backward = new ValueComparison(context, relation, (a, b) -> typed.apply(b, a));
+    Mask holds = Mask.NONE;
+    for (Value first : ItemTypes.byType(left)) {
+      for (Value second : ItemTypes.byType(right)) {
+        boolean firstIsNodes = ItemTypes.hasUntyped(first);
+        boolean secondIsNodes = ItemTypes.hasUntyped(second);
+        holds =
+            holds.or(
+                firstIsNodes && secondIsNodes
+                    ? forward.withNodes(first, second, backward)
+                    : firstIsNodes
+                        ? forward.withTyped(first, second)
+                        : secondIsNodes
+                            ? backward.withTyped(second, first)
+                            : typed.apply(first, second));
+      }
+    }
+    return holds;
+  }
+
+  private Mask withTyped(Value nodes, Value others) {
+    Supplier<Mask> any = () -> Sequences.exists(context, others);
+    refuseContainers(nodes, any);
+    Mask holds =
+        switch (ItemTypes.sample(others)) {
+          case Numeric number when Atoms.isNumber(number) -> {
+            refuseNonNumbers(nodes, any, NONE, STRING, NUMBER, BOOLEAN);
+            yield typed.apply(numbers(nodes, NONE, STRING, NUMBER, BOOLEAN, NULL), others);
+          }
+          case Numeric date ->
+              typed.apply(
+                  convert(
+                      any.get(),
+                      nodes,
+                      (there, value) ->
+                          Dates.beside(there, Coercions.withoutContainers(value), date.unit())),
+                  others);
+          case Truth _ -> withTruths(nodes, others, any);
+          default -> {
+            if (isOrder()) {
+              refuseOrder(
+                  nodes,
+                  any,
+                  "a JSON number can't be ordered against a string: drop the quotes, or use string()",
+                  NUMBER);
+            }
+            yield typed.apply(spellings(nodes, NONE, STRING, NUMBER, BOOLEAN, NULL), others);
+          }
+        };
+    return holds.or(unequal(nodes, any, OBJECT));
+  }
+
+  private Mask withTruths(Value nodes, Value others, Supplier<Mask> any) {
+    if (isOrder()) {
+      refuseOrder(nodes, any, "only a Boolean can be ordered against a Boolean", NUMBER, STRING);
+    }
+    Value truths =
+        convert(
+            mayBe(nodes, NONE) ? any.get() : Mask.ALL,
+            nodes,
+            (there, value) -> Coercions.truth(there, Coercions.ofType(value, NONE, BOOLEAN)));
+    return typed.apply(truths, others).or(unequal(nodes, any, NUMBER, STRING));
+  }
+
+  private Mask withNodes(Value left, Value right, ValueComparison backward) {
+    Mask holds = oneWay(left, right).or(backward.oneWay(right, left));
+    if (mayBe(left, NUMBER) && mayBe(right, NUMBER, STRING, NONE)) {
+      holds = holds.or(typed.apply(numbers(left, NUMBER), numbers(right, NUMBER, STRING, NONE)));
+    }
+    if (mayBe(left, STRING, NONE) && mayBe(right, NUMBER)) {
+      holds = holds.or(typed.apply(numbers(left, STRING, NONE), numbers(right, NUMBER)));
+    }
+    for (JsonType[] alike :
+        List.of(new JsonType[] {NONE, STRING, NULL}, new JsonType[] {BOOLEAN})) {
+      if (mayBe(left, alike) && mayBe(right, alike)) {
+        holds = holds.or(typed.apply(spellings(left, alike), spellings(right, alike)));
+      }
+    }
+    return holds;
+  }
+
+  /** Checks one side against the other, and gives the rows where its types alone decide. */
+  private Mask oneWay(Value nodes, Value others) {
+    Supplier<Mask> any = () -> Sequences.exists(context, others);
+    Supplier<Mask> nonBooleans = () -> has(others, NUMBER, STRING, NONE);
+    refuseContainers(nodes, any);
+    if (!isOrder()) {
+      check(nodes, () -> has(others, OBJECT), Coercions::refuseObjects, OBJECT);
+    } else {
+      refuseOrder(nodes, nonBooleans, "a Boolean can only be ordered against a Boolean", BOOLEAN);
+    }
+    refuseNonNumbers(nodes, () -> has(others, NUMBER), NONE, STRING, NUMBER);
+    return unequal(nodes, any, OBJECT).or(unequal(nodes, nonBooleans, BOOLEAN));
+  }
+
+  private boolean isOrder() {
+    return relation != Relation.EQUAL && relation != Relation.NOT_EQUAL;
+  }
+
+  /** Where the other side has something that values of these types never equal. */
+  private Mask unequal(Value nodes, Supplier<Mask> beside, JsonType... types) {
+    return relation == Relation.NOT_EQUAL && mayBe(nodes, types)
+        ? has(nodes, types).and(beside.get())
+        : Mask.NONE;
+  }
+
+  private void refuseContainers(Value nodes, Supplier<Mask> beside) {
+    check(nodes, beside, Coercions::refuseArrays, ARRAY);
+    if (isOrder()) {
+      check(nodes, beside, Coercions::refuseObjects, OBJECT);
+    }
+  }
+
+  private void refuseNonNumbers(Value nodes, Supplier<Mask> beside, JsonType... types) {
+    if (ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric())) {
+      check(
+          nodes,
+          beside,
+          (there, value) -> Coercions.refuseNonNumbers(there, value, Coercions.NUMBER_ADVICE),
+          types);
+    }
+  }
+
+  private void refuseOrder(Value nodes, Supplier<Mask> beside, String message, JsonType... types) {
+    check(
+        nodes,
+        beside,
+        (there, value) ->
+            Atoms.refuseValue(
+                there,
+                value.text(),
+                Coercions.filled(there, value).present(),
+                "TYPE_ERROR",
+                message),
+        types);
+  }
+
+  /** Checks the values of some types, for the rows in hand that have something beside them. */
+  private void check(
+      Value nodes, Supplier<Mask> beside, BiConsumer<Context, Textual> check, JsonType... types) {
+    Mask asking = mayBe(nodes, types) ? beside.get() : Mask.NONE;
+    if (!asking.isNone()) {
+      var _ =
+          convert(
+              asking,
+              nodes,
+              (there, value) -> {
+                check.accept(there, Coercions.ofType(value, types));
+                return value;
+              });
+    }
+  }
+
+  private static boolean mayBe(Value nodes, JsonType... types) {
+    return ItemTypes.anyUntyped(nodes, value -> value.types().mayBe(types));
+  }
+
+  /** The rows that have a value of one of some types, and not a blank one. */
+  private Mask has(Value nodes, JsonType... types) {
+    return mayBe(nodes, types)
+        ? Sequences.exists(
+            context,
+            convert(
+                Mask.ALL,
+                nodes,
+                (there, value) -> Coercions.filled(there, Coercions.ofType(value, types))))
+        : Mask.NONE;
+  }
+
+  private Value numbers(Value nodes, JsonType... types) {
+    return convert(
+        Mask.ALL,
+        nodes,
+        (there, value) -> Numeric.of(Coercions.number(there, Coercions.ofType(value, types))));
+  }
+
+  private Value spellings(Value nodes, JsonType... types) {
+    return convert(Mask.ALL, nodes, (_, value) -> Atoms.string(Coercions.ofType(value, types)));
+  }
+
+  private Value convert(Mask asking, Value nodes, BiFunction<Context, Textual, Atom> conversion) {
+    return Sequences.convertUntyped(context.where(asking), nodes, conversion);
+  }
+}

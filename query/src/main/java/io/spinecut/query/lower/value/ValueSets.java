@@ -1,0 +1,38 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.operator.order.ValueSet;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.plan.Operator;
+
+/** The distinct values of each row's own sequence, where their order doesn't matter. */
+record ValueSets(Operator<Cells<ValueSet>> cells) {
+  static ValueSets of(Context context, Value atoms) {
+    return new ValueSets(
+        ItemSets.gather(context, atoms, ValueSet.Union.UNION, ValueSet::singletons));
+  }
+
+  Mask present() {
+    return Mask.of(Carrying.valid(cells));
+  }
+
+  /** Fails the query on the live rows whose set is past the limits. */
+  ValueSets checked(Context context, String use, String advice) {
+    ItemSets.refuse(context, tooLarge().operator(), use, advice);
+    return this;
+  }
+
+  Mask tooLarge() {
+    return Mask.of(Carrying.test("too many", cells, ValueSet::tooLarge));
+  }
+
+  Amounts size() {
+    return Amounts.of(Carrying.counts("size", cells, ValueSet::size)).orZero();
+  }
+
+  Mask meets(ValueSets other) {
+    return Mask.of(ValueSet.meet(cells, other.cells));
+  }
+}

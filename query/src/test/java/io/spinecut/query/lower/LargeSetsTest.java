@@ -1,0 +1,105 @@
+package io.spinecut.query.lower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.operator.order.ItemSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sets of more values than the random documents have, along a spine, against a plain loop. */
+class LargeSetsTest {
+  private static final int LEVELS = 20_000;
+
+  @ParameterizedTest(name = "{0} values, in chunks of {1} bytes and tiles of {2} rows")
+  @CsvSource({
+    "1, 9000, 100",
+    "40, 9000, 100",
+    "300, 2000, 37",
+    "4096, 70000, 1000",
+    "4096, 900000, 32768",
+    "4400, 9000, 100",
+    "4400, 900000, 32768"
+  })
+  void eachNodeSeesTheValuesAboveAndBelowIt(int range, int chunkBytes, int tileRows) {
+    int[] values = new SplittableRandom(range).ints(LEVELS, 0, range).toArray();
+    StringBuilder xml = new StringBuilder();
+    Set<Integer> above = new HashSet<>();
+    Set<Integer> below = new HashSet<>();
+    long repeats = 0;
+    long distinctAbove = 0;
+    long distinctBelow = 0;
+    for (int level = 0; level < LEVELS; level++) {
+      xml.append("<a k='").append(spelling(values[level])).append("'>");
+      distinctAbove += above.size();
+      distinctBelow += below.size();
+      repeats += above.add(values[level]) ? 0 : 1;
+      below.add(values[LEVELS - 1 - level]);
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(
+            xml + "</a>".repeat(LEVELS),
+            IngestOptions.of(Format.XML).withChunkBytes(chunkBytes).withTileRows(tileRows));
+    boolean fits = above.size() <= ItemSet.MAX_ITEMS;
+    check(document, "count(//a[@k = ancestor::a/@k])", fits, repeats);
+    check(document, "sum(//a/count(distinct-values(ancestor::a/@k)))", fits, distinctAbove);
+    check(document, "sum(//a/count(distinct-values(.//a/string(@k))))", fits, distinctBelow);
+  }
+
+  /** A few are long, on either side of the length that takes one byte. */
+  private static String spelling(int value) {
+    return "é" + value + "x".repeat(value < 20 ? 240 + value : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 9000, 100", "900, 900000, 32768"})
+  void eachLeafOfACaterpillarSeesTheValuesAfterIt(int range, int chunkBytes, int tileRows) {
+    int[] values = new SplittableRandom(range).ints(LEVELS, 0, range).toArray();
+    StringBuilder xml = new StringBuilder("<r>");
+    for (int leaf = 0; leaf < LEVELS; leaf++) {
+      xml.append("<b k='").append(values[leaf]).append(leaf < LEVELS / 2 ? "'/><a>" : "'/></a>");
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(
+            xml + "</r>",
+            IngestOptions.of(Format.XML).withChunkBytes(chunkBytes).withTileRows(tileRows));
+    long lasts = Arrays.stream(values).distinct().count();
+    check(document, "count(//b[@k = following::b/@k])", true, LEVELS - lasts);
+  }
+
+  @Test
+  void nodesThatDoNotNestHaveAnyNumberOfDistinctValues() {
+    StringBuilder xml = new StringBuilder("<r>");
+    for (int distinct : new int[] {0, 4096, 4097, 3, 9000}) {
+      xml.append("<t>");
+      for (int at = 0; at < 2 * distinct; at++) {
+        xml.append("<a k='").append(at % distinct).append("'>");
+      }
+      xml.append("</a>".repeat(2 * distinct)).append("</t>");
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(xml + "</r>", IngestOptions.of(Format.XML).withChunkBytes(50_000));
+    for (String query :
+        List.of(
+            "/r/t/count(distinct-values(.//@k))",
+            "outermost(//t)/count(distinct-values(.//a/number(@k)))",
+            "for $t at $i in /r/t group by $i return count(distinct-values($t//@k))")) {
+      assertThat(Answers.of(query, document)).as(query).isEqualTo("0; 4096; 4097; 3; 9000");
+    }
+  }
+
+  private static void check(LocalDocument document, String query, boolean fits, long expected) {
+    assertThat(Answers.of(query, document))
+        .as(query)
+        .isEqualTo(fits ? Long.toString(expected) : "error TOO_MANY_ITEMS");
+  }
+}

@@ -1,0 +1,67 @@
+package io.spinecut.query.lower;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The limits on sequences that the manual states, just under and just over. */
+class StatedLimitsTest {
+  private static final LocalDocument DOCUMENT =
+      LocalIngest.inMemory(
+          IntStream.rangeClosed(1, 100_001)
+              .mapToObj(at -> "<a w='" + at + "'/>")
+              .collect(joining("", "<r>", "</r>")),
+          IngestOptions.of(Format.XML).withChunkBytes(200_000));
+
+  private static void check(String query, int most, String answer, String code) {
+    assertThat(Answers.of(query.formatted(most), DOCUMENT)).isEqualTo(answer);
+    assertThat(Answers.of(query.formatted(most + 1), DOCUMENT)).isEqualTo("error " + code);
+  }
+
+  @Test
+  void itemsInAList() {
+    assertThat(Answers.of(list(2000), DOCUMENT)).isEqualTo("2000");
+    assertThat(Answers.of(list(2001), DOCUMENT)).isEqualTo("error QUERY_TOO_COMPLEX");
+  }
+
+  private static String list(int items) {
+    return IntStream.rangeClosed(1, items)
+        .mapToObj(Integer::toString)
+        .collect(joining(",", "count(//a[@w = (", ")])"));
+  }
+
+  @Test
+  void itemsThatAreJoined() {
+    check("string-length(string-join(//a[@w <= %d]/'x'))", 100_000, "100000", "TOO_MANY_ITEMS");
+  }
+
+  @Test
+  void charactersThatAreJoined() {
+    String item = "x".repeat(100);
+    check(
+        "string-length(string-join(//a[@w <= %d]/'" + item + "'))",
+        40_000,
+        "4000000",
+        "RESULT_TOO_LARGE");
+  }
+
+  @Test
+  void positionsInASortedSequence() {
+    check(
+        "(for $a in //a order by number($a/@w) descending return number($a/@w))[%d]",
+        100_000, "2", "UNSUPPORTED");
+  }
+
+  @Test
+  void itemsOfASortedSequenceThatIsNumbered() {
+    check(
+        "max(for $w at $i in (for $a in //a[@w <= %d] order by -$a/@w return $a) return $i)",
+        100_000, "100000", "TOO_MANY_ITEMS");
+  }
+}
