@@ -1,11 +1,10 @@
-package io.spinecut.query.lower;
+package io.spinecut.query.lower.function;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.re2j.Matcher;
 import io.spinecut.query.logical.Refusal;
-import io.spinecut.query.lower.function.Patterns;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.regex.Effect;
 import io.spinecut.query.regex.Regex;
