@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
@@ -29,18 +30,27 @@ final class Graph {
       List<Object> parameters,
       List<Integer> inputs) {}
 
-  private final IdentityHashMap<Operator<?>, Integer> ids = new IdentityHashMap<>();
-  private final Map<Key, Integer> idsByKey = new HashMap<>();
-  private final List<Operator<?>> operators = new ArrayList<>();
-  private final List<List<Integer>> inputs = new ArrayList<>();
-  private final List<Integer> heights = new ArrayList<>();
+  private final IdentityHashMap<Operator<?>, Integer> ids;
+  private final Map<Key, Integer> idsByKey;
+  private final List<Operator<?>> operators;
+  private final List<List<Integer>> inputs;
+  private final List<Integer> heights;
 
   private final Operator<?>[] byId;
   private final Relevance relevance;
-  private final List<@Nullable Boundary<Object>> alone = new ArrayList<>();
+  private final List<@Nullable Boundary<Object>> alone;
   private final AtomicReferenceArray<int @Nullable []> farSighted;
 
+  private final Arguments arguments;
+
   Graph(List<? extends Operator<?>> roots) {
+    ids = new IdentityHashMap<>();
+    idsByKey = new HashMap<>();
+    operators = new ArrayList<>();
+    inputs = new ArrayList<>();
+    heights = new ArrayList<>();
+    alone = new ArrayList<>();
+    arguments = Arguments.NONE;
     roots.forEach(root -> add(root, 0));
     byId = operators.toArray(Operator<?>[]::new);
     for (int id = 0; id < size(); id++) {
@@ -48,6 +58,24 @@ final class Graph {
     }
     farSighted = new AtomicReferenceArray<>(size());
     relevance = new Relevance(this);
+  }
+
+  /** The same operators, for one query's arguments. */
+  Graph(Graph unbound, Arguments arguments) {
+    ids = unbound.ids;
+    idsByKey = unbound.idsByKey;
+    operators = unbound.operators;
+    inputs = unbound.inputs;
+    heights = unbound.heights;
+    alone = unbound.alone;
+    byId = unbound.byId;
+    relevance = unbound.relevance;
+    farSighted = unbound.farSighted;
+    this.arguments = arguments;
+  }
+
+  Arguments arguments() {
+    return arguments;
   }
 
   private int add(Operator<?> operator, int depth) {

@@ -1,6 +1,7 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -64,6 +65,11 @@ abstract class MemoFrame implements Frame {
   @Override
   public final Scratch scratch() {
     return scratch;
+  }
+
+  @Override
+  public final Arguments arguments() {
+    return graph.arguments();
   }
 
   private int slot(int id) {

@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.walk.WalkTotal;
 import io.spinecut.tree.LabelTest;
@@ -93,9 +94,10 @@ final class Wording {
     }
   }
 
-  private static String formula(Operator<?> operator, List<String> inputs) {
+  private String formula(Operator<?> operator, List<String> inputs) {
     String name = operator.name();
     Object first = operator.parameters().isEmpty() ? "" : operator.parameters().getFirst();
+    first = first instanceof Constant<?> constant ? constant.in(graph.arguments()) : first;
     if (SILENT.contains(name) || (INFIX.contains(name) && inputs.size() == 1)) {
       return inputs.getLast();
     }

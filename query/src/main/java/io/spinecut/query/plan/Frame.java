@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public interface Frame {
   Scratch scratch();
 
+  Arguments arguments();
+
   /** An operator's column, evaluated at most once. The caller must not change it. */
   <C> C get(Operator<C> operator);
 

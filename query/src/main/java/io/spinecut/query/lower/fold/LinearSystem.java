@@ -11,7 +11,9 @@ import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Operator;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -346,7 +348,8 @@ final class LinearSystem {
   }
 
   private static boolean isZero(Amounts amounts) {
-    return amounts.literal() != null && amounts.literal().signum() == 0;
+    return amounts.constant() instanceof Constant<BigDecimal> constant
+        && constant.map("is zero", it -> it.signum() == 0).decide();
   }
 
   private static Amounts signed(Amounts amounts, int sign) {

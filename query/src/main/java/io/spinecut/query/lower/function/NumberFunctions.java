@@ -101,7 +101,7 @@ public final class NumberFunctions {
         switch (operator) {
           case ADD -> a.plus(b);
           case SUBTRACT -> a.minus(b);
-          case MULTIPLY -> a.both(Arithmetic::multiply, b);
+          case MULTIPLY -> a.times(b);
           case DIVIDE -> a.both(Arithmetic::divide, divisor(context, a, b));
           case INTEGER_DIVIDE -> a.both(Arithmetic::quotient, divisor(context, a, b));
           case MODULO -> a.both(Arithmetic::remainder, divisor(context, a, b));
@@ -221,9 +221,9 @@ public final class NumberFunctions {
   }
 
   static int wholeLiteral(Value value, String user) {
-    if (value instanceof Numeric(Amounts(_, Mask valid, BigDecimal literal), _, _)
-        && literal != null
-        && valid.isAll()
+    if (value instanceof Numeric(Amounts amounts, _, _)
+        && amounts.literal() instanceof BigDecimal literal
+        && amounts.valid().isAll()
         && literal.stripTrailingZeros().scale() <= 0
         && literal.abs().compareTo(LARGEST_WHOLE_LITERAL) <= 0) {
       return literal.intValue();

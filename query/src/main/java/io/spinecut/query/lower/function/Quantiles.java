@@ -3,7 +3,6 @@ package io.spinecut.query.lower.function;
 import io.spinecut.query.group.Brackets;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
-import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Flattening;
@@ -28,9 +27,9 @@ final class Quantiles {
   private Quantiles() {}
 
   static Brackets.Target share(Value value) {
-    if (!(value instanceof Numeric(Amounts(_, Mask valid, BigDecimal share), _, _)
-        && share != null
-        && valid.isAll()
+    if (!(value instanceof Numeric(Amounts amounts, _, _)
+        && amounts.literal() instanceof BigDecimal share
+        && amounts.valid().isAll()
         && share.signum() >= 0
         && share.compareTo(BigDecimal.ONE) <= 0)) {
       throw Refusal.unsupported(

@@ -16,6 +16,7 @@ import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -97,7 +98,7 @@ final class StringFunctions {
       String name,
       BiPredicate<String, String> onLiterals,
       BiFunction<Operator<Texts>, Operator<Texts>, Operator<long[]>> onColumns,
-      Function<String, TextUse<Operator<long[]>>> forLiteral) {
+      Function<Constant<String>, TextUse<Operator<long[]>>> forLiteral) {
     library.addOfAtoms(
         name,
         2,
@@ -105,14 +106,15 @@ final class StringFunctions {
         (context, atoms) -> {
           Text text = Atoms.text(atoms.getFirst());
           Text part = Atoms.text(atoms.getLast());
-          String wanted = part.literal();
+          Constant<String> wanted = part.constant();
           if (wanted == null) {
             return Truth.of(Mask.of(onColumns.apply(text.whole(context), part.whole(context))));
           }
-          if (wanted.isEmpty() || text.literal() != null) {
-            return Truth.of(
-                Mask.of(
-                    wanted.isEmpty() || onLiterals.test(String.valueOf(text.literal()), wanted)));
+          if (part.isEmptyLiteral()) {
+            return Truth.of(Mask.ALL);
+          }
+          if (text.constant() instanceof Constant<String> whole) {
+            return Truth.of(Mask.of(whole.combine(name, wanted, onLiterals::test).decide()));
           }
           return Truth.of(Mask.of(text.use(context, forLiteral.apply(wanted))));
         });
@@ -127,7 +129,7 @@ final class StringFunctions {
         arity,
         arity,
         (context, texts) -> {
-          if ("".equals(texts.getFirst().literal())) {
+          if (texts.getFirst().isEmptyLiteral()) {
             return texts.getFirst();
           }
           List<String> literals =

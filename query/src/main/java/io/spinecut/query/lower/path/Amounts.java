@@ -5,6 +5,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Operator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -18,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  * A column of numbers, with what is known about it.
  *
  * @param valid exactly the rows that have a number
- * @param literal the number on all those rows, if it stands in the query
+ * @param constant the number on all those rows, if it stands in the query
  */
-public record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecimal literal) {
+public record Amounts(
+    Operator<Numbers> operator, Mask valid, @Nullable Constant<BigDecimal> constant) {
   public static final Amounts NONE = new Amounts(Arithmetic.NONE, Mask.NONE, null);
-  public static final Amounts ZERO = new Amounts(Arithmetic.ZERO, Mask.ALL, BigDecimal.ZERO);
-  public static final Amounts ONE = new Amounts(Arithmetic.ONE, Mask.ALL, BigDecimal.ONE);
+  public static final Amounts ZERO =
+      new Amounts(Arithmetic.ZERO, Mask.ALL, Constant.of(BigDecimal.ZERO));
+  public static final Amounts ONE =
+      new Amounts(Arithmetic.ONE, Mask.ALL, Constant.of(BigDecimal.ONE));
+
+  private static final int SHORT_DIGITS = 40;
 
   /** Each node's place in document order. */
   public static final Amounts RANK = everywhere(Nodes.POSITION);
@@ -33,6 +39,10 @@ public record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecim
   }
 
   public static Amounts of(BigDecimal value) {
+    return of(Constant.of(value));
+  }
+
+  public static Amounts of(Constant<BigDecimal> value) {
     return new Amounts(Arithmetic.constant(value), Mask.ALL, value);
   }
 
@@ -61,7 +71,7 @@ public record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecim
     Mask both = valid.and(rows);
     return both.isNone()
         ? NONE
-        : new Amounts(Arithmetic.where(rows.operator(), operator), both, literal);
+        : new Amounts(Arithmetic.where(rows.operator(), operator), both, constant);
   }
 
   /** These where they are valid, and the others elsewhere. */
@@ -105,15 +115,40 @@ public record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecim
   }
 
   public Amounts plus(Amounts other) {
-    return literal != null && other.literal != null
-        ? of(literal.add(other.literal)).where(valid.and(other.valid))
-        : both(Arithmetic::add, other);
+    return folded("+", BigDecimal::add, Arithmetic::add, other);
   }
 
   public Amounts minus(Amounts other) {
-    return other.literal != null && literal != null
-        ? of(literal.subtract(other.literal)).where(valid.and(other.valid))
-        : both(Arithmetic::subtract, other);
+    return folded("-", BigDecimal::subtract, Arithmetic::subtract, other);
+  }
+
+  /** A product of short constants is a constant too, against which tiles can be ruled out. */
+  public Amounts times(Amounts other) {
+    return isShort() && other.isShort()
+        ? folded("*", BigDecimal::multiply, Arithmetic::multiply, other)
+        : both(Arithmetic::multiply, other);
+  }
+
+  private boolean isShort() {
+    return constant != null
+        && constant
+            .map("is short", it -> it.precision() + Math.abs(it.scale()) <= SHORT_DIGITS)
+            .decide();
+  }
+
+  private Amounts folded(
+      String name,
+      BinaryOperator<BigDecimal> onConstants,
+      BinaryOperator<Operator<Numbers>> onColumns,
+      Amounts other) {
+    return constant != null && other.constant != null
+        ? of(constant.combine(name, other.constant, onConstants)).where(valid.and(other.valid))
+        : both(onColumns, other);
+  }
+
+  /** The constant, for a use that ties the plan to it. */
+  public @Nullable BigDecimal literal() {
+    return constant == null ? null : constant.decide();
   }
 
   /** False where either has no number. */
@@ -121,8 +156,11 @@ public record Amounts(Operator<Numbers> operator, Mask valid, @Nullable BigDecim
     if (valid.isNone() || other.valid.isNone()) {
       return Mask.NONE;
     }
-    if (literal != null && other.literal != null) {
-      return Mask.of(relation.holds(literal.compareTo(other.literal))).and(valid).and(other.valid);
+    if (constant != null && other.constant != null) {
+      var holds =
+          constant.combine(
+              "holds " + relation, other.constant, (a, b) -> relation.holds(a.compareTo(b)));
+      return Mask.of(holds.decide()).and(valid).and(other.valid);
     }
     return Mask.of(Arithmetic.compare(operator, relation, other.operator));
   }

@@ -11,6 +11,7 @@ import io.spinecut.query.operator.scan.Flanks;
 import io.spinecut.query.operator.scan.NearestAncestor;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
+import io.spinecut.query.plan.Constant;
 import java.math.BigDecimal;
 
 /** The ways to total masks and numbers. */
@@ -124,9 +125,8 @@ public final class Gathers {
 
     @Override
     public Amounts picked(Pick pick, Amounts values) {
-      BigDecimal literal = values.literal();
-      return literal != null
-          ? Amounts.of(literal).where(ANY.picked(pick, values.valid()))
+      return values.constant() instanceof Constant<BigDecimal> constant
+          ? Amounts.of(constant).where(ANY.picked(pick, values.valid()))
           : Nearest.number(pick, values);
     }
   }

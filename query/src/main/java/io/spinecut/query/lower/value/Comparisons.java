@@ -17,6 +17,7 @@ import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
@@ -268,26 +269,33 @@ public final class Comparisons {
   }
 
   static Mask texts(Context context, Relation relation, Text left, Text right) {
-    String literal = right.literal();
-    if (literal == null) {
-      return left.literal() != null
+    Constant<String> constant = right.constant();
+    if (constant == null) {
+      return left.constant() != null
           ? texts(context, relation.swapped(), right, left)
           : Mask.of(Strings.compare(left.whole(context), relation, right.whole(context)));
     }
-    String first = left.literal();
-    if (first != null) {
-      return Mask.of(relation.holds(Utf8.compare(Slice.of(first), Slice.of(literal))));
+    if (left.constant() instanceof Constant<String> first) {
+      return Mask.of(
+          first
+              .combine(
+                  "holds " + relation,
+                  constant,
+                  (a, b) -> relation.holds(Utf8.compare(Slice.of(a), Slice.of(b))))
+              .decide());
     }
     if (left instanceof Text.Name(boolean local)
         && !local
-        && !literal.isEmpty()
+        && !right.isEmptyLiteral()
         && relation == Relation.EQUAL) {
+      String literal = constant.decide();
       return Mask.of(
           Labels.named(NodeKind.ELEMENT, literal)
               .or(Labels.named(NodeKind.ATTRIBUTE, literal))
               .or(Labels.named(NodeKind.PROCESSING_INSTRUCTION, literal)));
     }
     if (left instanceof Text.TypeName) {
+      String literal = constant.decide();
       boolean ifNone = relation.holds(Utf8.compare(Slice.of(""), Slice.of(literal)));
       Mask differing =
           Stream.of(JsonType.values())
@@ -299,6 +307,6 @@ public final class Comparisons {
               .reduce(Mask.NONE, Mask::or);
       return ifNone ? differing.not() : differing;
     }
-    return Mask.of(left.use(context, TextUse.compare(relation, literal)));
+    return Mask.of(left.use(context, TextUse.compare(relation, constant)));
   }
 }

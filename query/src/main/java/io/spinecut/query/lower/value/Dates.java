@@ -17,9 +17,11 @@ import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Conversions;
 import io.spinecut.query.operator.scalar.Instants;
 import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -151,8 +153,9 @@ public final class Dates {
   }
 
   private static Amounts instants(Amounts stamps, Unit unit) {
-    return stamps.literal() instanceof BigDecimal stamp
-        ? Amounts.of(ZonedDate.instantOf(stamp, places(unit))).where(stamps.valid())
+    return stamps.constant() instanceof Constant<BigDecimal> stamp
+        ? Amounts.of(stamp.map("instant of " + unit, it -> ZonedDate.instantOf(it, places(unit))))
+            .where(stamps.valid())
         : new Amounts(Instants.of(stamps.operator(), places(unit)), stamps.valid(), null);
   }
 
@@ -165,9 +168,12 @@ public final class Dates {
       throw Refusal.type("a date is made from a string or a node, not from " + atom.type());
     }
     Textual text = Coercions.scalar(context, given);
-    if (text.text().literal() instanceof String literal
-        && reading.read(Slice.of(literal)) instanceof BigDecimal number) {
-      return Amounts.of(number).where(text.present());
+    if (text.text().constant() instanceof Constant<String> constant
+        && constant.map("is " + reading, it -> reading.read(Slice.of(it)) != null).decide()) {
+      return Amounts.of(
+              constant.map(
+                  "as " + reading, it -> Objects.requireNonNull(reading.read(Slice.of(it)))))
+          .where(text.present());
     }
     Context present = context.where(text.present());
     Mask rows = context.candidates(text.isConstant());

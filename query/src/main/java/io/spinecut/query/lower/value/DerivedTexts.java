@@ -7,6 +7,7 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Slice;
 import java.util.ArrayList;
@@ -18,9 +19,8 @@ public final class DerivedTexts {
 
   /** A function of one string, which makes it at most {@code growth} times as long. */
   public static Text map(Context context, String name, Text text, long growth, TextChange body) {
-    String literal = text.literal();
-    if (growth == 1 && literal != null) {
-      return Text.of(body.apply(literal));
+    if (growth == 1 && text.constant() instanceof Constant<String> constant) {
+      return Text.of(constant.map(name, (String it) -> body.apply(it)));
     }
     return new Text.Column(
         Strings.map(name, text.whole(context), body),
@@ -37,8 +37,7 @@ public final class DerivedTexts {
 
   public static Text join(Context context, List<Atom> atoms, Text separator) {
     List<Operator<?>> arguments = new ArrayList<>(List.of(separator.whole(context)));
-    long growth =
-        "".equals(separator.literal()) ? 0 : (atoms.size() - 1) * separator.column().growth();
+    long growth = separator.isEmptyLiteral() ? 0 : (atoms.size() - 1) * separator.column().growth();
     for (Atom atom : atoms) {
       Textual string = Atoms.string(atom);
       arguments.add(string.present().operator());

@@ -13,6 +13,7 @@ import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.StringValues;
 import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.regex.Regex;
@@ -38,7 +39,11 @@ public sealed interface Text {
   int MAX_GROWTH = 256;
 
   static Text of(String literal) {
-    return new Column(Strings.constant(literal), Mask.NONE, 1, literal);
+    return of(Constant.of(literal));
+  }
+
+  static Text of(Constant<String> constant) {
+    return new Column(Strings.constant(constant), Mask.NONE, 1, constant);
   }
 
   static Text of(Operator<Texts> operator) {
@@ -58,8 +63,19 @@ public sealed interface Text {
   }
 
   /** The string, if it stands in the query. */
-  default @Nullable String literal() {
+  default @Nullable Constant<String> constant() {
     return null;
+  }
+
+  /** The same, for a use that ties the plan to it. */
+  default @Nullable String literal() {
+    return constant() instanceof Constant<String> constant ? constant.decide() : null;
+  }
+
+  /** Whether it is written in the query, and empty. */
+  default boolean isEmptyLiteral() {
+    return constant() instanceof Constant<String> constant
+        && constant.map("is empty", String::isEmpty).decide();
   }
 
   /** The whole string, failing the query where that is too long on a live row. */
@@ -161,7 +177,8 @@ public sealed interface Text {
    * @param tooLong the rows on which the string is missing for that reason
    * @param growth a bound on how many times longer it is than the strings it was made from
    */
-  record Column(Operator<Texts> operator, Mask tooLong, long growth, @Nullable String literal)
+  record Column(
+      Operator<Texts> operator, Mask tooLong, long growth, @Nullable Constant<String> constant)
       implements Text {
     public Column {
       if (growth > MAX_GROWTH) {

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Rounding;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -39,27 +40,31 @@ public final class Arithmetic {
   private Arithmetic() {}
 
   public static Operator<Numbers> constant(BigDecimal value) {
+    return constant(Constant.of(value));
+  }
+
+  public static Operator<Numbers> constant(Constant<BigDecimal> value) {
     return new Literal(value);
   }
 
   private static final class Literal extends Operator<Numbers> {
-    private final BigDecimal value;
-    private final Function<Scratch, Numbers> column;
+    private final Constant<BigDecimal> value;
+    private final Constant<Function<Scratch, Numbers>> column;
 
-    Literal(BigDecimal value) {
+    Literal(Constant<BigDecimal> value) {
       super(Scope.CONSTANT, "number", List.of(value), List.of());
       this.value = value;
-      column = Numbers.constant(value);
+      column = value.map("column", Numbers::constant);
     }
 
     @Override
     public Numbers evaluate(Frame frame) {
-      return column.apply(frame.scratch());
+      return column.in(frame).apply(frame.scratch());
     }
   }
 
   /** The number on every valid row, if it stands in the query. */
-  static @Nullable BigDecimal literal(Operator<Numbers> numbers) {
+  static @Nullable Constant<BigDecimal> literal(Operator<Numbers> numbers) {
     return numbers instanceof Where where
         ? literal(where.numbers)
         : numbers instanceof Literal literal ? literal.value : null;
@@ -257,8 +262,8 @@ public final class Arithmetic {
 
   private static Predicate<Frame> ruledOut(
       Operator<Numbers> left, Relation relation, Operator<Numbers> right) {
-    if (literal(right) instanceof BigDecimal mark) {
-      return frame -> !SummarizedNumbers.mayCompare(frame, left, relation, mark);
+    if (literal(right) instanceof Constant<BigDecimal> mark) {
+      return frame -> !SummarizedNumbers.mayCompare(frame, left, relation, mark.in(frame));
     }
     return literal(left) == null ? _ -> false : ruledOut(right, relation.swapped(), left);
   }

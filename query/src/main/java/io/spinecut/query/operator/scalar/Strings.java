@@ -7,6 +7,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Support;
@@ -31,6 +32,10 @@ public final class Strings {
   private Strings() {}
 
   public static Operator<Texts> constant(String text) {
+    return constant(Constant.of(text));
+  }
+
+  public static Operator<Texts> constant(Constant<String> text) {
     return new TextFilters.Literal(text);
   }
 

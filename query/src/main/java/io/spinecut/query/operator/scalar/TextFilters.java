@@ -2,6 +2,7 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -20,16 +21,16 @@ public final class TextFilters {
 
   /** A string that stands in the query, so that its test is made once. */
   static final class Literal extends Operator<Texts> {
-    private final byte[] utf8;
+    private final Constant<byte[]> utf8;
 
-    Literal(String text) {
+    Literal(Constant<String> text) {
       super(Scope.CONSTANT, "string", List.of(text), List.of());
-      utf8 = Slice.of(text).bytes();
+      utf8 = text.map("UTF-8", it -> Slice.of(it).bytes());
     }
 
     @Override
     public Texts evaluate(Frame frame) {
-      return Texts.constant(frame.scratch(), utf8);
+      return Texts.constant(frame.scratch(), utf8.in(frame));
     }
   }
 
@@ -48,7 +49,7 @@ public final class TextFilters {
         List.of("test"),
         List.of(text),
         Support.ANYWHERE,
-        ruledOut(text, test),
+        ruledOut(text, Constant.of(test)),
         (frame, rows) -> frame.get(text).retain(test, rows));
   }
 
@@ -66,14 +67,15 @@ public final class TextFilters {
       Function<Slice, Predicate<Slice>> against,
       boolean opposite) {
     if (right instanceof Literal literal) {
-      Predicate<Slice> fixed = against.apply(new Slice().set(literal.utf8, 0, literal.utf8.length));
+      Constant<Predicate<Slice>> fixed =
+          literal.utf8.map(name, utf8 -> against.apply(new Slice().set(utf8, 0, utf8.length)));
       return Filter.of(
           name,
           List.of(),
           List.of(left, right),
           Support.ANYWHERE,
           opposite ? _ -> false : ruledOut(left, fixed),
-          (frame, rows) -> retain(frame, frame.get(left), fixed, opposite, rows));
+          (frame, rows) -> retain(frame, frame.get(left), fixed.in(frame), opposite, rows));
     }
     return Filter.of(
         name,
@@ -101,10 +103,12 @@ public final class TextFilters {
         });
   }
 
-  private static Predicate<Frame> ruledOut(Operator<Texts> text, Predicate<Slice> test) {
-    return !(text instanceof SummarizedTexts) || test.test(new Slice())
-        ? _ -> false
-        : frame -> !SummarizedTexts.mayPass(frame, text, test);
+  private static Predicate<Frame> ruledOut(Operator<Texts> text, Constant<Predicate<Slice>> test) {
+    if (!(text instanceof SummarizedTexts)) {
+      return _ -> false;
+    }
+    Constant<Boolean> passesEmpty = test.map("passes the empty string", it -> it.test(new Slice()));
+    return frame -> !passesEmpty.in(frame) && !SummarizedTexts.mayPass(frame, text, test.in(frame));
   }
 
   private static void retain(

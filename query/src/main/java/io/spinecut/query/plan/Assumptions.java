@@ -1,0 +1,44 @@
+package io.spinecut.query.plan;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * What was {@linkplain Constant#decide decided} about a query's arguments while it was planned. Any
+ * query of the same form for which these hold would have got the same plan.
+ */
+public final class Assumptions {
+  private static final ScopedValue<Planning> CURRENT = ScopedValue.newInstance();
+
+  private record Planning(Arguments arguments, Assumptions assumptions) {}
+
+  /** In the order asked, since a later one may make sense only if the earlier ones hold. */
+  private final Map<Constant<?>, Object> decided = new LinkedHashMap<>();
+
+  /** Runs a planner on this thread, and notes what it decides. */
+  public <T> T during(Arguments arguments, Supplier<T> planner) {
+    return ScopedValue.where(CURRENT, new Planning(arguments, this)).call(planner::get);
+  }
+
+  static <T> T assume(Constant<T> constant) {
+    Planning planning = CURRENT.get();
+    T value = constant.in(planning.arguments);
+    planning.assumptions.decided.put(constant, value);
+    return value;
+  }
+
+  public boolean holdFor(Arguments arguments) {
+    for (Map.Entry<Constant<?>, Object> entry : decided.entrySet()) {
+      if (!entry.getKey().in(arguments).equals(entry.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether a whole string went into the plan, as a pattern does. */
+  public boolean includeStrings() {
+    return decided.values().stream().anyMatch(String.class::isInstance);
+  }
+}
