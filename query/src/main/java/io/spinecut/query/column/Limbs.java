@@ -29,6 +29,9 @@ public final class Limbs extends Numbers {
   /** Sums and products of terms are kept below this. */
   static final long TERM_LIMIT = 1L << 60;
 
+  /** Terms can be split down to this bound. */
+  static final long SMALLEST_BOUND = 1L << 16;
+
   /** A limb in front that no more than one number in so many holds is the outliers'. */
   private static final int FEW = 16;
 
@@ -226,7 +229,10 @@ public final class Limbs extends Numbers {
     return changed;
   }
 
-  /** The same numbers in terms whose magnitudes are at most so large, which is 2^16 or more. */
+  /**
+   * The same numbers in terms whose magnitudes are within a bound of {@link #SMALLEST_BOUND} or
+   * more.
+   */
   public Limbs within(long most) {
     if (bound() <= most) {
       return this;

@@ -11,8 +11,8 @@ interface FoldKernel {
    */
   long MINUS_INFINITY = -(1L << 61);
 
-  static long zero(Matrices matrices) {
-    return matrices.semiring() == Semiring.MAX_PLUS ? MINUS_INFINITY : 0;
+  static long zero(Matrices matrices, int limb) {
+    return matrices.semiring() == Semiring.MAX_PLUS && limb == 0 ? MINUS_INFINITY : 0;
   }
 
   /** Whether a total is an ordinary sum of its terms, and not their maximum. */
@@ -30,10 +30,16 @@ interface FoldKernel {
    * @param kinds for each kind of row and each cell of its matrix, {@link #ZERO}, {@link #ONE}, or
    *     the first cell that has the same column
    * @param hasGaps whether a column may be zero on some of the rows that read it
-   * @param intCells the cells whose column is of ints, and not longs
+   * @param limbs how many longs a number takes. They lie side by side in every array, and minus
+   *     infinity shows in the first
+   * @param intCells the cells' limbs whose column is of ints, and not longs
    */
   record Form(
-      Matrices matrices, List<List<Integer>> kinds, boolean hasGaps, Set<Integer> intCells) {
+      Matrices matrices,
+      List<List<Integer>> kinds,
+      boolean hasGaps,
+      int limbs,
+      Set<Integer> intCells) {
     /** A cell that is the semiring's zero on every row of a kind. */
     static final int ZERO = -1;
 
@@ -44,8 +50,8 @@ interface FoldKernel {
       return matrices.semiring() == Semiring.MAX_PLUS;
     }
 
-    long zero() {
-      return FoldKernel.zero(matrices);
+    long zero(int limb) {
+      return FoldKernel.zero(matrices, limb);
     }
 
     boolean adds(int total) {
@@ -60,8 +66,8 @@ interface FoldKernel {
                   && kinds.stream().allMatch(kind -> kind.get(total * matrices.width()) == ZERO));
     }
 
-    long identity(int total) {
-      return adds(total) ? 0 : MINUS_INFINITY;
+    long identity(int total, int limb) {
+      return adds(total) || limb > 0 ? 0 : MINUS_INFINITY;
     }
   }
 
@@ -76,6 +82,7 @@ interface FoldKernel {
    * @param stack by depth and then total, the terms of the rows so far whose parent is yet to come
    * @param totals where an applying kernel writes each row's totals
    * @param spine the matrix that a summarizing kernel carries up the spine, in place of terms
+   * @param comparison how numbers of several limbs compare
    */
   int run(
       char[] depths,
@@ -86,5 +93,6 @@ interface FoldKernel {
       long[][] kinds,
       long[] stack,
       long[][] totals,
-      long[] spine);
+      long[] spine,
+      long[] comparison);
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.fold;
 
+import static io.spinecut.query.fold.Accumulator.locals;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
@@ -8,14 +9,15 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.spinecut.query.fold.Accumulator.Operand;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -39,6 +41,10 @@ final class FoldKernels {
   private static final int STACK = 7;
   private static final int TOTALS = 8;
   private static final int SPINE = 9;
+  private static final int COMPARISON = 10;
+
+  /** So many operations on limbs surely fit in a method. */
+  private static final int MAX_OPERATIONS = 1_400;
 
   private final FoldKernel.Form form;
   private final int spineColumns;
@@ -48,8 +54,10 @@ final class FoldKernels {
   private final CodeBuilder code;
   private final int totals;
   private final int width;
+  private final int limbs;
+  private final Accumulator sum;
 
-  // Slots of local variables, by cell or by total.
+  // Slots of local variables, by cell or by total, and then by limb.
   private final int[] columns;
 
   private final int[] spine;
@@ -73,14 +81,14 @@ final class FoldKernels {
     this.code = code;
     this.totals = form.matrices().totals();
     this.width = totals + 1;
-    columns = locals(TypeKind.REFERENCE, totals * width);
-
-    spine = locals(TypeKind.LONG, totals * width);
-    masks = locals(TypeKind.REFERENCE, form.kinds().size() - 1);
-    outputs = locals(TypeKind.REFERENCE, totals);
-    seen = locals(TypeKind.LONG, totals);
-    lane = locals(TypeKind.LONG, totals);
-
+    this.limbs = form.limbs();
+    this.sum = new Accumulator(code, limbs, COMPARISON);
+    seen = locals(code, TypeKind.LONG, totals * limbs);
+    lane = locals(code, TypeKind.LONG, totals * limbs);
+    columns = locals(code, TypeKind.REFERENCE, totals * width * limbs);
+    spine = locals(code, TypeKind.LONG, totals * width * limbs);
+    masks = locals(code, TypeKind.REFERENCE, form.kinds().size() - 1);
+    outputs = locals(code, TypeKind.REFERENCE, totals * limbs);
     depth = code.allocateLocal(TypeKind.INT);
     level = code.allocateLocal(TypeKind.INT);
   }
@@ -93,6 +101,17 @@ final class FoldKernels {
    */
   static FoldKernel get(FoldKernel.Form form, int spineColumns, boolean onlyLeaves) {
     return KERNELS.get(new Key(form, spineColumns, onlyLeaves));
+  }
+
+  /** Whether the code of a kernel that carries so many columns is sure not to be too long. */
+  static boolean canMake(FoldKernel.Form form, int spineColumns) {
+    long cells =
+        form.kinds().stream()
+            .flatMap(List::stream)
+            .filter(it -> it != FoldKernel.Form.ZERO)
+            .count();
+    long operations = cells + (long) form.kinds().size() * form.matrices().totals();
+    return form.limbs() == 1 || operations * (spineColumns + 1) * form.limbs() <= MAX_OPERATIONS;
   }
 
   private static FoldKernel define(Key key) throws ReflectiveOperationException {
@@ -122,14 +141,6 @@ final class FoldKernels {
     return generated.asSubclass(FoldKernel.class).getConstructor().newInstance();
   }
 
-  private int[] locals(TypeKind kind, int count) {
-    int[] slots = new int[count];
-    for (int at = 0; at < count; at++) {
-      slots[at] = code.allocateLocal(kind);
-    }
-    return slots;
-  }
-
   private void method() {
     forEachColumn(cell ->
         code.aload(CELLS)
@@ -140,8 +151,8 @@ final class FoldKernels {
     for (int kind = 0; kind < masks.length; kind++) {
       code.aload(KINDS).loadConstant(kind).aaload().astore(masks[kind]);
     }
-    for (int total = 0; total < totals && !summarizing; total++) {
-      code.aload(TOTALS).loadConstant(total).aaload().astore(outputs[total]);
+    for (int at = 0; at < outputs.length && !summarizing; at++) {
+      code.aload(TOTALS).loadConstant(at).aaload().astore(outputs[at]);
     }
     forEachSpineCell(cell -> code.aload(SPINE).loadConstant(cell).laload().lstore(spine[cell]));
     Label done = code.newLabel();
@@ -168,16 +179,17 @@ final class FoldKernels {
   /** Takes the row's totals off the stack. */
   private void loadRow() {
     code.aload(DEPTHS).iload(ROW).caload().dup().istore(depth);
-    code.loadConstant(totals).imul().istore(level);
-    for (int total = totals - 1; total >= 0; total--) {
+    code.loadConstant(seen.length).imul().istore(level);
+    for (int at = seen.length - 1; at >= 0; at--) {
+      long identity = form.identity(at / limbs, at % limbs);
       if (onlyLeaves) {
-        code.loadConstant(form.identity(total)).lstore(seen[total]);
+        code.loadConstant(identity).lstore(seen[at]);
         continue;
       }
-      stackSlot(totals + total).dup2().laload().lstore(seen[total]);
-      code.loadConstant(form.identity(total)).lastore();
+      stackSlot(seen.length + at).dup2().laload().lstore(seen[at]);
+      code.loadConstant(identity).lastore();
       if (!summarizing) {
-        code.aload(outputs[total]).iload(ROW).lload(seen[total]).lastore();
+        code.aload(outputs[at]).iload(ROW).lload(seen[at]).lastore();
       }
     }
   }
@@ -191,8 +203,8 @@ final class FoldKernels {
       Label offSpine = code.newLabel();
       code.iload(depth).iload(SPINE_DEPTH).if_icmpge(offSpine);
       code.iload(depth).istore(SPINE_DEPTH);
-      for (int total = totals - 1; total >= 0 && onlyLeaves; total--) {
-        stackSlot(totals + total).laload().lstore(seen[total]);
+      for (int at = seen.length - 1; at >= 0 && onlyLeaves; at--) {
+        stackSlot(seen.length + at).laload().lstore(seen[at]);
       }
       climbSpine();
       code.goto_(next).labelBinding(offSpine);
@@ -200,10 +212,13 @@ final class FoldKernels {
     for (int total = 0; total < totals; total++) {
       if (sources.subList(total * width, (total + 1) * width).stream()
           .anyMatch(it -> it != FoldKernel.Form.ZERO)) {
-        stackSlot(total).dup2().laload();
+        int first = total * limbs;
         term(total, seen, true, false);
-        combine(form.adds(total));
-        code.lastore();
+        sum.include(limb -> stackSlot(first + limb).laload(), form.adds(total));
+        sum.store(lane, first);
+        for (int at = first; at < first + limbs; at++) {
+          stackSlot(at).lload(lane[at]).lastore();
+        }
       }
     }
     code.goto_(next);
@@ -213,88 +228,80 @@ final class FoldKernels {
   private void climbSpine() {
     for (int column = firstColumn; column < spineColumns; column++) {
       for (int total = 0; total < totals; total++) {
-        code.lload(spine[total * width + column]);
+        sum.start(number(spine, total * width + column));
         if (column == 0 || form.matrices().products().get(total)) {
-          code.lload(seen[total]);
-          combine(form.adds(total));
+          sum.include(number(seen, total), form.adds(total));
         }
-        code.lstore(lane[total]);
+        sum.store(lane, total * limbs);
       }
       for (int total = 0; total < totals; total++) {
         term(total, lane, column == 0, form.isMaxPlus() && form.hasGaps());
-        code.lstore(spine[total * width + column]);
+        sum.store(spine, (total * width + column) * limbs);
       }
     }
+  }
+
+  private Operand number(int[] slots, int index) {
+    return limb -> code.lload(slots[index * limbs + limb]);
   }
 
   /**
-   * Pushes a term. On the spine it is clamped if minus infinity can be added to itself; elsewhere a
-   * sum's terms are finite, and a maximum starts from minus infinity anyway.
+   * Accumulates a term. On the spine it is clamped if minus infinity can be added to itself;
+   * elsewhere a sum's terms are finite, and a maximum starts from minus infinity anyway.
    */
   private void term(int total, int[] operands, boolean withConstant, boolean clamped) {
-    boolean started = clamped;
-    if (clamped) {
-      code.loadConstant(form.zero());
-    }
+    List<Operand> products = new ArrayList<>();
     for (int column = withConstant ? 0 : 1; column < width; column++) {
       int source = sources.get(total * width + column);
       if (source != FoldKernel.Form.ZERO) {
-        product(source, column == 0 ? -1 : operands[column - 1]);
-        if (started) {
-          combine(!form.isMaxPlus());
-        }
-        started = true;
+        products.add(
+            column == 0 ? coefficient(source) : product(source, number(operands, column - 1)));
       }
     }
-    if (!started) {
-      code.loadConstant(form.zero());
+    if (clamped || products.isEmpty()) {
+      products.addFirst(limb -> code.loadConstant(form.zero(limb)));
     }
+    sum.start(products.removeFirst());
+    products.forEach(product -> sum.include(product, !form.isMaxPlus()));
   }
 
-  /** Pushes a coefficient times the operand in a slot, or alone for a slot of -1. */
-  private void product(int source, int operand) {
+  /** Over plus and times a factor is whole, and all of it is in its first limb. */
+  private Operand product(int source, Operand operand) {
     if (source == FoldKernel.Form.ONE) {
-      if (operand < 0) {
-        code.loadConstant(form.matrices().semiring().one().longValue());
-      } else {
-        code.lload(operand);
-      }
-    } else if (operand < 0) {
-      coefficient(source);
-    } else if (form.isMaxPlus()) {
-      coefficient(source).lload(operand).ladd();
-    } else {
-      coefficient(source).lload(operand).lmul();
+      return operand;
     }
+    return limb -> {
+      coefficient(source).push(form.isMaxPlus() ? limb : 0);
+      operand.push(limb);
+      var _ = form.isMaxPlus() ? code.ladd() : code.lmul();
+    };
   }
 
-  private CodeBuilder coefficient(int source) {
-    code.aload(columns[source]).iload(ROW);
-    return form.intCells().contains(source) ? code.iaload().i2l() : code.laload();
-  }
-
-  private void combine(boolean add) {
-    if (add) {
-      code.ladd();
-    } else {
-      code.invokestatic(
-          ClassDesc.of("java.lang.Math"), "max", MethodTypeDesc.of(CD_long, CD_long, CD_long));
+  private Operand coefficient(int source) {
+    if (source == FoldKernel.Form.ONE) {
+      return limb -> code.loadConstant(limb > 0 ? 0 : form.matrices().semiring().one().longValue());
     }
+    return limb -> {
+      int at = source * limbs + limb;
+      code.aload(columns[at]).iload(ROW);
+      var _ = form.intCells().contains(at) ? code.iaload().i2l() : code.laload();
+    };
   }
 
   private void forEachColumn(IntConsumer action) {
-    for (int cell = 0; cell < columns.length; cell++) {
-      int source = cell;
+    for (int at = 0; at < columns.length; at++) {
+      int source = at / limbs;
       if (form.kinds().stream().anyMatch(kind -> kind.contains(source))) {
-        action.accept(cell);
+        action.accept(at);
       }
     }
   }
 
   private void forEachSpineCell(IntConsumer action) {
-    for (int cell = 0; cell < spine.length; cell++) {
-      if (cell % width >= firstColumn && cell % width < spineColumns) {
-        action.accept(cell);
+    for (int at = 0; at < spine.length; at++) {
+      int column = at / limbs % width;
+      if (column >= firstColumn && column < spineColumns) {
+        action.accept(at);
       }
     }
   }

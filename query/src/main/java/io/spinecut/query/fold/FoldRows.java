@@ -20,8 +20,8 @@ import java.util.Set;
 final class FoldRows {
   private static final int MAX_KINDS = 4;
 
-  /** With no more totals than this, one kind is quicker than a branch that may be mispredicted. */
-  private static final int FEW_TOTALS = 2;
+  /** With no more longs a row, one kind is quicker than a branch that may be mispredicted. */
+  private static final int FEW_LONGS = 2;
 
   /** Up to one row in this many isn't worth a scan to leave out. */
   private static final int FEW_ROWS = 32;
@@ -33,8 +33,8 @@ final class FoldRows {
   private final Object[] cells;
   private final long[][] kinds;
 
-  /** The columns are at the fold's scale, and one that stands twice is the same object. */
-  FoldRows(Matrices matrices, Shape shape, List<Narrow> columns, long[] omitted) {
+  /** Each cell's column is in the fold's limbs, and one that stands twice is the same list. */
+  FoldRows(Matrices matrices, Shape shape, List<List<Narrow>> columns, long[] omitted) {
     scratch = shape.scratch();
     List<List<Integer>> sources = new ArrayList<>();
     this.matrices = matrices;
@@ -44,30 +44,33 @@ final class FoldRows {
             ? scratch.atLeast(needed)
             : scratch.exactly(scratch.andNot(needed, omitted));
     long[] real = scratch.and(selection.mask(), shape.real());
-    List<long[]> masks = matrices.totals() > FEW_TOTALS ? split(real, columns) : List.of(real);
-    cells = new Object[columns.size()];
+    int limbs = columns.getFirst().size();
+    List<long[]> masks =
+        matrices.totals() * limbs > FEW_LONGS ? split(real, columns) : List.of(real);
+    cells = new Object[columns.size() * limbs];
     for (long[] mask : masks) {
       sources.add(columns.stream().map(column -> source(column, columns, mask)).toList());
     }
     boolean hasGaps = false;
     Set<Integer> intCells = new HashSet<>();
-    for (int cell = 0; cell < cells.length; cell++) {
+    for (int cell = 0; cell < columns.size(); cell++) {
       long[] readers = scratch.none();
       for (int kind = 0; kind < masks.size(); kind++) {
         readers = sources.get(kind).contains(cell) ? scratch.or(readers, masks.get(kind)) : readers;
       }
-      if (!scratch.isEmpty(readers)) {
-        Integers values = columns.get(cell).filled(selection, FoldKernel.zero(matrices), readers);
+      for (int limb = 0; limb < limbs && !scratch.isEmpty(readers); limb++) {
+        Narrow column = columns.get(cell).get(limb);
+        Integers values = column.filled(selection, FoldKernel.zero(matrices, limb), readers);
         if (values.ints() instanceof int[] ints) {
-          cells[cell] = ints;
-          intCells.add(cell);
+          cells[cell * limbs + limb] = ints;
+          intCells.add(cell * limbs + limb);
         } else {
-          cells[cell] = values.longs();
+          cells[cell * limbs + limb] = values.longs();
         }
-        hasGaps |= !scratch.isWithin(readers, columns.get(cell).valid());
+        hasGaps |= !scratch.isWithin(readers, column.valid());
       }
     }
-    form = new FoldKernel.Form(matrices, sources, hasGaps, intCells);
+    form = new FoldKernel.Form(matrices, sources, hasGaps, limbs, intCells);
     kinds = masks.stream().limit(masks.size() - 1L).map(selection::pack).toArray(long[][]::new);
   }
 
@@ -88,10 +91,12 @@ final class FoldRows {
   }
 
   /** The rows that would change a total if they were leaves. */
-  private long[] contributing(List<Narrow> columns) {
+  private long[] contributing(List<List<Narrow>> columns) {
     long[] rows = scratch.none();
     for (int cell = 0; cell < columns.size(); cell++) {
-      rows = scratch.or(rows, changing(matrices, cell / matrices.width(), columns.get(cell)));
+      for (Narrow limb : columns.get(cell)) {
+        rows = scratch.or(rows, changing(matrices, cell / matrices.width(), limb));
+      }
     }
     return rows;
   }
@@ -122,12 +127,12 @@ final class FoldRows {
   }
 
   /** Splits the rows by where each column is valid, for as long as that makes few kinds. */
-  private List<long[]> split(long[] rows, List<Narrow> columns) {
+  private List<long[]> split(long[] rows, List<List<Narrow>> columns) {
     List<long[]> masks = new ArrayList<>(List.of(rows));
-    for (Narrow column : columns) {
+    for (List<Narrow> column : columns) {
       for (int kind = masks.size() - 1; kind >= 0 && masks.size() < MAX_KINDS; kind--) {
         long[] mask = masks.get(kind);
-        long[] valid = scratch.and(mask, column.valid());
+        long[] valid = scratch.and(mask, column.getFirst().valid());
         if (!scratch.isEmpty(valid) && !scratch.isSame(valid, mask)) {
           masks.set(kind, valid);
           masks.add(scratch.andNot(mask, valid));
@@ -137,15 +142,17 @@ final class FoldRows {
     return masks;
   }
 
-  private int source(Narrow column, List<Narrow> columns, long[] rows) {
-    if (!scratch.overlap(rows, column.valid())) {
+  private int source(List<Narrow> column, List<List<Narrow>> columns, long[] rows) {
+    long[] valid = column.getFirst().valid();
+    if (!scratch.overlap(rows, valid)) {
       return FoldKernel.Form.ZERO;
     }
     // A kernel works on unscaled numbers, among which 1.0 is 10.
-    boolean isUnscaledOne =
-        column.isConstant() && column.constantValue() == matrices.semiring().one().longValue();
-    return isUnscaledOne && scratch.isWithin(rows, column.valid())
-        ? FoldKernel.Form.ONE
-        : columns.indexOf(column);
+    boolean isUnscaledOne = scratch.isWithin(rows, valid);
+    for (int limb = 0; limb < column.size(); limb++) {
+      long one = limb > 0 ? 0 : matrices.semiring().one().longValue();
+      isUnscaledOne &= column.get(limb).isConstant() && column.get(limb).constantValue() == one;
+    }
+    return isUnscaledOne ? FoldKernel.Form.ONE : columns.indexOf(column);
   }
 }

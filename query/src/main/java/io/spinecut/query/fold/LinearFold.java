@@ -95,11 +95,8 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
     }
     NarrowFold narrow =
         NarrowFold.of(matrices, frame.shape(), columns, empty, frame.scratch().none());
-    if (narrow != null) {
-      return narrow.summarize();
-    }
-    return PairFold.of(matrices, frame.shape(), columns, empty) instanceof PairFold pairs
-        ? pairs.summarize()
+    return narrow != null
+        ? narrow.summarize()
         : foldWide(frame, hole, new Matrix[frame.shape().rows()]);
   }
 
@@ -113,9 +110,6 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
         NarrowFold.of(matrices, frame.shape(), columns(frame), inside, frame.scratch().none());
     if (narrow != null) {
       return narrow.apply();
-    }
-    if (PairFold.of(matrices, frame.shape(), columns(frame), inside) instanceof PairFold pairs) {
-      return pairs.apply(inside);
     }
     Matrix[] children = new Matrix[frame.shape().rows()];
     var _ = foldWide(frame, inside, children);
@@ -144,7 +138,7 @@ public final class LinearFold extends Homomorphism<Matrix, List<Numbers>> {
         .toList();
   }
 
-  /** The fold by the definition, for numbers too wide even for pairs. Notes each row's children. */
+  /** The fold by the definition, for numbers too wide for any kernel. Notes each row's children. */
   private Matrix foldWide(Frame frame, Matrix inHole, Matrix[] children) {
     Shape shape = frame.shape();
     List<Numbers> columns = columns(frame);

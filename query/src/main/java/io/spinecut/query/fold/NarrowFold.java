@@ -1,5 +1,6 @@
 package io.spinecut.query.fold;
 
+import io.spinecut.query.column.CommonLimbs;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.fold.Matrices.Matrix;
@@ -13,10 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A linear fold over one tile whose numbers provably fit in longs, run by a generated kernel. */
+/** A linear fold over one tile whose numbers fit in a few limbs, run by a generated kernel. */
 final class NarrowFold {
-  /** Every finite value stays below the limit over this, which keeps it clear of the zero. */
-  private static final long HEADROOM = 32;
+  private static final int MAX_LIMBS = 8;
 
   /** How many rows to climb with every column before looking for some to merge. */
   private static final int STRETCH = 64;
@@ -25,30 +25,34 @@ final class NarrowFold {
 
   private final Matrices matrices;
   private final Shape shape;
-  private final int scale;
-  private final long bound;
+  private final CommonLimbs limbs;
+  private final long[] comparison;
   private final long[] inHole;
   private final FoldRows rows;
   private final FoldKernel.Form form;
   private final Forest forest;
   private final long[] stack;
 
+  /** How many longs a level of the stack takes. */
+  private final int level;
+
   private NarrowFold(
-      Matrices matrices, Shape shape, int scale, long bound, long[] inHole, FoldRows rows) {
+      Matrices matrices, Shape shape, CommonLimbs limbs, long[] inHole, FoldRows rows) {
     this.matrices = matrices;
     this.shape = shape;
-    this.scale = scale;
-    this.bound = bound;
+    this.limbs = limbs;
+    this.comparison = limbs.comparison();
     this.inHole = inHole;
     this.rows = rows;
     this.form = rows.form();
     this.forest = shape.forest(rows.selection());
-    int length = (forest.height() + 2) * inHole.length;
+    this.level = inHole.length;
+    int length = (forest.height() + 2) * level;
     this.stack = shape.scratch().stack(length);
-    for (int total = 0; total < inHole.length; total++) {
-      stack[total] = form.identity(total);
+    for (int at = 0; at < level; at++) {
+      stack[at] = form.identity(at / limbs.size(), at % limbs.size());
     }
-    for (int filled = inHole.length; filled < length; filled *= 2) {
+    for (int filled = level; filled < length; filled *= 2) {
       System.arraycopy(stack, 0, stack, filled, Math.min(filled, length - filled));
     }
   }
@@ -56,59 +60,77 @@ final class NarrowFold {
   /** Null if some number is too wide. The children of the omitted rows count as their parents'. */
   static @Nullable NarrowFold of(
       Matrices matrices, Shape shape, List<Numbers> columns, Matrix inside, long[] omitted) {
-    int scale = 0;
+    Scratch scratch = shape.scratch();
+    // A maximum takes one cell of each row, so a column that stands twice needs no more room.
+    List<Numbers> summed = new ArrayList<>();
     for (int cell = 0; cell < columns.size(); cell++) {
-      if (!(columns.get(cell) instanceof Narrow narrow)) {
-        return null;
-      }
-      BigDecimal given = inside.cells()[cell];
-      scale = Math.max(scale, Math.max(narrow.scale(), given == null ? 0 : given.scale()));
-    }
-    long terms = (long) shape.rows() * matrices.totals();
-    long bound = 0;
-    List<Narrow> scaled = new ArrayList<>();
-    for (int cell = 0; cell < columns.size(); cell++) {
-      Narrow column = (Narrow) columns.get(cell);
-      int wanted = scaleOf(matrices, scale, cell);
-      int twin = columns.indexOf(column);
-      if (twin < cell && scaleOf(matrices, scale, twin) == wanted) {
-        column = scaled.get(twin);
-      } else if (!shape.scratch().isEmpty(column.valid())) {
-        column = column.scale() > wanted ? null : column.atScale(wanted);
-        if (column == null || !column.hasRoomFor(HEADROOM * terms)) {
-          return null;
-        }
-        bound = Math.max(bound, column.bound() * terms);
-      }
-      scaled.add(column);
-    }
-    long[] inHole = new long[matrices.totals()];
-    for (int total = 0; total < inHole.length; total++) {
-      BigDecimal given = inside.cells()[total * matrices.width()];
-      inHole[total] = given == null ? FoldKernel.zero(matrices) : Narrow.unscale(given, scale);
-      if (given != null) {
-        if (inHole[total] == Narrow.TOO_LARGE
-            || Math.abs(inHole[total]) >= Narrow.LIMIT / HEADROOM / inHole.length) {
-          return null;
-        }
-        bound += Math.abs(inHole[total]);
+      Numbers column = columns.get(cell);
+      if (!isFactor(matrices, cell)
+          && (matrices.semiring() != Semiring.MAX_PLUS || !summed.contains(column))) {
+        summed.add(column);
       }
     }
-    return new NarrowFold(
-        matrices, shape, scale, bound, inHole, new FoldRows(matrices, shape, scaled, omitted));
+    int firstTotal = summed.size();
+    for (int total = 0; total < matrices.totals(); total++) {
+      summed.add(
+          inside.cells()[total * matrices.width()] instanceof BigDecimal given
+              ? Numbers.constant(scratch, given).where(scratch.only(0))
+              : Numbers.none(scratch));
+    }
+    CommonLimbs limbs = CommonLimbs.of(scratch, summed);
+    List<List<Narrow>> cells =
+        limbs.size() > MAX_LIMBS ? null : cut(matrices, columns, summed, limbs);
+    if (cells == null) {
+      return null;
+    }
+    long[] inHole = new long[matrices.totals() * limbs.size()];
+    for (int total = 0; total < matrices.totals(); total++) {
+      List<Narrow> given = limbs.limbsOf(firstTotal + total);
+      for (int limb = 0; limb < given.size(); limb++) {
+        inHole[total * given.size() + limb] =
+            scratch.isEmpty(given.get(limb).valid())
+                ? FoldKernel.zero(matrices, limb)
+                : given.get(limb).constantValue();
+      }
+    }
+    FoldRows rows = new FoldRows(matrices, shape, cells, omitted);
+    return FoldKernels.canMake(rows.form(), shape.hole() < 0 ? 1 : matrices.width())
+        ? new NarrowFold(matrices, shape, limbs, inHole, rows)
+        : null;
   }
 
-  static int scaleOf(Matrices matrices, int scale, int cell) {
-    return matrices.semiring() == Semiring.MAX_PLUS || cell % matrices.width() == 0 ? scale : 0;
+  /** Each cell's limbs, or null if a factor isn't whole. */
+  private static @Nullable List<List<Narrow>> cut(
+      Matrices matrices, List<Numbers> columns, List<Numbers> summed, CommonLimbs limbs) {
+    List<List<Narrow>> cells = new ArrayList<>();
+    for (int cell = 0; cell < columns.size(); cell++) {
+      Numbers column = columns.get(cell);
+      int twin = columns.indexOf(column);
+      if (twin < cell && isFactor(matrices, twin) == isFactor(matrices, cell)) {
+        cells.add(cells.get(twin));
+      } else if (!isFactor(matrices, cell)) {
+        cells.add(limbs.limbsOf(summed.indexOf(column)));
+      } else if (limbs.asFactor(column) instanceof List<Narrow> factor) {
+        cells.add(factor);
+      } else {
+        return null;
+      }
+    }
+    return cells;
+  }
+
+  /** Whether a cell multiplies a total, and so has no part in the fold's limbs. */
+  private static boolean isFactor(Matrices matrices, int cell) {
+    return matrices.semiring() != Semiring.MAX_PLUS && cell % matrices.width() != 0;
   }
 
   Matrix summarize() {
     int hole = forest.hole();
     int width = matrices.width();
-    long[] spine = new long[inHole.length * width];
-    Arrays.fill(spine, form.zero());
-    for (int total = 0; total < inHole.length; total++) {
-      spine[total * width + total + 1] = matrices.semiring().one().longValue();
+    long[] spine = new long[level * width];
+    Arrays.setAll(spine, at -> form.zero(at % limbs.size()));
+    for (int total = 0; total < matrices.totals(); total++) {
+      spine[(total * width + total + 1) * limbs.size()] = matrices.semiring().one().longValue();
     }
 
     boolean onlyLeaves = forest.hasOnlyLeavesOffSpine();
@@ -117,15 +139,18 @@ final class NarrowFold {
       climb(spine, onlyLeaves);
     }
     Matrix roots = matrices.blank(false);
-    for (int total = 0; total < inHole.length; total++) {
-      roots.cells()[total * width] = decode(stack[total], scale);
+    for (int total = 0; total < matrices.totals(); total++) {
+      roots.cells()[total * width] = decode(stack, total);
     }
     if (hole < 0) {
       return roots;
     }
     Matrix context = matrices.blank(true);
-    for (int cell = 0; cell < spine.length; cell++) {
-      context.cells()[cell] = decode(spine[cell], scaleOf(matrices, scale, cell));
+    for (int cell = 0; cell < context.cells().length; cell++) {
+      context.cells()[cell] =
+          isFactor(matrices, cell)
+              ? BigDecimal.valueOf(spine[cell * limbs.size()])
+              : decode(spine, cell);
     }
     return matrices.beside(roots, context);
   }
@@ -133,7 +158,16 @@ final class NarrowFold {
   private int run(
       FoldKernel kernel, int from, int to, int spineDepth, long[][] totals, long[] spine) {
     return kernel.run(
-        forest.depths(), from, to, spineDepth, rows.cells(), rows.kinds(), stack, totals, spine);
+        forest.depths(),
+        from,
+        to,
+        spineDepth,
+        rows.cells(),
+        rows.kinds(),
+        stack,
+        totals,
+        spine,
+        comparison);
   }
 
   /** Folds the rows before the hole, carrying ever fewer columns. */
@@ -152,43 +186,56 @@ final class NarrowFold {
     columns.restore();
   }
 
-  private static @Nullable BigDecimal decode(long unscaled, int scale) {
-    return FoldKernel.isMinusInfinity(unscaled) ? null : BigDecimal.valueOf(unscaled, scale);
+  private @Nullable BigDecimal decode(long[] numbers, int index) {
+    int place = index * limbs.size();
+    return FoldKernel.isMinusInfinity(numbers[place]) ? null : limbs.decode(numbers, place);
   }
 
   List<Numbers> apply() {
     Scratch scratch = shape.scratch();
     int hole = forest.hole();
-    long[][] totals = new long[inHole.length][];
-    for (int total = 0; total < totals.length; total++) {
-      totals[total] = scratch.longs();
-    }
+    long[][] totals = new long[level][];
+    Arrays.setAll(totals, _ -> scratch.longs());
 
     FoldKernel kernel = FoldKernels.get(form, 0, false);
     run(kernel, hole + 1, forest.rows(), 0, totals, inHole);
     if (hole >= 0) {
-      int depth = forest.depths()[hole];
-      for (int total = 0; total < inHole.length; total++) {
-        long seen = stack[depth * inHole.length + total];
-        stack[depth * inHole.length + total] =
-            form.adds(total) ? seen + inHole[total] : Math.max(seen, inHole[total]);
-      }
+      fillHole(forest.depths()[hole] * level);
       run(kernel, 0, hole, 0, totals, inHole);
     }
     List<Numbers> columns = new ArrayList<>();
-    for (int total = 0; total < totals.length; total++) {
-      if (hole >= 0) {
-        totals[total][hole] = form.identity(total);
+    for (int total = 0; total < matrices.totals(); total++) {
+      List<Integers> packed = new ArrayList<>();
+      for (int limb = 0; limb < limbs.size(); limb++) {
+        long[] values = totals[total * limbs.size() + limb];
+        if (hole >= 0) {
+          values[hole] = form.identity(total, limb);
+        }
+        packed.add(Integers.of(scratch, values, forest.rows()));
       }
-      Integers packed = Integers.of(scratch, totals[total], forest.rows());
       long[] valid =
           form.adds(total)
               ? scratch.all()
               : rows.selection()
-                  .unpack(packed.between(FoldKernel.MINUS_INFINITY / 2, Narrow.LIMIT));
-      Integers byRow = scratch.everyRow().repack(packed, rows.selection());
-      columns.add(Narrow.of(scratch, valid, byRow, scale, bound));
+                  .unpack(packed.getFirst().between(FoldKernel.MINUS_INFINITY / 2, Narrow.LIMIT));
+      columns.add(limbs.column(valid, packed, rows.selection()));
     }
     return columns;
+  }
+
+  /** Puts what is in the hole beside its later siblings, at some place of the stack. */
+  private void fillHole(int place) {
+    for (int total = 0, size = limbs.size(); total < matrices.totals(); total++) {
+      int first = place + total * size;
+      if (form.adds(total)) {
+        for (int limb = 0; limb < size; limb++) {
+          stack[first + limb] += inHole[total * size + limb];
+        }
+      } else if (decode(inHole, total) instanceof BigDecimal given
+          && (!(decode(stack, first / size) instanceof BigDecimal seen)
+              || given.compareTo(seen) > 0)) {
+        System.arraycopy(inHole, total * size, stack, first, size);
+      }
+    }
   }
 }

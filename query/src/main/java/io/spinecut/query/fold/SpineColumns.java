@@ -13,11 +13,12 @@ final class SpineColumns {
   private final FoldKernel.Form form;
   private final long[] spine;
   private final int width;
+  private final int limbs;
 
   /** For each column of the matrix, the carried one that it follows, and what to add to that. */
   private final int[] followed;
 
-  private final long[] offsets;
+  private final long[][] offsets;
   private int carried;
 
   SpineColumns(FoldKernel.Form form, long[] spine) {
@@ -26,7 +27,8 @@ final class SpineColumns {
     width = form.matrices().width();
     followed = new int[width];
     Arrays.setAll(followed, column -> column);
-    offsets = new long[width];
+    limbs = form.limbs();
+    offsets = new long[width][limbs];
     carried = width;
   }
 
@@ -37,14 +39,17 @@ final class SpineColumns {
 
   void merge() {
     for (int column = carried - 1; column > 0; column--) {
-      int head = firstCell(column);
+      int head = firstRow(column);
+      long[] offset = new long[limbs];
       if (head == GONE) {
-        drop(column, GONE, 0);
+        drop(column, GONE, offset);
         continue;
       }
       for (int other = 1; other < column && form.isMaxPlus(); other++) {
-        long offset = spine[head + column] - spine[head + other];
-        if (!isZero(spine[head + other]) && differBy(column, other, offset)) {
+        for (int limb = 0; limb < limbs; limb++) {
+          offset[limb] = spine[place(head, column) + limb] - spine[place(head, other) + limb];
+        }
+        if (!isZero(spine, head, other) && differBy(column, other, offset)) {
           drop(column, other, offset);
           break;
         }
@@ -54,52 +59,68 @@ final class SpineColumns {
 
   /** Puts every column back in its place. */
   void restore() {
-    for (int row = 0; row < spine.length; row += width) {
-      long[] cells = Arrays.copyOfRange(spine, row, row + width);
+    long[] cells = spine.clone();
+    for (int row = 0; row < width - 1; row++) {
       for (int column = 1; column < width; column++) {
-        spine[row + column] =
-            followed[column] == GONE ? form.zero() : cells[followed[column]] + offsets[column];
+        for (int limb = 0; limb < limbs; limb++) {
+          spine[place(row, column) + limb] =
+              followed[column] == GONE || isZero(cells, row, followed[column])
+                  ? form.zero(limb)
+                  : cells[place(row, followed[column]) + limb] + offsets[column][limb];
+        }
       }
     }
   }
 
-  /** The start of the first row in which a column isn't zero. */
-  private int firstCell(int column) {
-    for (int row = 0; row < spine.length; row += width) {
-      if (!isZero(spine[row + column])) {
+  private int place(int row, int column) {
+    return (row * width + column) * limbs;
+  }
+
+  /** The first row in which a column isn't zero. */
+  private int firstRow(int column) {
+    for (int row = 0; row < width - 1; row++) {
+      if (!isZero(spine, row, column)) {
         return row;
       }
     }
     return GONE;
   }
 
-  private boolean differBy(int column, int other, long offset) {
-    for (int row = 0; row < spine.length; row += width) {
-      long base = spine[row + other];
-      if (isZero(base) ? !isZero(spine[row + column]) : base + offset != spine[row + column]) {
-        return false;
+  private boolean differBy(int column, int other, long[] offset) {
+    boolean follows = true;
+    for (int row = 0; row < width - 1; row++) {
+      for (int limb = 0; limb < limbs; limb++) {
+        follows &=
+            isZero(spine, row, other)
+                ? isZero(spine, row, column)
+                : spine[place(row, other) + limb] + offset[limb]
+                    == spine[place(row, column) + limb];
       }
     }
-    return true;
+    return follows;
   }
 
   /** The last carried column takes the place of the dropped one. */
-  private void drop(int dropped, int instead, long offset) {
+  private void drop(int dropped, int instead, long[] offset) {
     carried--;
     for (int column = 1; column < width; column++) {
       if (followed[column] == dropped) {
         followed[column] = instead;
-        offsets[column] += offset;
+        for (int limb = 0; limb < limbs; limb++) {
+          offsets[column][limb] += offset[limb];
+        }
       } else if (followed[column] == carried) {
         followed[column] = dropped;
       }
     }
-    for (int row = 0; row < spine.length; row += width) {
-      spine[row + dropped] = spine[row + carried];
+    for (int row = 0; row < width - 1; row++) {
+      System.arraycopy(spine, place(row, carried), spine, place(row, dropped), limbs);
     }
   }
 
-  private boolean isZero(long value) {
-    return form.isMaxPlus() ? FoldKernel.isMinusInfinity(value) : value == 0;
+  /** Over plus and times these columns are whole, and all in the first limb. */
+  private boolean isZero(long[] cells, int row, int column) {
+    long first = cells[place(row, column)];
+    return form.isMaxPlus() ? FoldKernel.isMinusInfinity(first) : first == 0;
   }
 }

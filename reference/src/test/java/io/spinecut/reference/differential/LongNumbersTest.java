@@ -31,7 +31,13 @@ class LongNumbersTest {
           random ->
               random.nextInt(80) > 0
                   ? Integer.toString(random.nextInt(-9, 99))
-                  : random.nextBoolean() ? "9223372036854775807" : "-1.5e40");
+                  : random.nextBoolean() ? "9223372036854775807" : "-1.5e40",
+          random ->
+              random.nextInt(-3, 4)
+                  + (random.nextInt(9) > 0 ? "" : "e" + 70 * random.nextInt(-2, 3)),
+          random -> random.nextInt(-2, 3) + ".49999999999999999999999" + random.nextInt(8, 12) % 10,
+          random ->
+              random.nextInt(-3, 4) + (random.nextInt(4) > 0 ? ".5" : ".50000000000000000000001"));
 
   /** X stands for one of the values. */
   private static final List<String> ON_NUMBERS =
@@ -54,6 +60,11 @@ class LongNumbersTest {
           """
           declare function local:worst($n) { $n/v + min((0, $n/r/_/local:worst(.))) };
           sum(//_/local:worst(.))\
+          """,
+          """
+          declare function local:leaf($n) {
+            if ($n/r/_) then $n/v + max($n/r/_/local:leaf(.)) else $n/v * $n/w };
+          (max(/json/_/local:leaf(.)), sum(//_/local:leaf(.)))\
           """,
           """
           declare function local:turns($n) { $n/v - sum($n/r/_/local:turns(.)) };
