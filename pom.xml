@@ -10,6 +10,7 @@
   <modules>
     <module>tree</module>
     <module>synthetic</module>
+    <module>results</module>
     <module>formats</module>
     <module>query</module>
     <module>reference</module>
@@ -72,6 +73,11 @@
       <dependency>
         <groupId>io.spinecut</groupId>
         <artifactId>spinecut-formats</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spinecut</groupId>
+        <artifactId>spinecut-results</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-results</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spinecut</groupId>
       <artifactId>spinecut-synthetic</artifactId>
       <scope>test</scope>
     </dependency>

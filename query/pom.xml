@@ -15,6 +15,10 @@
       <artifactId>spinecut-tree</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.spinecut</groupId>
+      <artifactId>spinecut-results</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.re2j</groupId>
       <artifactId>re2j</artifactId>
     </dependency>

@@ -1,0 +1,79 @@
+package io.spinecut.results.rows;
+
+import io.spinecut.tree.memory.Heap;
+import java.util.Arrays;
+
+/** Bytes that grow at the end, and that a reader may use in place. */
+public final class Buffer {
+  /** Smaller arrays aren't announced, so that a command line never has to look at its heap. */
+  private static final int LARGE_BYTES = 2 << 20;
+
+  private byte[] bytes;
+  private int size;
+
+  public Buffer(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  /** Valid until the next write. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Adds so many bytes, for the caller to fill in, and returns where they start. */
+  public int extend(int count) {
+    int start = size;
+    if (count > bytes.length - start) {
+      grow(Math.addExact(start, count));
+    }
+    size = start + count;
+    return start;
+  }
+
+  private void grow(int needed) {
+    int capacity = Math.clamp(2L * bytes.length, needed, Integer.MAX_VALUE - 8);
+    if (capacity >= LARGE_BYTES) {
+      Heap.expect(capacity);
+    }
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+
+  public void put(int value) {
+    int at = extend(1);
+    bytes[at] = (byte) value;
+  }
+
+  public void put(byte[] from) {
+    put(from, 0, from.length);
+  }
+
+  public void put(byte[] from, int start, int end) {
+    int at = extend(end - start);
+    System.arraycopy(from, start, bytes, at, end - start);
+  }
+
+  public void put(Buffer other) {
+    put(other.bytes, 0, other.size);
+  }
+
+  /** Seven bits a byte, the lowest first. */
+  public void putLength(int length) {
+    int rest = length;
+    for (; rest > 127; rest >>>= 7) {
+      put(rest | 128);
+    }
+    put(rest);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+}

@@ -1,0 +1,30 @@
+package io.spinecut.results.rows;
+
+/**
+ * A column of a whole table.
+ *
+ * @param digits the most that a number has before its point
+ * @param places the most that a number has after it
+ * @param hasNodes whether some cell is a node. One that is a JSON scalar has its value's type
+ */
+public record Column(String name, Type type, int digits, int places, boolean hasNodes) {
+  /** What every cell is that isn't empty. */
+  public enum Type {
+    EMPTY,
+    BOOLEAN,
+    /** A whole number of 64 bits. */
+    INTEGER,
+    DECIMAL,
+    /** A number or NaN. */
+    NUMBER,
+    STRING,
+    /** With no time zone. */
+    DATE,
+    /** The same. */
+    DATE_TIME,
+    /** A date and time with a zone. */
+    INSTANT,
+    NODE,
+    MIXED
+  }
+}

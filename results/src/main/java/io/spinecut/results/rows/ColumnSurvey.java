@@ -1,0 +1,137 @@
+package io.spinecut.results.rows;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.spinecut.results.rows.Column.Type;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/** Finds the one type that holds every cell of a column exactly. Surveys merge in any order. */
+public final class ColumnSurvey {
+  private static final int SAFE_DIGITS = 18;
+  private static final int DATE_BYTES = "2000-01-01".length();
+  private static final int MICROSECOND_BYTES = "2000-01-01T00:00:00.000000".length();
+  private static final int ZONE_BYTES = "+00:00".length();
+  private static final int NUMBERS = bit(Type.INTEGER) | bit(Type.DECIMAL) | bit(Type.NUMBER);
+  private static final int TEXTS =
+      bit(Type.STRING) | bit(Type.DATE) | bit(Type.DATE_TIME) | bit(Type.INSTANT);
+
+  private int types;
+  private int digits;
+  private int places;
+  private boolean hasNodes;
+
+  private static int bit(Type type) {
+    return 1 << type.ordinal();
+  }
+
+  /** Takes in the cell that a reader stands on. */
+  public void add(Cells cell) {
+    if (cell.kind() != CellKind.NODE) {
+      types |= bit(typeOf(cell.kind(), cell.bytes(), cell.start(), cell.end()));
+      return;
+    }
+    hasNodes = true;
+    NodeCell.Value value = NodeCell.valueOf(cell);
+    Cells text = value.text();
+    types |=
+        bit(
+            value.kind() == CellKind.NUMBER
+                ? typeOfSpelling(text.text())
+                : typeOf(value.kind(), text.bytes(), text.start(), text.end()));
+  }
+
+  private Type typeOf(CellKind kind, byte[] text, int start, int end) {
+    return switch (kind) {
+      case EMPTY -> Type.EMPTY;
+      case BOOLEAN -> Type.BOOLEAN;
+      case NUMBER -> text[start] == 'N' ? Type.NUMBER : typeOfNumber(text, start, end);
+      case STRING -> Type.STRING;
+      case DATE -> end - start == DATE_BYTES ? Type.DATE : Type.STRING;
+      case DATE_TIME -> typeOfTime(text, start, end);
+      case NODE -> Type.NODE;
+    };
+  }
+
+  /** JSON allows exponents that no column could hold. */
+  private Type typeOfSpelling(String spelling) {
+    if (spelling.matches(".{80,}|.*[eE][+-]?[0-9]{4,}")) {
+      return Type.MIXED;
+    }
+    byte[] plain = new BigDecimal(spelling).stripTrailingZeros().toPlainString().getBytes(US_ASCII);
+    return typeOfNumber(plain, 0, plain.length);
+  }
+
+  private Type typeOfNumber(byte[] text, int start, int end) {
+    int point = start;
+    while (point < end && text[point] != '.') {
+      point++;
+    }
+    int whole = point - start - (text[start] == '-' ? 1 : 0);
+    digits = Math.max(digits, whole);
+    places = Math.max(places, end - point - 1);
+    return point == end && (whole <= SAFE_DIGITS || fitsLong(text, start, end))
+        ? Type.INTEGER
+        : Type.DECIMAL;
+  }
+
+  private static boolean fitsLong(byte[] text, int start, int end) {
+    return new BigInteger(new String(text, start, end - start, US_ASCII)).bitLength() < Long.SIZE;
+  }
+
+  /** A time stays a string if it is finer than a microsecond, or its year hasn't four digits. */
+  private static Type typeOfTime(byte[] text, int start, int end) {
+    int zone = text[end - 1] == 'Z' ? 1 : 0;
+    if (text[end - ZONE_BYTES] == '+' || text[end - ZONE_BYTES] == '-') {
+      zone = ZONE_BYTES;
+    }
+    if (text[start + DATE_BYTES] != 'T' || end - start - zone > MICROSECOND_BYTES) {
+      return Type.STRING;
+    }
+    return zone == 0 ? Type.DATE_TIME : Type.INSTANT;
+  }
+
+  public void add(ColumnSurvey other) {
+    types |= other.types;
+    digits = Math.max(digits, other.digits);
+    places = Math.max(places, other.places);
+    hasNodes |= other.hasNodes;
+  }
+
+  public Column column(String name) {
+    return new Column(name, type(types & ~bit(Type.EMPTY)), digits, places, hasNodes);
+  }
+
+  private static Type type(int found) {
+    if (found == 0) {
+      return Type.EMPTY;
+    }
+    if (Integer.bitCount(found) == 1 || (found & ~NUMBERS) == 0) {
+      return Arrays.stream(Type.values())
+          .filter(type -> bit(type) == Integer.highestOneBit(found))
+          .findFirst()
+          .orElseThrow();
+    }
+    return (found & ~TEXTS) == 0 ? Type.STRING : Type.MIXED;
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeShort(types);
+    out.writeInt(digits);
+    out.writeInt(places);
+    out.writeBoolean(hasNodes);
+  }
+
+  public static ColumnSurvey read(DataInput in) throws IOException {
+    ColumnSurvey survey = new ColumnSurvey();
+    survey.types = in.readUnsignedShort();
+    survey.digits = in.readInt();
+    survey.places = in.readInt();
+    survey.hasNodes = in.readBoolean();
+    return survey;
+  }
+}

@@ -1,0 +1,24 @@
+package io.spinecut.results.rows;
+
+/** A place in some bytes that moves forward. */
+abstract class Scanner {
+  byte[] bytes = {};
+  int at;
+  int limit;
+
+  /** The array that every offset is into. */
+  public final byte[] bytes() {
+    return bytes;
+  }
+
+  /** Reads what {@link Buffer#putLength} wrote. */
+  final int length() {
+    int next = bytes[at++];
+    int length = next & 127;
+    for (int shift = 7; next < 0; shift += 7) {
+      next = bytes[at++];
+      length |= (next & 127) << shift;
+    }
+    return length;
+  }
+}

@@ -1,0 +1,162 @@
+package io.spinecut.results.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Makes one run of many, from the bounds of their blocks alone. Runs that overlap are cut into
+ * ranges of keys, and each range is merged by itself. If too many overlap for a merge's memory,
+ * groups of them are merged first.
+ */
+final class MergePlan {
+  /** The most that a merge may need for one block of each open run. It reads as much ahead. */
+  private static final long OPEN_BYTES = 8 << 20;
+
+  /** A smaller merge would mostly wait for the network and the disks. */
+  private static final long LEAST_BYTES = 4 << 20;
+
+  /** A merge reads a block too many of each run, so it takes at least this many of each. */
+  private static final int LEAST_BLOCKS_PER_RUN = 3;
+
+  private static final Comparator<byte[]> KEYS = Arrays::compareUnsigned;
+
+  private final Shelf shelf;
+  private final long openBytes;
+  private final long leastBytes;
+
+  MergePlan(Shelf shelf) {
+    this(shelf, OPEN_BYTES, LEAST_BYTES);
+  }
+
+  MergePlan(Shelf shelf, long openBytes, long leastBytes) {
+    this.shelf = shelf;
+    this.openBytes = openBytes;
+    this.leastBytes = leastBytes;
+  }
+
+  static List<Run> inOrder(List<Run> runs) {
+    return runs.stream().sorted(Comparator.comparing(Run::low, KEYS)).toList();
+  }
+
+  /**
+   * The rows of the runs in their final order.
+   *
+   * @param lasting whether the runs' files are, so that one that overlaps no other can stay
+   */
+  Run combine(List<Run> runs, boolean lasting) {
+    List<Run> sorted = inOrder(runs);
+    List<List<Run>> regions = new ArrayList<>(List.of(new ArrayList<>()));
+    List<Run> kept = new ArrayList<>();
+    byte[] reached = Block.NOTHING;
+    for (int at = 0; at < sorted.size(); at++) {
+      Run run = sorted.get(at);
+      if (lasting
+          && KEYS.compare(reached, run.low()) < 0
+          && (at + 1 == sorted.size() || KEYS.compare(run.high(), sorted.get(at + 1).low()) < 0)) {
+        kept.add(run);
+        regions.add(new ArrayList<>());
+      } else {
+        regions.getLast().add(run);
+      }
+      reached = KEYS.compare(reached, run.high()) < 0 ? run.high() : reached;
+    }
+    List<Run> merged = mergeEach(regions.stream().map(this::fewer).toList(), true);
+    List<Run> all = new ArrayList<>(List.of(merged.getFirst()));
+    for (int at = 0; at < kept.size(); at++) {
+      all.add(kept.get(at));
+      all.add(merged.get(at + 1));
+    }
+    return Run.joining(all);
+  }
+
+  /** The same rows in runs of which a merge can have all open that overlap. */
+  private List<Run> fewer(List<Run> runs) {
+    List<Run> left = runs;
+    while (left.size() > 2 && mostOpenBytes(left) > openBytes) {
+      List<List<Run>> groups = new ArrayList<>();
+      long bytes = 0;
+      for (Run run : left) {
+        if (groups.isEmpty() || groups.getLast().size() > 1 && bytes + open(run) > openBytes) {
+          groups.add(new ArrayList<>());
+          bytes = 0;
+        }
+        groups.getLast().add(run);
+        bytes += open(run);
+      }
+      left = inOrder(mergeEach(groups, false));
+    }
+    return left;
+  }
+
+  /** One run for each list. All of the merges go to the shelf at once. */
+  private List<Run> mergeEach(List<List<Run>> lists, boolean last) {
+    List<List<Merge>> merges = lists.stream().map(runs -> ranges(runs, last)).toList();
+    Iterator<Run> results = shelf.merge(merges.stream().flatMap(List::stream).toList()).iterator();
+    List<Run> merged = new ArrayList<>();
+    for (List<Merge> ranges : merges) {
+      merged.add(Run.joining(ranges.stream().map(_ -> results.next()).toList()));
+    }
+    return merged;
+  }
+
+  private List<Merge> ranges(List<Run> runs, boolean last) {
+    long wanted = Math.max(leastBytes, LEAST_BLOCKS_PER_RUN * mostOpenBytes(runs));
+    List<Block> blocks =
+        Run.joining(runs).blocks().stream().sorted(Comparator.comparing(Block::low, KEYS)).toList();
+    List<Merge> merges = new ArrayList<>();
+    byte[] from = Block.NOTHING;
+    long bytes = 0;
+    for (Block block : blocks) {
+      if (bytes >= wanted && KEYS.compare(from, block.low()) < 0) {
+        merges.add(range(runs, from, block.low(), last));
+        from = block.low();
+        bytes = 0;
+      }
+      bytes += block.length();
+    }
+    if (!runs.isEmpty()) {
+      merges.add(range(runs, from, Block.NOTHING, last));
+    }
+    return merges;
+  }
+
+  private static Merge range(List<Run> runs, byte[] from, byte[] to, boolean last) {
+    List<Run> slices = new ArrayList<>();
+    for (Run run : runs) {
+      List<Block> blocks = run.blocks();
+      int start = Searches.first(blocks.size(), at -> KEYS.compare(blocks.get(at).high(), from) >= 0);
+      int end =
+          Searches.first(
+              blocks.size(), at -> to.length > 0 && KEYS.compare(blocks.get(at).low(), to) >= 0);
+      if (start < end) {
+        slices.add(new Run(blocks.subList(start, end)));
+      }
+    }
+    return new Merge(inOrder(slices), from, to, last);
+  }
+
+  /** At any one key, for runs in the order of their lower bounds. */
+  private static long mostOpenBytes(List<Run> runs) {
+    PriorityQueue<Run> open = new PriorityQueue<>(Comparator.comparing(Run::high, KEYS));
+    long bytes = 0;
+    long most = 0;
+    for (Run run : runs) {
+      while (!open.isEmpty() && KEYS.compare(open.element().high(), run.low()) < 0) {
+        bytes -= open(open.remove());
+      }
+      open.add(run);
+      bytes += open(run);
+      most = Math.max(most, bytes);
+    }
+    return most;
+  }
+
+  /** What it takes to have a run open. */
+  private static long open(Run run) {
+    return run.blocks().stream().mapToInt(Block::length).reduce(Pile.LEAST_BLOCK_BYTES, Math::max);
+  }
+}

@@ -1,0 +1,63 @@
+package io.spinecut.results.store;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Blocks whose rows are in order from the first to the last. */
+public record Run(List<Block> blocks) {
+  /** The blocks of runs that follow one another. */
+  static Run joining(List<Run> runs) {
+    return new Run(runs.stream().flatMap(run -> run.blocks.stream()).toList());
+  }
+
+  byte[] low() {
+    return blocks.getFirst().low();
+  }
+
+  byte[] high() {
+    return blocks.getLast().high();
+  }
+
+  long bytes() {
+    return blocks.stream().mapToLong(Block::length).sum();
+  }
+
+  boolean isCarried() {
+    return blocks.stream().allMatch(Block::isCarried);
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeInt(blocks.size());
+    String file = "";
+    for (Block block : blocks) {
+      block.write(out, file);
+      file = block.file();
+    }
+  }
+
+  public static Run read(DataInput in) throws IOException {
+    List<Block> blocks = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      blocks.add(Block.read(in, blocks.isEmpty() ? "" : blocks.getLast().file()));
+    }
+    return new Run(blocks);
+  }
+
+  static void writeAll(List<Run> runs, DataOutput out) throws IOException {
+    out.writeInt(runs.size());
+    for (Run run : runs) {
+      run.write(out);
+    }
+  }
+
+  static List<Run> readAll(DataInput in) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      runs.add(read(in));
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,161 @@
+package io.spinecut.results.store;
+
+import io.spinecut.results.rows.Batch;
+import io.spinecut.results.rows.Column;
+import io.spinecut.results.rows.ColumnSurvey;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The index of a whole table: its columns, and its blocks in order with their checksums. */
+public final class StoredTable {
+  /** A table up to this size is inside its index, and has no files. */
+  private static final int CARRIED_BYTES = 512 << 10;
+
+  /** How many blocks one reader has in hand. */
+  private static final int BLOCKS_AHEAD = 8;
+
+  private final List<Column> columns;
+  private final List<Block> blocks;
+
+  /** For each block, and then for the end. */
+  private final long[] firstRows;
+
+  private StoredTable(List<Column> columns, List<Block> blocks) {
+    this.columns = columns;
+    this.blocks = blocks;
+    firstRows = new long[blocks.size() + 1];
+    for (int at = 0; at < blocks.size(); at++) {
+      firstRows[at + 1] = firstRows[at] + blocks.get(at).rows();
+    }
+  }
+
+  /**
+   * Puts rows into their final order, with merges on the shelf.
+   *
+   * @param sections follow one another. The rows of a section's piles are ordered by their keys
+   */
+  public static StoredTable of(List<String> names, List<List<Pile>> sections, Shelf shelf) {
+    List<Pile> piles = sections.stream().flatMap(List::stream).toList();
+    List<Run> runs = runsOf(piles);
+    boolean small =
+        runs.stream().allMatch(Run::isCarried)
+            && runs.stream().mapToLong(Run::bytes).sum() <= CARRIED_BYTES;
+    List<Block> blocks = new ArrayList<>();
+    for (List<Pile> section : sections) {
+      Run whole = small ? mergeHere(section, shelf) : mergeOnShelf(section, shelf);
+      whole.blocks().forEach(block -> blocks.add(block.withoutBounds()));
+    }
+    List<Column> columns = new ArrayList<>();
+    for (String name : names) {
+      ColumnSurvey survey = new ColumnSurvey();
+      piles.forEach(pile -> survey.add(pile.column(columns.size())));
+      columns.add(survey.column(name));
+    }
+    return new StoredTable(columns, blocks);
+  }
+
+  private static List<Run> runsOf(List<Pile> piles) {
+    return piles.stream().flatMap(pile -> pile.runs().stream()).toList();
+  }
+
+  private static Run mergeHere(List<Pile> piles, Shelf shelf) {
+    return new Merge(MergePlan.inOrder(runsOf(piles)), Block.NOTHING, Block.NOTHING, true)
+        .run(shelf, CARRIED_BYTES);
+  }
+
+  private static Run mergeOnShelf(List<Pile> piles, Shelf shelf) {
+    piles.forEach(Pile::storeCarried);
+    return new MergePlan(shelf).combine(runsOf(piles), piles.stream().allMatch(Pile::isLasting));
+  }
+
+  /** A table of a few rows that are in hand, with no keys. */
+  public static StoredTable of(List<Column> columns, Batch rows) {
+    byte[] content = Arrays.copyOfRange(rows.bytes(), rows.start(), rows.end());
+    Block block = Block.carrying(content, rows.count(), Block.NOTHING, Block.NOTHING);
+    return new StoredTable(columns, rows.count() == 0 ? List.of() : List.of(block));
+  }
+
+  public List<Column> columns() {
+    return columns;
+  }
+
+  public long rows() {
+    return firstRows[blocks.size()];
+  }
+
+  /** What one copy of its rows takes. */
+  public long bytes() {
+    return new Run(blocks).bytes();
+  }
+
+  public boolean hasFiles() {
+    return !new Run(blocks).isCarried();
+  }
+
+  /** The rows at which ranges of about so many bytes start, from 0. */
+  public long[] ranges(long bytes) {
+    var starts = LongStream.builder().add(0);
+    long taken = 0;
+    for (int at = 0; at < blocks.size(); at++) {
+      if (taken >= bytes) {
+        starts.add(firstRows[at]);
+        taken = 0;
+      }
+      taken += blocks.get(at).length();
+    }
+    return starts.build().toArray();
+  }
+
+  /**
+   * Reads up to {@code limit} rows from {@code offset} on, and converts several batches at a time.
+   */
+  public <T> Iterator<T> read(Shelf shelf, long offset, long limit, Function<Batch, T> convert) {
+    long end = offset + Math.clamp(rows() - offset, 0, limit);
+    int first = Searches.first(blocks.size(), at -> firstRows[at + 1] > offset);
+    int past = end == offset ? first : Searches.first(blocks.size(), at -> firstRows[at] >= end);
+    return new Ahead<>(
+        IntStream.range(first, past).iterator(),
+        BLOCKS_AHEAD,
+        at -> {
+          Batch batch = blocks.get(at).read(shelf);
+          return convert.apply(
+              batch.slice(
+                  Math.clamp(offset - firstRows[at], 0, batch.count()),
+                  Math.clamp(end - firstRows[at], 0, batch.count())));
+        });
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeInt(columns.size());
+    for (Column column : columns) {
+      out.writeUTF(column.name());
+      out.writeUTF(column.type().name());
+      out.writeInt(column.digits());
+      out.writeInt(column.places());
+      out.writeBoolean(column.hasNodes());
+    }
+    new Run(blocks).write(out);
+  }
+
+  public static StoredTable read(DataInput in) throws IOException {
+    List<Column> columns = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      columns.add(
+          new Column(
+              in.readUTF(),
+              Column.Type.valueOf(in.readUTF()),
+              in.readInt(),
+              in.readInt(),
+              in.readBoolean()));
+    }
+    return new StoredTable(columns, Run.read(in).blocks());
+  }
+}
