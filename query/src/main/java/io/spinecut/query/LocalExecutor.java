@@ -2,6 +2,7 @@ package io.spinecut.query;
 
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.results.store.FolderShelf;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Runs every task in this process, on all its cores. */
 public final class LocalExecutor implements SuperstepExecutor.Streaming {
-  private final TaskRunner runner = new TaskRunner();
+  private final TaskRunner runner = new TaskRunner(FolderShelf::open);
   private final List<? extends Chunk> chunks;
 
   public LocalExecutor(List<? extends Chunk> chunks) {

@@ -7,18 +7,27 @@ import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
+import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.syntax.Parameters;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An accepted query, which can run on any document. It is immutable. */
 public final class Query {
-  /** An answer, what it took, and advice for the user. */
-  public record Result(Answer answer, int supersteps, Reading reading, List<String> hints) {}
+  /** An answer, what it took, advice for the user, and every row if the page had a shelf. */
+  public record Result(
+      Answer answer,
+      int supersteps,
+      Reading reading,
+      List<String> hints,
+      @Nullable StoredTable table) {}
 
   private final String text;
   private final Parameters parameters;
@@ -83,15 +92,19 @@ public final class Query {
         && !recipe.plan().isExpanded()) {
       return run(layout, Compiler.anyOfSameFormat(profile), page, executor, driver.supersteps());
     }
-    return new Result(
-        driver.answer(), driver.supersteps(), driver.reading(), recipe.plan().hints());
+    StoredTable table = driver.store();
+    Answer answer =
+        table != null && page.shelf() instanceof Shelf shelf
+            ? StoredCells.page(table, shelf, page.offset(), page.limit())
+            : driver.answer();
+    return new Result(answer, driver.supersteps(), driver.reading(), recipe.plan().hints(), table);
   }
 
   Parameters parameters() {
     return parameters;
   }
 
-  boolean givesScalar() {
+  public boolean givesScalar() {
     return compiler.givesScalar();
   }
 

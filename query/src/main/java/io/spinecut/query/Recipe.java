@@ -7,6 +7,7 @@ import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.query.syntax.Parameters;
+import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Layout;
@@ -25,7 +26,7 @@ import java.util.function.Predicate;
  */
 record Recipe(Plan plan, byte[] bytes) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 6;
+  private static final int ENGINE_VERSION = 7;
 
   static Recipe write(Query query, Profile profile, Layout layout, Page page) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
@@ -46,12 +47,13 @@ record Recipe(Plan plan, byte[] bytes) {
           Wire.writeLong(out, page.offset());
           Wire.writeLong(out, page.limit());
           out.writeBoolean(page.whole());
+          Wire.writeBytes(out, page.shelf() instanceof Shelf it ? it.address() : new byte[0]);
           Wire.writeBytes(out, answers.toByteArray());
           plan.shortcuts().write(out);
         }));
   }
 
-  static Plan follow(DataInput in) throws IOException {
+  static Plan follow(DataInput in, Shelf.Opener shelves) throws IOException {
     if (Wire.readLong(in) != ENGINE_VERSION) {
       throw SpinecutException.unavailable(
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
@@ -60,11 +62,12 @@ record Recipe(Plan plan, byte[] bytes) {
     Parameters parameters = Parameters.fromBytes(Wire.readBytes(in));
     boolean scalar = in.readBoolean();
     Page page = new Page(Wire.readLong(in), Wire.readInt(in), in.readBoolean());
+    byte[] shelf = Wire.readBytes(in);
     ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
     return new Plan(
         Compiler.compileAccepted(
             text, parameters, scalar, page.whole(), profile(_ -> answers.read() == 1)),
-        page,
+        shelf.length == 0 ? page : page.storingOn(shelves.open(shelf)),
         Shortcuts.read(in));
   }
 

@@ -7,6 +7,8 @@ import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Sweep;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.results.store.NoShelf;
+import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -29,10 +31,10 @@ public final class TaskRunner {
 
   /** A plan, and the tile summaries that its passes have left on this worker. */
   private record Planned(byte[] recipe, Plan plan, Map<Chunk, Sweep.TileSummaries> summaries) {
-    Planned(byte[] recipe) {
+    Planned(byte[] recipe, Shelf.Opener shelves) {
       this(
           recipe,
-          Messages.decode(recipe, Recipe::follow),
+          Messages.decode(recipe, in -> Recipe.follow(in, shelves)),
           Collections.synchronizedMap(new WeakHashMap<>()));
     }
   }
@@ -49,6 +51,17 @@ public final class TaskRunner {
   /** The shared bytes, by identity, of calls whose other tasks need not fill the heap again. */
   private final Cache<byte[], SpinecutException> refused =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  private final Shelf.Opener shelves;
+
+  /** A runner whose outputs carry all the rows that it would otherwise put on a shelf. */
+  public TaskRunner() {
+    this(NoShelf.OPENER);
+  }
+
+  public TaskRunner(Shelf.Opener shelves) {
+    this.shelves = shelves;
+  }
 
   /**
    * Runs one task of a {@link Superstep}. Bar its count of what was read, the result depends on
@@ -138,7 +151,7 @@ public final class TaskRunner {
 
   private Prepared prepare(DataInput shared) throws IOException {
     byte[] recipe = Wire.readBytes(shared);
-    Planned planned = plans.get(recipe, () -> new Planned(recipe));
+    Planned planned = plans.get(recipe, () -> new Planned(recipe, shelves));
     return new Prepared(planned, new Sweep(planned.plan, shared));
   }
 }

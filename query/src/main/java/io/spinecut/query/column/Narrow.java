@@ -329,7 +329,7 @@ public final class Narrow extends Numbers {
     return this;
   }
 
-  long unscaled(int row) {
+  public long unscaled(int row) {
     return store.isConstant ? store.constant : byRow().get(row);
   }
 

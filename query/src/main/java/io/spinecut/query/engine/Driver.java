@@ -9,6 +9,7 @@ import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Wire;
+import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
@@ -78,6 +79,11 @@ public final class Driver {
   /** Once it has run, returns the answer or throws the error. */
   public Answer answer() {
     return plan.answer(constants);
+  }
+
+  /** Once it has run with a shelf, puts the rows of a table in order, or throws the error. */
+  public @Nullable StoredTable store() {
+    return plan.store(constants);
   }
 
   private byte[] shared(byte[] recipe, int index) {

@@ -60,6 +60,8 @@ final class PieceSweep {
     this.frame = frame;
     this.kept = kept;
     this.cancelled = cancelled;
+    Origin hole = skeleton.hole() < 0 ? origin : origins[skeleton.hole()];
+    frame.begin(origin.start(), hole.start() + (skeleton.hole() < 0 ? 0 : origin.skipped()));
   }
 
   /** Turns the piece's boundary for a scan into one for each tile. Inputs must come first. */

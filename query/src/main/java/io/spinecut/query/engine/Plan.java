@@ -14,11 +14,14 @@ import io.spinecut.query.operator.sink.FirstRows;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Shortlist;
+import io.spinecut.query.operator.sink.Spool;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -37,6 +40,7 @@ public final class Plan {
   private final Page page;
   private final List<Listing> checks = new ArrayList<>();
   private final List<Listed> parts = new ArrayList<>();
+  private final List<List<Spool>> spools = new ArrayList<>();
   private final Graph graph;
   private final Shortcuts shortcuts;
   private final List<Pass> passes;
@@ -67,6 +71,10 @@ public final class Plan {
     switch (output.result()) {
       case Output.Scalar scalar ->
           list(List.of(new Output.Part(Logic.TRUE, List.of(scalar.value()), List.of())), 1);
+      case Output.Table table when page.shelf() instanceof Shelf shelf ->
+          table
+              .runs()
+              .forEach(run -> spools.add(run.stream().map(it -> new Spool(it, shelf)).toList()));
       case Output.Table table ->
           table.runs().forEach(run -> listPage(run, table.runs().size() == 1));
     }
@@ -75,6 +83,7 @@ public final class Plan {
       roots.add(part.listing);
       roots.add(part.total);
     }
+    spools.forEach(roots::addAll);
     graph = new Graph(roots);
     shortcuts = findShortcuts.apply(graph);
     passes = Schedule.of(graph, shortcuts);
@@ -168,7 +177,19 @@ public final class Plan {
     return output.hints();
   }
 
-  /** The answer or the error, once every pass has run. */
+  /** Once every pass has run, the whole table if the page has a shelf, or the error. */
+  @Nullable StoredTable store(Frame frame) {
+    if (!(output.result() instanceof Output.Table table && page.shelf() instanceof Shelf shelf)) {
+      return null;
+    }
+    raiseEarliestError(frame);
+    return StoredTable.of(
+        table.columns(),
+        spools.stream().map(run -> run.stream().map(spool -> frame.get(spool)).toList()).toList(),
+        shelf);
+  }
+
+  /** The answer or the error, once every pass has run, unless the rows are stored. */
   Answer answer(Frame frame) {
     raiseEarliestError(frame);
     if (!(output.result() instanceof Output.Table table)) {

@@ -30,6 +30,7 @@ final class TileFrame extends MemoFrame {
   private final Fields fields;
   private int world;
   private int part;
+  private long[] runStarts = {};
   private Origin origin = new Origin(0, 0, 0);
   private Extent extent = new Extent(0, 0, 0);
   private @Nullable Tile tile;
@@ -41,6 +42,16 @@ final class TileFrame extends MemoFrame {
     this.results = results;
     this.boundaries = new ArrayList<>(Collections.nCopies(graph.size(), null));
     this.fields = new Fields(this, guesses);
+  }
+
+  /** Moves on to a piece. */
+  void begin(long... starts) {
+    runStarts = starts;
+  }
+
+  @Override
+  public long[] runStarts() {
+    return runStarts;
   }
 
   /** Supplies a scan's boundary for each tile. */

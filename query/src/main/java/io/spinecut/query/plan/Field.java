@@ -4,6 +4,7 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.model.Answer;
+import io.spinecut.results.rows.CellKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -31,7 +32,13 @@ public record Field(List<Case> cases) {
    */
   public record NumeralCase(Operator<long[]> when, Operator<Texts> column) implements Case {}
 
-  public record StringCase(Operator<long[]> when, Operator<Texts> column) implements Case {}
+  /** {@code kind} says whether the strings are dates or times as they print. */
+  public record StringCase(Operator<long[]> when, Operator<Texts> column, CellKind kind)
+      implements Case {
+    public StringCase(Operator<long[]> when, Operator<Texts> column) {
+      this(when, column, CellKind.STRING);
+    }
+  }
 
   public record BooleanCase(Operator<long[]> when, Operator<long[]> column) implements Case {}
 

@@ -104,6 +104,11 @@ public interface Frame {
 
   Origin origin();
 
+  /** For a tile: the positions at which its piece starts, and goes on after its hole. */
+  default long[] runStarts() {
+    return new long[0];
+  }
+
   /** How many nodes the tile has on each side of its hole. */
   Extent extent();
 

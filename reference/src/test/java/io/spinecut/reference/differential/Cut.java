@@ -74,6 +74,11 @@ final class Cut {
     }
   }
 
+  /** The same rows as {@link #run(Query)}, read from the whole table once that is stored. */
+  Outcome store(Query query) {
+    return run(query, ALL_ROWS.storingOn(new MemoryShelf()));
+  }
+
   /** Where it may, it merges all outputs but the first, as a worker does with those of a batch. */
   private List<byte[]> runMerging(Superstep superstep) {
     List<byte[]> outputs = new ArrayList<>(oneThread.run(superstep));

@@ -107,6 +107,10 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
         return new Verdict("wrong page", page + " of " + show(actual) + " is " + show(paged));
       }
     }
+    Outcome stored = query.givesScalar() ? actual : cuts.getLast().store(query);
+    if (!startAlike(stored, actual)) {
+      return new Verdict("wrong stored rows", show(actual) + " is stored as " + show(stored));
+    }
     Outcome expected = Evaluator.evaluate(query.text(), tree, maxWork);
     String both = "expected " + show(expected) + ", got " + show(actual);
     if (expected instanceof Failure failure && failure.code().equals(Evaluator.TOO_SLOW)) {
@@ -134,6 +138,18 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     return stopsAtTheLimit(query, rows, given)
         ? new Verdict(REFUSED + TOO_LARGE, both)
         : new Verdict("wrong answer", firstDifference(rows, given));
+  }
+
+  /** Either page may end early if its rows are large. */
+  private static boolean startAlike(Outcome one, Outcome other) {
+    if (one instanceof Rows(var first)
+        && other instanceof Rows(var second)
+        && first.size() != second.size()
+        && Math.min(first.toString().length(), second.toString().length()) > 1 << 20) {
+      int shared = Math.min(first.size(), second.size());
+      return first.subList(0, shared).equals(second.subList(0, shared));
+    }
+    return one.equals(other);
   }
 
   private static String firstDifference(List<List<Cell>> expected, List<List<Cell>> given) {

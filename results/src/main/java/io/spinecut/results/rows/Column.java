@@ -1,5 +1,7 @@
 package io.spinecut.results.rows;
 
+import java.util.List;
+
 /**
  * A column of a whole table.
  *
@@ -26,5 +28,9 @@ public record Column(String name, Type type, int digits, int places, boolean has
     INSTANT,
     NODE,
     MIXED
+  }
+
+  public static List<String> names(List<Column> columns) {
+    return columns.stream().map(Column::name).toList();
   }
 }

@@ -128,7 +128,8 @@ final class MergePlan {
     List<Run> slices = new ArrayList<>();
     for (Run run : runs) {
       List<Block> blocks = run.blocks();
-      int start = Searches.first(blocks.size(), at -> KEYS.compare(blocks.get(at).high(), from) >= 0);
+      int start =
+          Searches.first(blocks.size(), at -> KEYS.compare(blocks.get(at).high(), from) >= 0);
       int end =
           Searches.first(
               blocks.size(), at -> to.length > 0 && KEYS.compare(blocks.get(at).low(), to) >= 0);

@@ -26,7 +26,7 @@ final class Packer {
   void add(Block block) {
     waiting.add(block);
     waitingBytes += block.length();
-    if (waitingBytes >= FILE_BYTES) {
+    if (waitingBytes >= FILE_BYTES && shelf != NoShelf.INSTANCE) {
       send();
     }
   }
@@ -60,7 +60,7 @@ final class Packer {
 
   /** Every block in the order given, once it is stored. So few bytes in all stay as they are. */
   List<Block> finish(int carriedBytes) {
-    if (files.isEmpty() && waitingBytes <= carriedBytes) {
+    if (files.isEmpty() && waitingBytes <= carriedBytes || shelf == NoShelf.INSTANCE) {
       return waiting;
     }
     if (!waiting.isEmpty()) {

@@ -14,6 +14,7 @@ import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
+import io.spinecut.results.rows.CellKind;
 import io.spinecut.tree.JsonType;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -148,12 +149,20 @@ public final class Fields {
   }
 
   private static Field shown(Context context, Atom atom) {
-    boolean date = atom.here() instanceof Numeric number && number.unit() != Atom.Unit.NUMBER;
-    Atom printed = date ? Atoms.string(atom.here()) : atom.here();
+    if (atom.here() instanceof Numeric number && number.unit() != Atom.Unit.NUMBER) {
+      CellKind kind = number.unit() == Atom.Unit.DATE ? CellKind.DATE : CellKind.DATE_TIME;
+      return new Field(
+          shown(context, Atoms.string(number)).cases().stream()
+              .map(each ->
+                  each instanceof Field.StringCase text
+                      ? new Field.StringCase(text.when(), text.column(), kind)
+                      : each)
+              .toList());
+    }
     return key(
         context,
-        printed instanceof Textual text
+        atom.here() instanceof Textual text
             ? new Textual(text.text().forShowing(), text.present(), text.untyped(), text.types())
-            : printed);
+            : atom.here());
   }
 }

@@ -75,12 +75,26 @@ public final class FieldReader {
   }
 
   Datum read(int row) {
+    int at = caseOf(row);
+    return at < 0 ? Datum.Plain.EMPTY : readers.get(at).apply(row);
+  }
+
+  /** Which of the field's cases a row has, or -1. */
+  int caseOf(int row) {
     for (int at = 0; at < masks.size(); at++) {
       if (Bits.get(masks.get(at), row)) {
-        return readers.get(at).apply(row);
+        return at;
       }
     }
-    return Datum.Plain.EMPTY;
+    return -1;
+  }
+
+  boolean hasRows(int alternative) {
+    return !frame.scratch().isEmpty(masks.get(alternative));
+  }
+
+  IntFunction<Datum> readerOf(int alternative) {
+    return readers.get(alternative);
   }
 
   /** Applies a pure function of each row's value once a code, where the column has codes. */

@@ -229,7 +229,12 @@ public final class Nodes {
 
   /** The position of a row's node, for an operator that has {@link #POSITION} as an input. */
   public static long positionOf(Frame frame, int row) {
-    return ((Narrow) frame.get(POSITION)).values()[row];
+    return positionsOf(frame)[row];
+  }
+
+  /** The same for every row. */
+  public static long[] positionsOf(Frame frame) {
+    return ((Narrow) frame.get(POSITION)).values();
   }
 
   /** The same for one of a tile's few rows of interest, without working out all the others. */

@@ -118,11 +118,11 @@ public final class Listing extends Sink<Shortlist> {
         });
   }
 
-  private static List<Field> keys(Output.Part part) {
+  static List<Field> keys(Output.Part part) {
     return part.order().stream().map(Output.Order::key).toList();
   }
 
-  private static List<Object> parameters(Output.Part part, int keep) {
+  static List<Object> parameters(Output.Part part, int keep) {
     return List.of(
         keep,
         FieldReader.forms(part.fields()),
@@ -130,7 +130,7 @@ public final class Listing extends Sink<Shortlist> {
         Ordering.of(part.order()));
   }
 
-  private static List<Operator<?>> inputs(Output.Part part) {
+  static List<Operator<?>> inputs(Output.Part part) {
     List<Operator<?>> inputs = new ArrayList<>(List.of(part.rows()));
     if (part.rows() != Logic.FALSE) {
       inputs.addAll(FieldReader.inputs(part.fields()));

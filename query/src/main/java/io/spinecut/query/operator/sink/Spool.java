@@ -1,0 +1,107 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.item.CellWriter;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.plan.Field;
+import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Sink;
+import io.spinecut.query.plan.Support;
+import io.spinecut.results.rows.Buffer;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.SortKeys;
+import io.spinecut.results.store.Pile;
+import io.spinecut.results.store.Shelf;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Every row of a part, however many, with a key whose bytes have the order that a {@link Listing}
+ * gives them. The rows go to a shelf, and a partial result only says where they are.
+ */
+public final class Spool extends Sink<Pile> {
+  private final Output.Part part;
+  private final List<Ordering.Direction> directions;
+  private final Shelf shelf;
+
+  public Spool(Output.Part part, Shelf shelf) {
+    super("store", Listing.parameters(part, Integer.MAX_VALUE), Listing.inputs(part));
+    this.part = part;
+    this.directions = Ordering.of(part.order()).directions();
+    this.shelf = shelf;
+  }
+
+  @Override
+  public Support support() {
+    return Support.within(0);
+  }
+
+  @Override
+  public Pile start() {
+    return new Pile(shelf, part.fields().size(), part.order().isEmpty());
+  }
+
+  @Override
+  public Pile collect(Pile pile, Frame frame) {
+    Scratch scratch = frame.scratch();
+    long[] rows = frame.among(frame.real(), part.rows());
+    if (scratch.isEmpty(rows)) {
+      return pile;
+    }
+    boolean inDocument = scope() == Scope.DOCUMENT;
+    Buffer key = new Buffer(64);
+    if (inDocument && directions.isEmpty()) {
+      for (long start : (frame.owner() instanceof Frame owner ? owner : frame).runStarts()) {
+        key.clear();
+        SortKeys.addPosition(key, start);
+        pile.cutAt(key.toArray());
+      }
+    }
+    CellWriter[] keys = writers(frame, Listing.keys(part), rows);
+    CellWriter[] values = writers(frame, part.fields(), rows);
+    long[] positions = inDocument ? Nodes.positionsOf(frame) : null;
+    Buffer cells = new Buffer(256);
+    Cells reader = new Cells();
+    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
+      key.clear();
+      for (int at = 0; at < keys.length; at++) {
+        cells.clear();
+        keys[at].write(cells, row);
+        Ordering.Direction way = directions.get(at);
+        SortKeys.add(key, reader.open(cells).next(), way.descending(), way.emptyGreatest());
+      }
+      SortKeys.addPosition(key, positions != null ? positions[row] : row);
+      cells.clear();
+      for (CellWriter value : values) {
+        value.write(cells, row);
+      }
+      pile.add(key, cells);
+    }
+    pile.mayEndRun();
+    return pile;
+  }
+
+  private static CellWriter[] writers(Frame frame, List<Field> fields, long[] rows) {
+    return fields.stream().map(it -> new CellWriter(frame, it, rows)).toArray(CellWriter[]::new);
+  }
+
+  @Override
+  public Pile absorb(Pile pile, DataInput in) throws IOException {
+    pile.absorb(in);
+    return pile;
+  }
+
+  @Override
+  public void write(Pile pile, DataOutput out) throws IOException {
+    pile.write(out);
+  }
+
+  @Override
+  public Pile read(DataInput in) throws IOException {
+    return absorb(start(), in);
+  }
+}
