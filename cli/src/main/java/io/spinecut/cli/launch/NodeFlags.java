@@ -22,6 +22,9 @@ public final class NodeFlags {
           // journal/collectors.md compares four. G1's default goal makes its usual pause long.
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=10",
+          // Left to adapt, it marks a small heap every few collections, and a pause ends each
+          // marking.
+          "-XX:-G1UseAdaptiveIHOP",
           // A heap that grows only as far as it must has a full collection each second of an
           // ingest.
           "-XX:MinHeapFreeRatio=75",

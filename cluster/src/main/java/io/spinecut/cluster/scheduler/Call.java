@@ -16,6 +16,11 @@ public final class Call {
     HOPELESS
   }
 
+  /** A call lags once it has been open for this many times the median call's time, and a margin. */
+  private static final double LAG_FACTOR = 1.25;
+
+  private static final long LAG_MARGIN_NANOS = 40_000_000;
+
   final SuperstepRun run;
   final Share share;
   final boolean first;
@@ -66,6 +71,12 @@ public final class Call {
   /** How long neither this call nor any other has heard from the worker. */
   long silentNanos(long now) {
     return Math.min(now - Math.max(heardNanos, excusedNanos), share.worker.silentNanos(now));
+  }
+
+  /** Whether it is further behind the others than workers in a line of queries usually are. */
+  boolean lags(long now) {
+    SuperstepRun.Median median = run.median;
+    return median != null && now - sentNanos > LAG_FACTOR * median.callNanos() + LAG_MARGIN_NANOS;
   }
 
   /**

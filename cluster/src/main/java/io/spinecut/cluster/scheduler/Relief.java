@@ -10,19 +10,11 @@ import java.util.List;
  * by any that has done its own part: the older query's tasks go first there too.
  */
 final class Relief {
-  /** What it takes to reach a helper, have it prepare the plan, and hear back. */
-  private static final long HANDOVER_NANOS = 3_000_000;
-
   /**
    * A helper takes on what it can do in this share of the time left. Its caches are cold, and
    * others will soon be idle too.
    */
   private static final double SHARE_OF_TIME_LEFT = 0.6;
-
-  /** A call lags once it has been open for this many times the median call's time, and a margin. */
-  private static final double LAG_FACTOR = 1.25;
-
-  private static final long LAG_MARGIN_NANOS = 40_000_000;
 
   private final HedgeBudget budget;
 
@@ -36,19 +28,14 @@ final class Relief {
    * @param alone whether the coordinator runs no other superstep
    */
   List<Call> lateCalls(SuperstepRun run, boolean alone, long now) {
-    long handover = handoverNanos(run);
-    if (run.completedFirstCalls == 0 || now - run.relievedNanos < handover / 4) {
-      return List.of();
-    }
-    run.relievedNanos = now;
-    if (run.shares.values().stream().noneMatch(Share::isDone)) {
-      return List.of();
-    }
+    long handover = run.handoverNanos();
     boolean idleHands =
-        alone && run.shares.values().stream().anyMatch(each -> each.worker.isIdle());
+        alone
+            && !run.isMerged()
+            && run.shares.values().stream().anyMatch(each -> each.worker.isIdle());
     return run.open.stream()
         .filter(call -> call.first && call.doneCost > 0)
-        .filter(call -> (idleHands && !call.share.worker.busy) || lags(call, now))
+        .filter(call -> (idleHands && !call.share.worker.busy) || call.lags(now))
         .filter(call -> nanosToDo(call, call.awaitedCost, now) > handover)
         .sorted(Comparator.comparingDouble(call -> -nanosToDo(call, call.awaitedCost, now)))
         .toList();
@@ -61,10 +48,11 @@ final class Relief {
    */
   int helper(Call call, Slot slot, long ownCost, long now) {
     int best = -1;
-    double soonest = SHARE_OF_TIME_LEFT * (nanosToDo(call, ownCost, now) - handoverNanos(call.run));
+    double soonest =
+        SHARE_OF_TIME_LEFT * (nanosToDo(call, ownCost, now) - call.run.handoverNanos());
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Share share = slot.copies[copy];
-      boolean free = lags(call, now) ? share.isDone() : share.worker.isIdle();
+      boolean free = call.lags(now) ? share.isDone() : share.worker.isIdle();
       if (free && slot.attempts[copy] == null) {
         Share sample = share.measuredTasks > 0 ? share : call.share;
         double nanos = share.costUntilEndOf(slot) * sample.meanNanosPerCost();
@@ -77,19 +65,8 @@ final class Relief {
     return best >= 0 && budget.spend(call.run.slots.length, false) ? best : -1;
   }
 
-  private static boolean lags(Call call, long now) {
-    SuperstepRun.Median median = call.run.median;
-    return median != null
-        && now - call.sentNanos > LAG_FACTOR * median.callNanos() + LAG_MARGIN_NANOS;
-  }
-
   /** By its tasks' own times, since a wait in line says nothing about its speed. */
   private static double nanosToDo(Call call, long cost, long now) {
     return call.nanosToDo(cost * call.share.meanNanosPerCost() / call.share.threads, now);
-  }
-
-  /** The more calls there are, the longer the coordinator takes to get round to each. */
-  private static long handoverNanos(SuperstepRun run) {
-    return HANDOVER_NANOS + run.firstCalls * Scheduler.NANOS_PER_BATCH;
   }
 }

@@ -29,7 +29,10 @@ import java.util.function.LongSupplier;
  */
 public final class Scheduler {
   /** How often {@link #tick} is due while any superstep runs. */
-  public static final long TICK_NANOS = 5_000_000;
+  public static final long TICK_NANOS = 2_000_000;
+
+  /** With this long between ticks, the coordinator itself has stood still. */
+  private static final long STANDSTILL_NANOS = 20_000_000;
 
   /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
   static final long NANOS_PER_BATCH = 40_000;
@@ -43,6 +46,7 @@ public final class Scheduler {
   private final HedgeBudget reliefBudget;
   private final Hedging hedging;
   private final Relief relief;
+  private final Backups backups;
   private final Map<String, WorkerState> workers = new ConcurrentHashMap<>();
   private final Set<SuperstepRun> running = new LinkedHashSet<>();
   private final Map<Share, Call> unsent = new LinkedHashMap<>();
@@ -57,6 +61,7 @@ public final class Scheduler {
     this.reliefBudget = new HedgeBudget(policy.reliefBudget());
     this.hedging = new Hedging(policy, budget);
     this.relief = new Relief(reliefBudget);
+    this.backups = new Backups(reliefBudget);
     this.tickNanos = clock.getAsLong();
   }
 
@@ -150,7 +155,7 @@ public final class Scheduler {
     long now = clock.getAsLong();
     long gap = now - tickNanos;
     fadeDebts(now);
-    if (gap > 4 * TICK_NANOS) {
+    if (gap > STANDSTILL_NANOS) {
       running.forEach(run -> run.open.forEach(call -> excuse(call, gap, now)));
     }
     List<SuperstepRun> runs = running.stream().filter(run -> run.isDueForJudging(now)).toList();
@@ -241,6 +246,7 @@ public final class Scheduler {
     share.stats.setResults(share.stats.getResults() + 1);
     if (outcome instanceof Outcome.Output output) {
       run.summaryBytes += slot.inputBytes + output.bytes().length;
+      run.largestOutputBytes = Math.max(run.largestOutputBytes, output.bytes().length / slot.size);
       share.measure(slot.cost, output.nanos());
     }
     for (int copy = 0; copy < slot.copies.length; copy++) {
@@ -324,22 +330,21 @@ public final class Scheduler {
         return;
       }
       if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, isolated, now)) {
-        SuperstepStats.Worker.Builder stats = attempt(run, slot, next, now);
-        stats.setHedges(stats.getHedges() + 1);
-        taken.add(slot.index);
+        taken.add(takeOver(run, slot, next, now));
         run.hedged++;
       }
       costUpTo -= slot.cost;
     }
-    if (!taken.isEmpty()) {
-      network.defer(call, taken);
-    }
+    defer(call, taken);
   }
 
   /** Gives workers that are done the last tasks of those that are still at it. */
   private void relieve(SuperstepRun run, long now) {
     boolean costlyToSend = run.superstep.shared().length > Parcels.INLINE_BYTES;
-    if (policy.reliefBudget() == 0 || costlyToSend || run.result().isDone()) {
+    if (policy.reliefBudget() == 0
+        || costlyToSend
+        || run.result().isDone()
+        || !run.takeTurnAtHelping(now)) {
       return;
     }
     for (Call call : relief.lateCalls(run, running.size() == 1, now)) {
@@ -349,16 +354,43 @@ public final class Scheduler {
       for (Slot slot : own.reversed()) {
         int helper = relief.helper(call, slot, ownCost, now);
         if (helper >= 0) {
-          SuperstepStats.Worker.Builder stats = attempt(run, slot, helper, now);
-          stats.setHedges(stats.getHedges() + 1);
-          taken.add(slot.index);
+          taken.add(takeOver(run, slot, helper, now));
           ownCost -= slot.cost;
         }
       }
-      if (!taken.isEmpty()) {
-        run.relieved += taken.size();
-        network.defer(call, taken);
+      run.relieved += taken.size();
+      defer(call, taken);
+    }
+    for (Call call : run.open) {
+      if (backups.isOverdue(call, now)) {
+        backUp(call, now);
       }
+    }
+  }
+
+  private void backUp(Call call, long now) {
+    List<Integer> taken = new ArrayList<>();
+    for (Slot slot : call.slots.reversed()) {
+      int helper = slot.awaitedCopy(call) < 0 ? -1 : backups.helper(call, slot, now);
+      if (helper >= 0) {
+        taken.add(takeOver(call.run, slot, helper, now));
+        call.share.wasBackedUp |= call.first;
+      }
+    }
+    call.run.hedged += taken.size();
+    defer(call, taken);
+  }
+
+  /** Returns the slot's index. */
+  private int takeOver(SuperstepRun run, Slot slot, int helper, long now) {
+    SuperstepStats.Worker.Builder stats = attempt(run, slot, helper, now);
+    stats.setHedges(stats.getHedges() + 1);
+    return slot.index;
+  }
+
+  private void defer(Call call, List<Integer> taken) {
+    if (!taken.isEmpty()) {
+      network.defer(call, taken);
     }
   }
 

@@ -25,12 +25,18 @@ final class Share {
   private long measuredCost;
   private double sumOfLogs;
   boolean wasSlow;
+  boolean wasBackedUp;
 
   Share(WorkerState worker, int threads, long now) {
     this.worker = worker;
     this.threads = Math.max(1, threads);
     this.pace = worker.slowness(now) / this.threads;
     stats.setId(worker.id);
+  }
+
+  /** Whether backups beat it though it had no other work, as when its host takes its cores. */
+  boolean wasOvertaken() {
+    return wasBackedUp && !worker.busy && stats.getResults() < stats.getTasks();
   }
 
   /** Whether it is sound, and has nothing of this superstep left. */

@@ -26,6 +26,9 @@ public final class SuperstepRun {
   /** Shorter tasks say more about fixed costs than about a worker's speed. */
   private static final long MEASURABLE_TASK_NANOS = 200_000;
 
+  /** What it takes to reach a helper, have it prepare the plan, and hear back. */
+  private static final long HANDOVER_NANOS = 3_000_000;
+
   /** The times of the median first call. That of its tasks leaves out the wait for a thread. */
   record Median(long callNanos, double taskNanosPerCost) {
     static Median of(Call call, long now) {
@@ -45,12 +48,13 @@ public final class SuperstepRun {
   long batchNanos = TaskService.BATCH_NANOS;
 
   long judgedNanos;
-  long relievedNanos;
+  private long relievedNanos;
   int filled;
   int retried;
   int hedged;
   int relieved;
   long summaryBytes;
+  int largestOutputBytes;
   int firstCalls;
   int completedFirstCalls;
 
@@ -91,6 +95,25 @@ public final class SuperstepRun {
       fail(SpinecutException.unavailable(BEHIND, "outputs come faster than they are merged"), now);
     }
     return HANDED_OVER;
+  }
+
+  /** Whether workers merge outputs. One task that is done elsewhere then spoils many. */
+  boolean isMerged() {
+    return superstep.mergeable() && largestOutputBytes >= Merger.SMALLEST_OUTPUT_BYTES;
+  }
+
+  /** The more calls there are, the longer the coordinator takes to get round to each. */
+  long handoverNanos() {
+    return HANDOVER_NANOS + firstCalls * Scheduler.NANOS_PER_BATCH;
+  }
+
+  /** Whether to look for work for those that are done. If so, the next look is not due at once. */
+  boolean takeTurnAtHelping(long now) {
+    if (completedFirstCalls == 0 || now - relievedNanos < handoverNanos() / 4) {
+      return false;
+    }
+    relievedNanos = now;
+    return shares.values().stream().anyMatch(Share::isDone);
   }
 
   /** Calls that report less often, or have long been in line, are looked at less often. */
@@ -163,10 +186,11 @@ public final class SuperstepRun {
       return;
     }
     for (Share share : shares.values()) {
-      if (share.measuredTasks > 0) {
-        share.worker.observe(share.nanosPerCost() / median.nanosPerCost(), now);
-      } else if (share.wasSlow) {
-        share.worker.observe(2 * share.worker.slowness(now), now);
+      double slowness = share.nanosPerCost() / median.nanosPerCost();
+      if (share.wasOvertaken() || (share.wasSlow && share.measuredTasks == 0)) {
+        share.worker.observe(Math.max(slowness, 2 * share.worker.slowness(now)), now);
+      } else if (share.measuredTasks > 0) {
+        share.worker.observe(slowness, now);
       }
     }
   }

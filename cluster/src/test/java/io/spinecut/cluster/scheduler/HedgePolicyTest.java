@@ -56,6 +56,29 @@ class HedgePolicyTest {
     return play(cluster);
   }
 
+  /**
+   * Lone queries of about 15 ms on 64 machines of four threads. In each, three workers stand still
+   * for up to 60 ms, and so does one more, always the same.
+   */
+  private static Waits hiccups(HedgePolicy policy) {
+    SimulatedCluster cluster = new SimulatedCluster(7, 64, 4, policy);
+    cluster.delayNanos = 2 * MILLIS;
+    Document document = cluster.document(64 * 25, 2 * MILLIS);
+    for (long time = 0; time < 40_000 * MILLIS; time += 400 * MILLIS) {
+      drawSpeeds(cluster, time, 0.1);
+      for (int count = 0; count < 4; count++) {
+        SimulatedCluster.Worker worker =
+            cluster.worker(count == 0 ? 0 : cluster.random.nextInt(64));
+        long start = time + cluster.random.nextLong(15 * MILLIS);
+        long end = start + cluster.random.nextLong(60 * MILLIS);
+        cluster.at(start, () -> worker.pausedUntil = end);
+      }
+      cluster.submit(time, document, 1);
+    }
+    cluster.heartbeatsUntil(40_000 * MILLIS);
+    return play(cluster);
+  }
+
   private static Waits play(SimulatedCluster cluster) {
     int queries = cluster.queries.size();
     cluster.runToEnd();
@@ -127,6 +150,14 @@ class HedgePolicyTest {
   }
 
   @Test
+  void aShortQueryDoesNotWaitForWorkersThatStandStillForAMoment() {
+    Waits ours = hiccups(OURS);
+    Waits without = hiccups(NO_RELIEF);
+    assertThat(ours.p50()).isLessThan(0.7 * without.p50());
+    assertThat(ours.busySeconds()).isLessThan(1.15 * without.busySeconds());
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "spinecut.compare", matches = "true")
   void printTheComparison() {
     Map<String, HedgePolicy> policies = new LinkedHashMap<>();
@@ -160,6 +191,7 @@ class HedgePolicyTest {
     faults.put("10x slow spells", roaming(false));
     faults.put("wandering speeds", HedgePolicyTest::wander);
     faults.put("pauses", roaming(true));
+    System.out.printf("hiccups: %s, without relief %s%n", hiccups(OURS), hiccups(NO_RELIEF));
     for (long micros : new long[] {300, 1_200, 3_000}) {
       System.out.printf(
           "lone queries, tasks of %d µs: %s, without relief %s%n",
