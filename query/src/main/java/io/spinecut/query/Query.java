@@ -81,23 +81,25 @@ public final class Query {
   private Result run(
       Layout layout, Profile profile, Page page, SuperstepExecutor executor, int done) {
     Recipe recipe = Recipe.write(this, profile, layout, page);
-    Driver driver = new Driver(recipe.plan(), layout, done);
-    driver.run(recipe.bytes(), executor);
-    // An error about a text node without a row would name its element, and whether it has a row can
-    // depend on the cut.
-    if (driver.hasFailed()
-        && done == 0
-        && driver.supersteps() > 0
-        && compiler.forAnyDocument().expanded()
-        && !recipe.plan().isExpanded()) {
-      return run(layout, Compiler.anyOfSameFormat(profile), page, executor, driver.supersteps());
+    try (Driver driver = new Driver(recipe.plan(), recipe.bytes(), layout, executor, done)) {
+      driver.run();
+      // An error about a text node without a row would name its element, and whether it has a row
+      // can depend on the cut.
+      if (driver.hasFailed()
+          && done == 0
+          && driver.supersteps() > 0
+          && compiler.forAnyDocument().expanded()
+          && !recipe.plan().isExpanded()) {
+        return run(layout, Compiler.anyOfSameFormat(profile), page, executor, driver.supersteps());
+      }
+      StoredTable table = driver.store();
+      Answer answer =
+          table != null && page.shelf() instanceof Shelf shelf
+              ? StoredCells.page(table, shelf, page.offset(), page.limit())
+              : driver.answer();
+      return new Result(
+          answer, driver.supersteps(), driver.reading(), recipe.plan().hints(), table);
     }
-    StoredTable table = driver.store();
-    Answer answer =
-        table != null && page.shelf() instanceof Shelf shelf
-            ? StoredCells.page(table, shelf, page.offset(), page.limit())
-            : driver.answer();
-    return new Result(answer, driver.supersteps(), driver.reading(), recipe.plan().hints(), table);
   }
 
   Parameters parameters() {

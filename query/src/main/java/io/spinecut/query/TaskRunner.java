@@ -1,10 +1,14 @@
 package io.spinecut.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
+import io.spinecut.query.engine.Reduction;
 import io.spinecut.query.engine.Sweep;
+import io.spinecut.query.exchange.Site;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.results.store.NoShelf;
@@ -24,6 +28,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs tasks on a worker. One instance serves every thread; all that it keeps is a cache. */
 public final class TaskRunner {
@@ -43,6 +48,8 @@ public final class TaskRunner {
 
   private final RecentlyUsed<Planned> plans = new RecentlyUsed<>();
   private final RecentlyUsed<Prepared> sweeps = new RecentlyUsed<>();
+  private final RecentlyUsed<Reduction> reductions = new RecentlyUsed<>();
+  private final @Nullable Site site;
   private final Deque<Scratch> idleScratch = new ConcurrentLinkedDeque<>();
 
   /** Tasks share the heap, until one finds it full and asks to have it alone. */
@@ -54,13 +61,24 @@ public final class TaskRunner {
 
   private final Shelf.Opener shelves;
 
-  /** A runner whose outputs carry all the rows that it would otherwise put on a shelf. */
+  /** A runner whose outputs carry all the rows and groups that it would otherwise keep. */
   public TaskRunner() {
-    this(NoShelf.OPENER);
+    this(NoShelf.OPENER, null);
   }
 
   public TaskRunner(Shelf.Opener shelves) {
+    this(shelves, null);
+  }
+
+  /** Without a site it holds no groups. */
+  public TaskRunner(Shelf.Opener shelves, @Nullable Site site) {
     this.shelves = shelves;
+    this.site = site;
+  }
+
+  /** As {@link #run(byte[], int, Chunk, byte[], BooleanSupplier)}, where no groups are held. */
+  public byte[] run(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
+    return run(shared, -1, chunk, input, cancelled);
   }
 
   /**
@@ -69,10 +87,34 @@ public final class TaskRunner {
    * supersteps saves work. A task that finds the heap full runs once more, alone, before it is
    * refused.
    *
+   * @param number the chunk's, which a receipt for the groups that stay here names
    * @param cancelled polled between tiles; if it says so, this throws
    */
-  public byte[] run(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
-    Supplier<byte[]> task = () -> Heap.within(() -> attempt(shared, chunk, input, cancelled));
+  public byte[] run(
+      byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
+    return guarded(shared, () -> attempt(shared, number, chunk, input, cancelled));
+  }
+
+  /** Runs the task of one partition of an exchange. */
+  public byte[] reduce(byte[] shared, int partition, byte[] input, BooleanSupplier cancelled) {
+    return guarded(
+        shared,
+        () ->
+            reductions
+                .get(shared, () -> Messages.decode(shared, this::prepareReduction))
+                .run(partition, input, cancelled));
+  }
+
+  private byte[] guarded(byte[] shared, Supplier<byte[]> work) {
+    Supplier<byte[]> task =
+        () -> {
+          SpinecutException refusal = refused.getIfPresent(shared);
+          if (refusal != null) {
+            throw new SpinecutException(
+                refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
+          }
+          return Heap.within(work);
+        };
     heap.readLock().lock();
     try {
       return task.get();
@@ -115,16 +157,13 @@ public final class TaskRunner {
   /** Drops all that it keeps. */
   public void forget() {
     sweeps.clear();
+    reductions.clear();
     plans.clear();
     idleScratch.clear();
   }
 
-  private byte[] attempt(byte[] shared, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
-    SpinecutException refusal = refused.getIfPresent(shared);
-    if (refusal != null) {
-      throw new SpinecutException(
-          refusal.kind(), refusal.code(), String.valueOf(refusal.getMessage()));
-    }
+  private byte[] attempt(
+      byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
     Prepared prepared = prepared(shared);
     // However long this pass takes, the next must find its summaries.
     var _ = plans.get(prepared.planned.recipe, prepared::planned);
@@ -133,8 +172,8 @@ public final class TaskRunner {
     Scratch idle = idleScratch.pollFirst();
     Scratch scratch = idle == null ? new Scratch() : idle;
     try {
-      return Messages.encode(
-          out -> prepared.sweep.run(chunk, kept, scratch, cancelled, Messages.reader(input), out));
+      return Messages.encode(out ->
+          prepared.sweep.run(number, chunk, kept, scratch, cancelled, Messages.reader(input), out));
     } finally {
       if (prepared.sweep.isLast()) {
         summaries.remove(chunk);
@@ -150,8 +189,16 @@ public final class TaskRunner {
   }
 
   private Prepared prepare(DataInput shared) throws IOException {
+    Planned planned = planned(shared);
+    return new Prepared(planned, new Sweep(planned.plan, Wire.readInt(shared), site, shared));
+  }
+
+  private Reduction prepareReduction(DataInput shared) throws IOException {
+    return new Reduction(planned(shared).plan, requireNonNull(site), shared);
+  }
+
+  private Planned planned(DataInput shared) throws IOException {
     byte[] recipe = Wire.readBytes(shared);
-    Planned planned = plans.get(recipe, () -> new Planned(recipe, shelves));
-    return new Prepared(planned, new Sweep(planned.plan, shared));
+    return plans.get(recipe, () -> new Planned(recipe, shelves));
   }
 }

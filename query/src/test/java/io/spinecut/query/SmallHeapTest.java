@@ -31,7 +31,8 @@ public class SmallHeapTest {
   @ParameterizedTest
   @CsvSource({
     "operators, " + REFUSED,
-    "groups, " + REFUSED,
+    // These groups don't fit at once, so they go to disk.
+    "groups, a table",
     // Summaries pile up in the same heap, so no one task can tell whose fault it is.
     "strings, (QUERY_)?OUT_OF_MEMORY",
     "long-string, " + REFUSED,

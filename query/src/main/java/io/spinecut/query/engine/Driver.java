@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.Superstep;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one plan on one version: sends out each pass, then solves the skeleton with what comes back.
  */
-public final class Driver {
+public final class Driver implements AutoCloseable {
   @SuppressWarnings("UnnecessaryLambda") // It is recognized by its identity.
   private static final IntPredicate EVERY_PIECE = _ -> true;
 
@@ -38,12 +39,19 @@ public final class Driver {
   private final Places places;
   private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
   private final @Nullable Object[] results;
+  private final byte[] recipe;
+  private final SuperstepExecutor executor;
+  private final Exchange exchange;
+  private final Results whole;
   private final DriverFrame constants;
   private int supersteps;
   private Reading reading = Reading.NONE;
 
-  /** Its supersteps follow so many others. */
-  public Driver(Plan plan, Layout layout, int supersteps) {
+  /** Workers make the same plan from the recipe. Its supersteps follow so many others. */
+  public Driver(
+      Plan plan, byte[] recipe, Layout layout, SuperstepExecutor executor, int supersteps) {
+    this.recipe = recipe;
+    this.executor = executor;
     this.supersteps = supersteps;
     this.plan = plan;
     this.graph = plan.graph();
@@ -51,24 +59,40 @@ public final class Driver {
     this.crown = layout.crown();
     this.places = Places.of(layout);
     this.results = new Object[graph.size()];
-    this.constants = DriverFrame.ofConstants(graph, results);
+    this.exchange = new Exchange(graph, results, recipe, executor, this::nextSuperstep);
+    this.whole = new Results(graph, exchange, results);
+    this.constants = DriverFrame.ofConstants(graph, whole::get);
   }
 
-  /** Workers make the same plan from the recipe. */
-  public void run(byte[] recipe, SuperstepExecutor executor) {
+  public void run() {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
       IntPredicate wanted = piecesFor(pass);
       List<Superstep.Task> tasks = tasks(pass, wanted);
       Solving solving = new Solving(pass, wanted, tasks);
       if (!tasks.isEmpty()) {
-        executor.stream(
-            new Superstep(supersteps + 1, shared(recipe, index), tasks, solving.mergeable),
-            solving);
-        supersteps += 2;
+        int number = index;
+        byte[] shared = shared(index, false);
+        var superstep = new Superstep(nextSuperstep(), shared, tasks, solving.mergeable);
+        solving.stage =
+            exchange.concerns(pass.collected())
+                ? exchange.stageOf(superstep, () -> shared(number, true))
+                : null;
+        executor.stream(superstep, solving);
       }
       solving.finish();
     }
+  }
+
+  private int nextSuperstep() {
+    supersteps += 2;
+    return supersteps - 1;
+  }
+
+  /** Lets the workers drop the groups that they hold. */
+  @Override
+  public void close() {
+    exchange.close();
   }
 
   /** Once it has run, whether the answer is an error about a node. */
@@ -86,12 +110,14 @@ public final class Driver {
     return plan.store(constants);
   }
 
-  private byte[] shared(byte[] recipe, int index) {
+  private byte[] shared(int index, boolean again) {
+    Pass pass = plan.passes().get(index);
     return Messages.encode(out -> {
       Wire.writeBytes(out, recipe);
       Wire.writeLong(out, index);
-      for (int id : plan.passes().get(index).results()) {
-        graph.sink(id).write(constants.result(id), out);
+      Ticket.write(exchange.concerns(pass.collected()) ? exchange.ticket(again) : null, out);
+      for (int id : pass.results()) {
+        graph.sink(id).write(whole.get(id), out);
       }
     });
   }
@@ -161,6 +187,9 @@ public final class Driver {
     private final Object[][] summaries;
     private final Object[][][] outcomes;
 
+    /** Null unless its tasks return receipts. */
+    Exchange.@Nullable Stage stage;
+
     Solving(Pass pass, IntPredicate wanted, List<Superstep.Task> tasks) {
       this.pass = pass;
       this.wanted = wanted;
@@ -181,7 +210,7 @@ public final class Driver {
       }
       received.set(task);
       boolean mergedIntoAnother = mergeable && output.length == 0;
-      if (!mergedIntoAnother && !small.keep(task, output)) {
+      if (!mergedIntoAnother && (stage != null || !small.keep(task, output))) {
         readOutput(task, Messages.reader(output));
       }
     }
@@ -209,6 +238,9 @@ public final class Driver {
         results[id] = graph.sink(id).absorb(requireNonNull(results[id]), in);
       }
       reading = reading.plus(Messages.readReading(in));
+      if (stage != null) {
+        exchange.count(in, stage);
+      }
     }
 
     void finish() {
@@ -216,6 +248,7 @@ public final class Driver {
         throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
       }
       small.forEach(this::readOutput);
+      exchange.finish(pass.collected());
       for (int at = 0; at < summaries.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
         for (int piece = 0; piece < skeleton.size(); piece++) {

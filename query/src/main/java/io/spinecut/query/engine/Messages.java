@@ -5,86 +5,39 @@ import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.memory.GrowingBytes;
-import java.io.ByteArrayInputStream;
 import java.io.DataInput;
-import java.io.DataInputStream;
 import java.io.DataOutput;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /**
  * The parts of the messages between the driver and a task.
  *
  * <ul>
- *   <li>Shared by a superstep: the recipe of the plan, the pass, and the results that it needs.
+ *   <li>Shared by a superstep: the recipe of the plan, the pass, its ticket for the exchange, and
+ *       the results that it needs.
  *   <li>A task's input: the number of pieces, then each one's slot, lineage, origin and known
  *       boundaries.
  *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results, and how
- *       much was read.
+ *       much was read. With a ticket, its receipts follow.
  * </ul>
  */
 public final class Messages {
   private Messages() {}
 
-  /** Writes a message. */
-  @FunctionalInterface
-  public interface Writer {
-    void write(DataOutputStream out) throws IOException;
+  public static byte[] encode(Wire.Writer writer) {
+    return Wire.encode(writer);
   }
 
-  public static byte[] encode(Writer writer) {
-    GrowingBytes bytes = new GrowingBytes();
-    try {
-      writer.write(new DataOutputStream(bytes));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
-  }
-
-  /** Reads a message. */
-  @FunctionalInterface
-  public interface Reader<T> {
-    T read(DataInput in) throws IOException;
-  }
-
-  public static <T> T decode(byte[] message, Reader<T> reader) {
-    try {
-      return reader.read(reader(message));
-    } catch (IOException e) {
-      throw new UncheckedIOException("a superstep's message is malformed", e);
-    }
+  public static <T> T decode(byte[] message, Wire.Reader<T> reader) {
+    return Wire.decode(message, reader);
   }
 
   public static DataInput reader(byte[] message) {
-    return reader(message, 0, message.length);
+    return Wire.reader(message);
   }
 
   static DataInput reader(byte[] bytes, int offset, int length) {
-    return new DataInputStream(new UnlockedInput(bytes, offset, length));
-  }
-
-  /** Messages are read a byte at a time, and the parent's lock costs more than the byte. */
-  @SuppressWarnings("UnsynchronizedOverridesSynchronized")
-  private static final class UnlockedInput extends ByteArrayInputStream {
-    UnlockedInput(byte[] bytes, int offset, int length) {
-      super(bytes, offset, length);
-    }
-
-    @Override
-    public int read() {
-      return pos < count ? buf[pos++] & 0xff : -1;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int wanted) {
-      int length = Math.min(wanted, count - pos);
-      System.arraycopy(buf, pos, into, offset, length);
-      pos += length;
-      return length == 0 && wanted > 0 ? -1 : length;
-    }
+    return Wire.reader(bytes, offset, length);
   }
 
   static void writeReading(Reading reading, DataOutput out) throws IOException {

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.plan.Boundary;
@@ -107,7 +108,7 @@ final class PieceSweep {
     return blanks;
   }
 
-  void run(Object[] partials, DataOutput out) throws IOException {
+  void run(Object[] partials, Outboxes.Outbox outbox, DataOutput out) throws IOException {
     int[] summarized = pass.summarized();
     Guesses guesses = pass.guesses();
     Object[][] summaries = new Object[summarized.length][];
@@ -119,7 +120,8 @@ final class PieceSweep {
         wanted,
         part -> {
           for (int at = 0; at < partials.length; at++) {
-            partials[at] = frame.collect(pass.collected()[at], partials[at]);
+            int id = pass.collected()[at];
+            partials[at] = outbox.trim(id, graph.sink(id), frame.collect(id, partials[at]));
           }
           for (int at = 0; at < summarized.length; at++) {
             summaries[at][part] = graph.scan(summarized[at]).summarize(frame);

@@ -220,10 +220,17 @@ public final class Plan {
   private void raiseEarliestError(Frame frame) {
     Shortlist.Entry earliest = null;
     Output.Check failed = null;
+    int earliestSource = 0;
     for (int at = 0; at < checks.size(); at++) {
+      // Nodes come before groups, and a grouping's before those of any that is made of them.
+      int source = GroupSources.sourceOf(graph, graph.id(checks.get(at)));
       for (Shortlist.Entry entry : frame.get(checks.get(at)).entries()) {
-        if (earliest == null || entry.position() < earliest.position()) {
+        if (earliest == null
+            || (source != earliestSource
+                ? source < earliestSource
+                : Shortlist.Entry.NATURAL_ORDER.compare(entry, earliest) < 0)) {
           earliest = entry;
+          earliestSource = source;
           failed = output.checks().get(at);
         }
       }

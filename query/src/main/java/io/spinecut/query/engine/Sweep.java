@@ -1,12 +1,19 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.exchange.Outboxes;
+import io.spinecut.query.exchange.Receipt;
+import io.spinecut.query.exchange.Site;
+import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Chunk;
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,15 +38,17 @@ public final class Sweep {
   private final Plan plan;
   private final Graph graph;
   private final Pass pass;
+  private final Outboxes outboxes;
   private final @Nullable Object[] results;
 
-  /** Reads what follows the recipe in a superstep's shared bytes. */
-  public Sweep(Plan plan, DataInput shared) throws IOException {
+  /** Reads what follows the recipe and the pass's number in a superstep's shared bytes. */
+  public Sweep(Plan plan, int pass, @Nullable Site site, DataInput shared) throws IOException {
     this.plan = plan;
     this.graph = plan.graph();
-    this.pass = plan.passes().get(Wire.readInt(shared));
+    this.pass = plan.passes().get(pass);
+    this.outboxes = new Outboxes(Ticket.read(shared), site);
     this.results = new Object[graph.size()];
-    for (int id : pass.results()) {
+    for (int id : this.pass.results()) {
       results[id] = graph.sink(id).read(shared);
     }
   }
@@ -51,6 +60,7 @@ public final class Sweep {
 
   /** Runs one task. */
   public void run(
+      int number,
       Chunk chunk,
       TileSummaries kept,
       Scratch scratch,
@@ -59,6 +69,9 @@ public final class Sweep {
       DataOutput out)
       throws IOException {
     Object[] partials = startPartials();
+    Outboxes.Outbox outbox = outboxes.open(number);
+    DataOutput counted =
+        outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
     Reading reading = Reading.NONE;
     TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch);
     for (int left = Wire.readInt(in); left > 0; left--) {
@@ -80,10 +93,15 @@ public final class Sweep {
                 ? plan.boundary(id, lineage)
                 : Messages.readBoundary(graph.scan(id), in));
       }
-      sweep.run(partials, out);
+      sweep.run(partials, outbox, counted);
       reading = reading.plus(sweep.reading());
     }
-    write(partials, reading, out);
+    for (int at = 0; at < partials.length; at++) {
+      int id = pass.collected()[at];
+      partials[at] = outbox.finish(id, graph.sink(id), partials[at]);
+    }
+    write(partials, reading, counted);
+    outbox.write(out);
   }
 
   /**
@@ -92,14 +110,21 @@ public final class Sweep {
   public void merge(List<byte[]> outputs, DataOutput out) throws IOException {
     Object[] partials = startPartials();
     Reading reading = Reading.NONE;
+    List<Receipt> receipts = new ArrayList<>();
     for (byte[] output : outputs) {
       DataInput in = Messages.reader(output);
       for (int at = 0; at < partials.length; at++) {
         partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
       }
       reading = reading.plus(Messages.readReading(in));
+      if (outboxes.hasReceipts()) {
+        receipts.addAll(Receipt.readAll(in));
+      }
     }
     write(partials, reading, out);
+    if (outboxes.hasReceipts()) {
+      Receipt.writeAll(receipts, out);
+    }
   }
 
   private Object[] startPartials() {

@@ -1,15 +1,20 @@
 package io.spinecut.query.group;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * key that number is the group's; each further key is paired with the number of those before it.
  */
 public final class GroupTable {
-  /** The most groups or distinct values. */
+  /** The most groups or distinct values that one table has. An exchange has many tables. */
   public static final int MAX_GROUPS = 20_000_000;
 
   /** The most bytes in the keys' distinct values, of which those of under eight take none. */
@@ -31,6 +36,7 @@ public final class GroupTable {
   private final KeyIndex[] keys;
   private final KeyIndex[] pairs;
   private final GroupTotals[] totals;
+  private @Nullable GroupObjects<?> objects;
   private final KeyList arriving = new KeyList();
   private int @Nullable [] sorted;
 
@@ -107,11 +113,15 @@ public final class GroupTable {
       used += key.values().longBytes();
     }
     if (size() > groups || used > keyBytes) {
-      throw SpinecutException.invalid(
-          "TOO_MANY_GROUPS",
-          ("a query may have " + groups + " groups or distinct values, with ")
-              + (keyBytes + " bytes in all their keys; filter first, or use a coarser key"));
+      throw tooMany(groups, keyBytes);
     }
+  }
+
+  public static SpinecutException tooMany(int groups, long keyBytes) {
+    return SpinecutException.invalid(
+        "TOO_MANY_GROUPS",
+        ("this query needs all of its groups in one place, so it may have " + groups + ", with ")
+            + (keyBytes + " bytes in all their keys; filter first, or use a coarser key"));
   }
 
   private void admitNewGroups() {
@@ -216,6 +226,9 @@ public final class GroupTable {
     for (GroupTotals each : totals) {
       each.write(size(), out);
     }
+    for (int group = 0; objects != null && group < size(); group++) {
+      objects.write(group, out);
+    }
   }
 
   /** Adds the groups of a table that was written. */
@@ -239,6 +252,108 @@ public final class GroupTable {
     for (GroupTotals each : totals) {
       each.addAll(in, groups);
     }
+    for (int at = 0; objects != null && at < groups.length; at++) {
+      objects.add(groups[at], in);
+    }
     return groups;
+  }
+
+  /** A table whose one total is an object. */
+  public static GroupTable of(int keyCount, GroupObjects<?> objects) {
+    GroupTable table = new GroupTable(keyCount, new int[0]);
+    table.objects = objects;
+    return table;
+  }
+
+  /** Of the type that the table was made with. */
+  @SuppressWarnings("unchecked")
+  public <V> GroupObjects<V> objects() {
+    return (GroupObjects<V>) requireNonNull(objects);
+  }
+
+  public int keyCount() {
+    return keys.length;
+  }
+
+  int totalCount() {
+    return totals.length;
+  }
+
+  /** About how many bytes of heap the table takes. */
+  public long footprint() {
+    long each = 16L * (keys.length + pairs.length) + (long) Long.BYTES * totals.length;
+    long bytes = (objects == null ? each : each + GroupObjects.FOOTPRINT) * size();
+    for (KeyIndex key : keys) {
+      bytes += key.values().longBytes();
+    }
+    return bytes;
+  }
+
+  /** The bytes of each group's long values, and so many more for each of them, all added up. */
+  public long keyBytes(int more) {
+    long bytes = 0;
+    for (int key = 0; key < keys.length; key++) {
+      KeyList values = values(key);
+      for (int group = 0; values.longBytes() > 0 && group < size(); group++) {
+        int id = value(key, group);
+        bytes += values.words()[id] < 0 ? more + values.length(id) : 0;
+      }
+    }
+    return bytes;
+  }
+
+  /** Each group's {@link #value}. */
+  int[] valueIds(int key) {
+    Heap.expect((long) Integer.BYTES * size());
+    int[] ids = new int[size()];
+    for (int group = 0; group < ids.length; group++) {
+      ids[group] = value(key, group);
+    }
+    return ids;
+  }
+
+  /** The group of the n-th values of the lists, one for each key. It is made if it is new. */
+  int[] add(KeyList[] lists) {
+    int[] groups = keys[0].number(lists[0], true);
+    for (int key = 1; key < keys.length; key++) {
+      int[] values = keys[key].number(lists[key], true);
+      arriving.clear();
+      for (int at = 0; at < groups.length; at++) {
+        arriving.addPair(groups[at], values[at]);
+      }
+      groups = pairs[key - 1].number(arriving, true);
+    }
+    admitNewGroups();
+    return groups;
+  }
+
+  /** Whether some group has a total that is no long. */
+  boolean hasExtras() {
+    return objects != null || Arrays.stream(totals).anyMatch(GroupTotals::hasWide);
+  }
+
+  byte[] extras(int group) {
+    return Wire.encode(out -> {
+      for (GroupTotals each : totals) {
+        each.writeWide(group, out);
+      }
+      if (objects != null) {
+        objects.write(group, out);
+      }
+    });
+  }
+
+  void addExtras(int group, byte[] bytes, int start, int length) {
+    DataInput in = Wire.reader(bytes, start, length);
+    try {
+      for (GroupTotals each : totals) {
+        each.addWide(group, in);
+      }
+      if (objects != null) {
+        objects.add(group, in);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("a run is malformed", e);
+    }
   }
 }

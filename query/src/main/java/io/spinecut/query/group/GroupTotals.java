@@ -175,19 +175,37 @@ public final class GroupTotals {
         wide == null ? null : wide[group]);
   }
 
-  void write(int groups, DataOutput out) throws IOException {
-    Wire.writeLong(out, scale);
-    out.writeBoolean(wide != null);
+  int scale() {
+    return scale;
+  }
+
+  boolean hasWide() {
+    return wide != null;
+  }
+
+  /**
+   * The totals, without their wide parts. Small ones of either sign, and none, start with zeros.
+   */
+  long[] written(int groups) {
     Heap.expect((long) Long.BYTES * groups);
     long[] written = new long[groups];
     for (int group = 0; group < groups; group++) {
-      // Small totals of either sign, and none, all start with zeros.
       long total = narrow(group);
       written[group] = unscaled[group] == NONE ? 1 : (total << 1 ^ total >> 63) << 1;
     }
-    PackedLongs.write(written, groups, out);
+    return written;
+  }
+
+  void writeWide(int group, DataOutput out) throws IOException {
+    Wire.writeOptionalNumber(out, wide == null ? null : wide[group]);
+  }
+
+  void write(int groups, DataOutput out) throws IOException {
+    Wire.writeLong(out, scale);
+    out.writeBoolean(wide != null);
+    PackedLongs.write(written(groups), groups, out);
     for (int group = 0; wide != null && group < groups; group++) {
-      Wire.writeOptionalNumber(out, wide[group]);
+      writeWide(group, out);
     }
   }
 
@@ -202,17 +220,25 @@ public final class GroupTotals {
   void addAll(DataInput in, int[] groups) throws IOException {
     int writtenScale = Wire.readInt(in);
     boolean hasWide = in.readBoolean();
+    addWritten(PackedLongs.read(in), writtenScale, groups);
+    for (int at = 0; hasWide && at < groups.length; at++) {
+      addWide(groups[at], in);
+    }
+  }
+
+  /** The same for what {@link #written} gave. */
+  void addWritten(long[] written, int writtenScale, int[] groups) {
     raiseScale(writtenScale);
-    long[] written = PackedLongs.read(in);
     for (int at = 0; at < groups.length; at++) {
       if (written[at] != 1) {
         add(groups[at], written[at] >>> 2 ^ -(written[at] >>> 1 & 1), writtenScale);
       }
     }
-    for (int at = 0; hasWide && at < groups.length; at++) {
-      if (Wire.readOptionalNumber(in) instanceof BigDecimal aside) {
-        addWide(groups[at], aside);
-      }
+  }
+
+  void addWide(int group, DataInput in) throws IOException {
+    if (Wire.readOptionalNumber(in) instanceof BigDecimal aside) {
+      addWide(group, aside);
     }
   }
 }

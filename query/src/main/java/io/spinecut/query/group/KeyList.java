@@ -220,7 +220,7 @@ public final class KeyList {
     longBytes += length;
   }
 
-  private int length(int at) {
+  int length(int at) {
     return Bytes.getInt(bytes, starts[at] - Integer.BYTES);
   }
 
@@ -306,17 +306,51 @@ public final class KeyList {
     };
   }
 
-  /** A hash is good only in the process that made it, so a long value's word is its form alone. */
-  void write(DataOutput out) throws IOException {
-    long[] written = words;
-    if (used > 0) {
-      Heap.expect((long) Long.BYTES * size);
-      written = new long[size];
-      for (int at = 0; at < size; at++) {
-        written[at] = words[at] < 0 ? words[at] & ~PAYLOAD : words[at];
-      }
+  /** A value's hash, which is the same in every process. All of its bits are good. */
+  long hash(int at, long seed) {
+    long word = words[at];
+    if (word < 0) {
+      int start = starts[at];
+      word = ByteTable.hash(bytes, start, start + length(at), seed, ByteTable.hash(form(at), seed));
     }
-    PackedLongs.write(written, size, out);
+    long hash = ByteTable.hash(word, seed);
+    return ByteTable.hash(hash, hash >>> Integer.SIZE);
+  }
+
+  /** A word's hash is good only in this process, so a long value's is then its form alone. */
+  long[] portableWords() {
+    if (used == 0) {
+      return words;
+    }
+    Heap.expect((long) Long.BYTES * size);
+    long[] portable = new long[size];
+    for (int at = 0; at < size; at++) {
+      portable[at] = words[at] < 0 ? words[at] & ~PAYLOAD : words[at];
+    }
+    return portable;
+  }
+
+  /** Copies a long value's length and bytes, and returns where they end. */
+  int copySized(int at, byte[] into, int start) {
+    int length = Integer.BYTES + length(at);
+    System.arraycopy(bytes, starts[at] - Integer.BYTES, into, start, length);
+    return start + length;
+  }
+
+  /** Adds the value of a portable word. A long one is as {@link #copySized} left it. */
+  void addPortable(long word, byte[] from, int start) {
+    if (word >= 0) {
+      add(word);
+      return;
+    }
+    int first = start + Integer.BYTES;
+    int length = Bytes.getInt(from, start);
+    keep(from, first, length);
+    add(word | ByteTable.hash(from, first, first + length) & PAYLOAD);
+  }
+
+  void write(DataOutput out) throws IOException {
+    PackedLongs.write(portableWords(), size, out);
     Wire.writeLong(out, used);
     out.write(bytes, 0, used);
   }

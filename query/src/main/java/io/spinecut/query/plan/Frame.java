@@ -98,6 +98,14 @@ public interface Frame {
   /** The rows that stand for something: all but the hole, or those that have the field. */
   long[] real();
 
+  /**
+   * In a frame of groups, what a row adds to be a number that no other group has. It is 0 unless
+   * the rows are only one partition of the groups, and then numbers don't follow the keys' order.
+   */
+  default long firstGroup() {
+    return 0;
+  }
+
   Tile tile();
 
   Shape shape();

@@ -1,10 +1,15 @@
 package io.spinecut.query.plan;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.GrowingBytes;
 import io.spinecut.tree.memory.Heap;
+import java.io.ByteArrayInputStream;
 import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +24,65 @@ public final class Wire {
   private static final long UTF8_BYTES = 4;
 
   private Wire() {}
+
+  /** Writes a message. */
+  @FunctionalInterface
+  public interface Writer {
+    void write(DataOutputStream out) throws IOException;
+  }
+
+  public static byte[] encode(Writer writer) {
+    GrowingBytes bytes = new GrowingBytes();
+    try {
+      writer.write(new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Reads a message. */
+  @FunctionalInterface
+  public interface Reader<T> {
+    T read(DataInput in) throws IOException;
+  }
+
+  public static <T> T decode(byte[] message, Reader<T> reader) {
+    try {
+      return reader.read(reader(message));
+    } catch (IOException e) {
+      throw new UncheckedIOException("a superstep's message is malformed", e);
+    }
+  }
+
+  public static DataInput reader(byte[] message) {
+    return reader(message, 0, message.length);
+  }
+
+  public static DataInput reader(byte[] bytes, int offset, int length) {
+    return new DataInputStream(new UnlockedInput(bytes, offset, length));
+  }
+
+  /** Messages are read a byte at a time, and the parent's lock costs more than the byte. */
+  @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+  private static final class UnlockedInput extends ByteArrayInputStream {
+    UnlockedInput(byte[] bytes, int offset, int length) {
+      super(bytes, offset, length);
+    }
+
+    @Override
+    public int read() {
+      return pos < count ? buf[pos++] & 0xff : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int wanted) {
+      int length = Math.min(wanted, count - pos);
+      System.arraycopy(buf, pos, into, offset, length);
+      pos += length;
+      return length == 0 && wanted > 0 ? -1 : length;
+    }
+  }
 
   /** Seven bits a byte, with the sign in the lowest bit. */
   public static void writeLong(DataOutput out, long value) throws IOException {

@@ -19,15 +19,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QuantilesTest {
   private static final int ROWS = 240_000;
 
-  /** The more digits the numbers share, the more passes it takes to tell them apart. */
+  /**
+   * The more digits the numbers share, the more passes it takes to tell them apart. Many buckets
+   * take an exchange.
+   */
   @ParameterizedTest
   @CsvSource({
     "0, 100, 0, 2",
     "-300, 1000000000, 6, 4",
     "7000000000, 1000000, 0, 6",
-    "-4000000000000000000, 100000000, 0, 8",
-    "1e120, 1000000, 30, 10",
-    "0, 1000000, 130, 10"
+    "-4000000000000000000, 100000000, 0, 10",
+    "1e120, 1000000, 30, 12",
+    "0, 1000000, 130, 12"
   })
   void equalThoseOfASortedList(BigDecimal base, int range, int scale, int supersteps) {
     Random random = new Random(range);

@@ -9,6 +9,7 @@ import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.TileLimits;
@@ -16,7 +17,9 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A document as the engine holds it, cut one way into chunks and tiles. */
@@ -24,6 +27,8 @@ final class Cut {
   private static final int[] TILE_ROWS = {1, 2, 3, 5, 9, 70, TileLimits.DEFAULT.rows()};
   private static final int[] FRAGMENT_BYTES = {4, 7, TileLimits.DEFAULT.fragmentBytes()};
   private static final Page ALL_ROWS = new Page(0, Page.MAX_LIMIT);
+  private static final Pattern MAY_GROUP =
+      Pattern.compile("group|distinct|median|quantile|= *\\(*/");
   private static final TaskRunner MERGER = new TaskRunner();
 
   private final IngestOptions options;
@@ -67,8 +72,22 @@ final class Cut {
   }
 
   Outcome run(Query query, Page page) {
+    long seed = Objects.hash(query.text(), toString());
+    boolean exchanges = seed % 3 != 0 && MAY_GROUP.matcher(query.text()).find();
+    return run(query, page, exchanges ? flakyWorkers(seed) : this::runMerging);
+  }
+
+  SuperstepExecutor oneThread() {
+    return oneThread;
+  }
+
+  FlakyWorkers flakyWorkers(long seed) {
+    return new FlakyWorkers(document.chunks(), seed);
+  }
+
+  Outcome run(Query query, Page page, SuperstepExecutor executor) {
     try {
-      return Outcome.of(query.run(document.manifest(), page, this::runMerging).answer());
+      return Outcome.of(query.run(document.manifest(), page, executor).answer());
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }
@@ -79,16 +98,20 @@ final class Cut {
     return run(query, ALL_ROWS.storingOn(new MemoryShelf()));
   }
 
-  /** Where it may, it merges all outputs but the first, as a worker does with those of a batch. */
   private List<byte[]> runMerging(Superstep superstep) {
     List<byte[]> outputs = new ArrayList<>(oneThread.run(superstep));
+    mergeLater(superstep, outputs);
+    return outputs;
+  }
+
+  /** Where it may, it merges all outputs but the first, as a worker does with those of a batch. */
+  static void mergeLater(Superstep superstep, List<byte[]> outputs) {
     if (superstep.mergeable() && outputs.size() > 2) {
       List<byte[]> later = outputs.subList(1, outputs.size());
       byte[] merged = MERGER.merge(superstep.shared(), later.reversed());
       Collections.fill(later, new byte[0]);
       later.set(0, merged);
     }
-    return outputs;
   }
 
   @Override

@@ -128,16 +128,25 @@ public class ByteTable {
 
   /** A hash of eight bytes or more, which differs from process to process. */
   public static long hash(byte[] bytes, int start, int end) {
-    long hash = SECOND_SEED + (end - start);
+    return hash(bytes, start, end, SEED, SECOND_SEED);
+  }
+
+  /** The same in every process that is given these seeds. */
+  public static long hash(byte[] bytes, int start, int end, long seed, long secondSeed) {
+    long hash = secondSeed + (end - start);
     for (int at = start + 8; at < end - 8; at += 8) {
       hash = mix(hash ^ Bytes.getLong(bytes, at), MULTIPLIER);
     }
-    return mix(SEED ^ Bytes.getLong(bytes, start), hash ^ Bytes.getLong(bytes, end - 8));
+    return mix(seed ^ Bytes.getLong(bytes, start), hash ^ Bytes.getLong(bytes, end - 8));
   }
 
   /** The same for a word. Its high bits are the best. */
   public static long hash(long word) {
-    return mix(word ^ SEED, MULTIPLIER) * MULTIPLIER;
+    return hash(word, SEED);
+  }
+
+  public static long hash(long word, long seed) {
+    return mix(word ^ seed, MULTIPLIER) * MULTIPLIER;
   }
 
   private static long mix(long first, long second) {

@@ -12,9 +12,11 @@ import io.spinecut.query.lower.value.Value.Parted;
 import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
 import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Field;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
 public final class DistinctValues {
@@ -77,11 +79,11 @@ public final class DistinctValues {
    * On the rows where some fields give a group's keys, how many distinct values that group has. Its
    * rows are grouped with the value as one more key, and those groups again without it.
    */
-  static Amounts countByKeys(GroupMembers.Flat flat, List<Field> fields) {
+  static Amounts countByKeys(GroupMembers.Flat flat, List<Field> fields, @Nullable Grouping owner) {
     List<Atom> keys = new ArrayList<>(flat.keys());
     keys.add(Singles.anyOne(flat.rows(), flat.item()).here());
     Groups pairs = new Groups(flat.rows().where(keys.getLast().present()), keys);
-    return Amounts.of(pairs.countByFirstKeys(fields));
+    return Amounts.of(pairs.countByFirstKeys(fields, owner));
   }
 
   /** How many distinct values each row's own sequence has. */
@@ -105,7 +107,8 @@ public final class DistinctValues {
     if (!(GroupMembers.flatten(owners, key, atoms) instanceof GroupMembers.Flat flat)) {
       return sets.checked(context, "distinct-values", ADVICE).size();
     }
-    Amounts grouped = countByKeys(flat, List.of(Fields.key(owners, key.getFirst().where(large))));
+    Amounts grouped =
+        countByKeys(flat, List.of(Fields.key(owners, key.getFirst().where(large))), null);
     return grouped.orElse(
         sets.checked(context.where(large.not()), "distinct-values", ADVICE).size());
   }

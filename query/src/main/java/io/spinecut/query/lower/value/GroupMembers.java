@@ -30,7 +30,7 @@ public final class GroupMembers {
   static <V> Operator<Cells<V>> total(
       Groups groups, Combiner<V> combiner, Operator<Cells<V>> values) {
     return byKey(groups.members(), groups.memberKeys(), combiner, values)
-        .at(groups.all().operator(), fields(groups.members(), groups.keys()));
+        .at(groups.all().operator(), fields(groups.members(), groups.keys()), groups.sink());
   }
 
   private static <V> Lookup<V> byKey(
@@ -61,7 +61,7 @@ public final class GroupMembers {
     Context members = groups.members();
     var sent =
         byKey(context, groups.keys(), one, own.cells())
-            .at(members.wanted().operator(), fields(members, groups.memberKeys()));
+            .at(members.wanted().operator(), fields(members, groups.memberKeys()), null);
     return tagging.untagged(new ItemSets(one, sent).first(tagging.taggedModel()));
   }
 
@@ -135,7 +135,7 @@ public final class GroupMembers {
             new ItemSets(
                 own.union(),
                 byKey(rows, keys, own.union(), own.cells())
-                    .at(rows.wanted().operator(), fields(rows, keys))));
+                    .at(rows.wanted().operator(), fields(rows, keys), null)));
   }
 
   /**
@@ -206,6 +206,8 @@ public final class GroupMembers {
       return null;
     }
     List<Field> keys = fields(context, members.grouping().keys());
-    return DistinctValues.countByKeys(flat, keys).where(members.groups()).orZero();
+    return DistinctValues.countByKeys(flat, keys, members.grouping().sink())
+        .where(members.groups())
+        .orZero();
   }
 }

@@ -19,6 +19,7 @@ import io.spinecut.query.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live rows of a context, grouped by some keys.
@@ -47,6 +48,10 @@ public final class Groups implements Membership {
 
   Context members() {
     return members;
+  }
+
+  public Grouping sink() {
+    return sink;
   }
 
   /** The keys on the members' rows. */
@@ -109,8 +114,8 @@ public final class Groups implements Membership {
   }
 
   /** On any rows, how many groups have first keys that some fields give. Not valid for none. */
-  Operator<Numbers> countByFirstKeys(List<Field> firstKeys) {
-    return new KeyCounts(sink, firstKeys.size()).countAt(firstKeys);
+  Operator<Numbers> countByFirstKeys(List<Field> firstKeys, @Nullable Grouping owner) {
+    return new KeyCounts(sink, firstKeys.size()).countAt(firstKeys, owner);
   }
 
   /** The rows that are members of the wanted groups of a context. */

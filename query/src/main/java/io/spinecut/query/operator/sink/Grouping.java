@@ -3,9 +3,13 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.exchange.ByPartition;
+import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.KeyList;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.plan.Field;
@@ -16,9 +20,6 @@ import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.function.BiFunction;
  * of their own, in the order of their keys, for the operators that this class hands out and
  * anything local that is built on them.
  */
-public final class Grouping extends Sink<GroupTable> {
+public final class Grouping extends Partitioned {
   /** How the valid numbers of a group are totalled. */
   public record Aggregate(NumberCombiner kind, Operator<Numbers> numbers) {}
 
@@ -118,15 +119,71 @@ public final class Grouping extends Sink<GroupTable> {
         });
   }
 
+  /**
+   * Another table, for these groups to look up their own keys in. Where they are partitioned it is
+   * too, and no worker needs all of it.
+   */
+  public Operator<GroupTable> alongside(Partitioned table) {
+    return new Alongside(this, table);
+  }
+
+  private static final class Alongside extends Operator<GroupTable> implements ByPartition {
+    private final List<Partitioned> tables;
+
+    Alongside(Grouping rows, Partitioned table) {
+      super(Scope.GROUPS, "alongside", List.of(), List.of(rows, table));
+      this.tables = List.of(rows, table);
+    }
+
+    @Override
+    public List<Partitioned> tables() {
+      return tables;
+    }
+
+    @Override
+    public GroupTable evaluate(Frame frame) {
+      return frame.get(tables.getLast());
+    }
+  }
+
+  /** The grouping whose groups are the rows of an operator of that scope. */
+  public static Grouping under(Operator<?> operator) {
+    for (Operator<?> input : operator.inputs()) {
+      if (!(input instanceof Sink) && input.scope() == Scope.GROUPS) {
+        return under(input);
+      }
+    }
+    return (Grouping) operator.inputs().getFirst();
+  }
+
+  /**
+   * What orders a row among the groups of other partitions: its keys. There are none where the
+   * frame has all the groups, whose rows are in that order.
+   */
+  public List<Datum> tieBreak(Frame frame, int row) {
+    if (frame.firstGroup() == 0) {
+      return List.of();
+    }
+    GroupTable groups = frame.get(this);
+    Datum[] data = new Datum[keys.size()];
+    for (int key = 0; key < data.length; key++) {
+      KeyList values = groups.values(key);
+      int id = groups.value(key, groups.sorted()[row]);
+      if (values.number(id) instanceof BigDecimal number) {
+        data[key] = new Datum.Decimal(number);
+      } else {
+        Slice text = new Slice();
+        values.text(id, text);
+        data[key] = new Datum.Plain(values.type(id), text.toString());
+      }
+    }
+    return List.of(data);
+  }
+
   private <C> Operator<C> perGroup(
       String name, List<?> parameters, BiFunction<Frame, GroupTable, C> body) {
     return Operator.of(
         Scope.GROUPS, name, parameters, List.of(this), frame -> body.apply(frame, frame.get(this)));
-  }
-
-  @Override
-  public int rowCount(GroupTable groups) {
-    return groups.size();
   }
 
   @Override
@@ -167,21 +224,5 @@ public final class Grouping extends Sink<GroupTable> {
     return numbers.isConstant()
         && scratch.isSame(numbers.valid(), rows)
         && numbers.get(scratch.next(rows, 0)).compareTo(BigDecimal.ONE) == 0;
-  }
-
-  @Override
-  public GroupTable absorb(GroupTable groups, DataInput in) throws IOException {
-    groups.addAll(in);
-    return groups;
-  }
-
-  @Override
-  public void write(GroupTable groups, DataOutput out) throws IOException {
-    groups.write(out);
-  }
-
-  @Override
-  public GroupTable read(DataInput in) throws IOException {
-    return absorb(start(), in);
   }
 }

@@ -2,21 +2,21 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.exchange.ByPartition;
+import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.bits.Bits;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Counts a grouping's groups by all their keys but the last. */
-public final class KeyCounts extends Sink<GroupTable> {
+public final class KeyCounts extends Partitioned implements ByPartition {
   private final Grouping grouping;
   private final int keyCount;
 
@@ -26,15 +26,25 @@ public final class KeyCounts extends Sink<GroupTable> {
     this.keyCount = keyCount;
   }
 
-  /** On the rows of any scope, the count for the keys that some fields give. Not valid for none. */
-  public Operator<Numbers> countAt(List<Field> keys) {
+  @Override
+  public List<Partitioned> tables() {
+    return List.of(grouping);
+  }
+
+  /**
+   * On the rows of any scope, the count for the keys that some fields give. Not valid for none.
+   *
+   * @param owner the grouping whose own keys those are, if any
+   */
+  public Operator<Numbers> countAt(List<Field> keys, @Nullable Grouping owner) {
+    Operator<GroupTable> counted = owner == null ? this : owner.alongside(this);
     return Operator.local(
         "count of key",
         FieldReader.forms(keys),
-        FieldReader.inputs(keys, this),
+        FieldReader.inputs(keys, counted),
         frame -> {
           Scratch scratch = frame.scratch();
-          GroupTable table = frame.get(this);
+          GroupTable table = frame.get(counted);
           RowKeys rows = new RowKeys(frame, keys, frame.real());
           int[] groups = table.find(rows.count(), rows);
           long[] valid = scratch.emptyMask();
@@ -45,7 +55,7 @@ public final class KeyCounts extends Sink<GroupTable> {
               counts[rows.rows()[at]] = table.totals(0).narrow(groups[at]);
             }
           }
-          return Narrow.of(scratch, valid, counts, 0, GroupTable.MAX_GROUPS);
+          return Narrow.of(scratch, valid, counts, 0, ExchangeSettings.MAX_GROUPS);
         });
   }
 
@@ -57,17 +67,5 @@ public final class KeyCounts extends Sink<GroupTable> {
   @Override
   public GroupTable collect(GroupTable counts, Frame frame) {
     return frame.get(grouping).countsByFirstKeys();
-  }
-
-  @Override
-  public void write(GroupTable counts, DataOutput out) throws IOException {
-    counts.write(out);
-  }
-
-  @Override
-  public GroupTable read(DataInput in) throws IOException {
-    GroupTable counts = start();
-    counts.addAll(in);
-    return counts;
   }
 }

@@ -41,7 +41,7 @@ public final class Listing extends Sink<Shortlist> {
   /** The most characters that a listing of the document's rows keeps, give or take one row. */
   public static final int MAX_CHARACTERS = 4_000_000;
 
-  /** The same for groups and constants, which no worker sends. */
+  /** The same for groups and constants. */
   private static final int MAX_DRIVER_CHARACTERS = 48_000_000;
 
   /** For more rows, the positions of a whole tile cost less than their own. */
@@ -114,7 +114,8 @@ public final class Listing extends Sink<Shortlist> {
           return NumberMath.compute(
               frame.scratch(),
               rows,
-              row -> places.get(inDocument ? Nodes.positionOf(frame, row) : row));
+              row ->
+                  places.get(inDocument ? Nodes.positionOf(frame, row) : frame.firstGroup() + row));
         });
   }
 
@@ -155,7 +156,7 @@ public final class Listing extends Sink<Shortlist> {
 
   private int compare(Entry left, Entry right) {
     int sign = order.compare(left.keys(), right.keys());
-    return sign != 0 ? sign : Long.compare(left.position(), right.position());
+    return sign != 0 ? sign : Entry.NATURAL_ORDER.compare(left, right);
   }
 
   @Override
@@ -183,7 +184,11 @@ public final class Listing extends Sink<Shortlist> {
         break;
       }
       partial.add(
-          new Entry(entry.keys(), entry.position(), FieldReader.readAll(readers, each.row)));
+          new Entry(
+              entry.keys(),
+              entry.tieBreak(),
+              entry.position(),
+              FieldReader.readAll(readers, each.row)));
     }
     return partial;
   }
@@ -195,13 +200,15 @@ public final class Listing extends Sink<Shortlist> {
     Scratch scratch = frame.scratch();
     boolean few = scratch.count(rows) <= MAX_LONE_POSITIONS;
     List<FieldReader> readers = FieldReader.all(frame, keys, rows);
+    Grouping grouping = scope() == Scope.GROUPS ? Grouping.under(this) : null;
     List<Candidate> candidates = new ArrayList<>();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       long position =
           scope() != Scope.DOCUMENT
-              ? row
+              ? frame.firstGroup() + row
               : few ? Nodes.lonePosition(frame, row) : Nodes.positionOf(frame, row);
-      Entry entry = new Entry(FieldReader.readAll(readers, row), position, List.of());
+      List<Datum> tieBreak = grouping == null ? List.of() : grouping.tieBreak(frame, row);
+      Entry entry = new Entry(FieldReader.readAll(readers, row), tieBreak, position, List.of());
       Heap.expect(entry.footprint());
       candidates.add(new Candidate(row, entry));
     }
@@ -225,6 +232,8 @@ public final class Listing extends Sink<Shortlist> {
     Wire.writeLong(out, shortlist.entries().size());
     for (Entry entry : shortlist.entries()) {
       Datum.writeAll(entry.keys(), out);
+      Wire.writeLong(out, entry.tieBreak().size());
+      Datum.writeAll(entry.tieBreak(), out);
       Wire.writeLong(out, entry.position());
       Datum.writeAll(entry.values(), out);
     }
@@ -232,14 +241,24 @@ public final class Listing extends Sink<Shortlist> {
 
   @Override
   public Shortlist read(DataInput in) throws IOException {
-    Shortlist entries = start();
+    return absorb(start(), in);
+  }
+
+  @Override
+  public Shortlist absorb(Shortlist partial, DataInput in) throws IOException {
+    boolean admitted = true;
     for (int left = Wire.readInt(in); left > 0; left--) {
-      entries.add(
+      Entry entry =
           new Entry(
               Datum.readAll(keys.size(), in),
+              Datum.readAll(Wire.readInt(in), in),
               Wire.readLong(in),
-              Datum.readAll(part.fields().size(), in)));
+              Datum.readAll(part.fields().size(), in));
+      admitted = admitted && partial.admits(entry);
+      if (admitted) {
+        partial.add(entry);
+      }
     }
-    return entries;
+    return partial;
   }
 }

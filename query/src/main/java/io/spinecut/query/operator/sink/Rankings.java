@@ -68,7 +68,8 @@ public final class Rankings {
         (frame, rows) -> {
           long[] first = frame.scratch().emptyMask();
           for (long position : within(frame, frame.get(positions), inDocument)) {
-            int row = inDocument ? Nodes.rowAt(frame, position) : (int) position;
+            int row =
+                inDocument ? Nodes.rowAt(frame, position) : (int) (position - frame.firstGroup());
             if (row >= 0) {
               Bits.set(first, row);
             }
@@ -81,7 +82,8 @@ public final class Rankings {
   /** Of some ascending positions, those of the frame's own rows. */
   private static long[] within(Frame frame, long[] positions, boolean inDocument) {
     if (!inDocument) {
-      return positions;
+      long first = frame.firstGroup();
+      return between(positions, first, first + frame.scratch().rows()).toArray();
     }
     long hole = frame.origin().start() + frame.extent().before();
     long resumed = hole + frame.origin().skipped();

@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.Comparator;
@@ -14,8 +15,16 @@ import java.util.TreeSet;
  * is the last one kept, so what remains doesn't depend on the order in which entries were added.
  */
 public final class Shortlist {
-  /** One row: its sort keys, its position in the document or among the groups, and its values. */
-  public record Entry(List<Datum> keys, long position, List<Datum> values) {
+  /**
+   * One row: its sort keys, its {@link Grouping#tieBreak}, its position in the document or among
+   * the groups, and its values.
+   */
+  public record Entry(List<Datum> keys, List<Datum> tieBreak, long position, List<Datum> values) {
+    /** The order of rows whose keys tie. */
+    public static final Comparator<Entry> NATURAL_ORDER =
+        Comparator.comparing(Entry::tieBreak, Ordering.ASCENDING)
+            .thenComparingLong(Entry::position);
+
     long characters() {
       long characters = 0;
       for (Datum datum : keys) {
@@ -28,7 +37,8 @@ public final class Shortlist {
     }
 
     long footprint() {
-      return 2 * characters() + Datum.OVERHEAD_BYTES * (1 + keys.size() + values.size());
+      return 2 * characters()
+          + Datum.OVERHEAD_BYTES * (1 + keys.size() + tieBreak.size() + values.size());
     }
   }
 

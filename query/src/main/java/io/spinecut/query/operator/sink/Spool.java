@@ -1,7 +1,9 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.operator.item.CellWriter;
+import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.plan.Field;
@@ -64,6 +66,7 @@ public final class Spool extends Sink<Pile> {
     CellWriter[] keys = writers(frame, Listing.keys(part), rows);
     CellWriter[] values = writers(frame, part.fields(), rows);
     long[] positions = inDocument ? Nodes.positionsOf(frame) : null;
+    Grouping grouping = scope() == Scope.GROUPS ? Grouping.under(this) : null;
     Buffer cells = new Buffer(256);
     Cells reader = new Cells();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
@@ -73,6 +76,11 @@ public final class Spool extends Sink<Pile> {
         keys[at].write(cells, row);
         Ordering.Direction way = directions.get(at);
         SortKeys.add(key, reader.open(cells).next(), way.descending(), way.emptyGreatest());
+      }
+      for (Datum own : grouping == null ? List.<Datum>of() : grouping.tieBreak(frame, row)) {
+        cells.clear();
+        StoredCells.write(cells, own.cell());
+        SortKeys.add(key, reader.open(cells).next(), false, false);
       }
       SortKeys.addPosition(key, positions != null ? positions[row] : row);
       cells.clear();

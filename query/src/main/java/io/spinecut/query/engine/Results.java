@@ -1,0 +1,106 @@
+package io.spinecut.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sinks' results, as the driver has them. One that doesn't read the document is computed when
+ * it is first asked for: here, or by the workers if its groups are there.
+ */
+final class Results {
+  private final Graph graph;
+  private final Exchange exchange;
+
+  /** Of a sink that is spread, only the groups that tasks returned. */
+  private final @Nullable Object[] known;
+
+  private final Map<Integer, Object> gathered = new HashMap<>();
+
+  /** By source. A group's number depends on this, so it is decided once. */
+  private final Map<Integer, Boolean> byPartition = new HashMap<>();
+
+  private @Nullable GroupSources sources;
+
+  Results(Graph graph, Exchange exchange, @Nullable Object[] known) {
+    this.graph = graph;
+    this.exchange = exchange;
+    this.known = known;
+  }
+
+  /** The whole result. */
+  Object get(int id) {
+    compute(id);
+    if (!exchange.isSpread(id)) {
+      return requireNonNull(known[id]);
+    }
+    if (!gathered.containsKey(id)) {
+      gathered.put(id, exchange.gather(id));
+    }
+    return gathered.get(id);
+  }
+
+  /** Afterwards the result is known, or spread. */
+  void compute(int id) {
+    if (known[id] != null) {
+      return;
+    }
+    if (graph.isDocumentSink(id)) {
+      throw new IllegalStateException(graph.operator(id).name() + " is read before its pass");
+    }
+    GroupSources.Needs needs = exchange.isUsed() ? sources().of(id) : null;
+    if (needs != null && goesByPartition(needs)) {
+      reduce(id, needs.source());
+    } else {
+      known[id] = DriverFrame.collect(graph, id, this::get, 0);
+    }
+  }
+
+  private boolean goesByPartition(GroupSources.Needs needs) {
+    needs.parted().stream().forEach(this::compute);
+    return byPartition.computeIfAbsent(
+        needs.source(),
+        source ->
+            sources().suitsPartitions(source)
+                && needs.parted().stream()
+                    .anyMatch(id -> exchange.isSpread(id) && !gathered.containsKey(id)));
+  }
+
+  /** A round fetches every partition, so it takes along all sinks over them that it can. */
+  private void reduce(int asked, int source) {
+    requireNonNull(sources().of(asked)).whole().stream().forEach(this::compute);
+    if (known[asked] != null) {
+      return;
+    }
+    int[] targets = sources().over(source).filter(id -> id == asked || isReady(id)).toArray();
+    BitSet parted = new BitSet();
+    Map<Integer, Object> whole = new TreeMap<>();
+    for (int id : targets) {
+      GroupSources.Needs needs = requireNonNull(sources().of(id));
+      parted.or(needs.parted());
+      needs.whole().stream().forEach(each -> whole.put(each, get(each)));
+    }
+    parted.stream().forEach(this::compute);
+    exchange.reduce(source, parted.stream().toArray(), whole, targets);
+  }
+
+  /** Whether a sink is still to be computed, and waits for no pass and for no other round. */
+  private boolean isReady(int id) {
+    return known[id] == null
+        && sources().sinksBelow(id).stream()
+            .noneMatch(below ->
+                known[below] == null
+                    && (graph.isDocumentSink(below) || sources().of(below) != null));
+  }
+
+  private GroupSources sources() {
+    if (sources == null) {
+      sources = new GroupSources(graph);
+    }
+    return sources;
+  }
+}

@@ -1,0 +1,32 @@
+package io.spinecut.query.exchange;
+
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
+import java.util.Set;
+
+/**
+ * An executor whose workers can hold groups, and fetch them from each other. With any other, all
+ * groups go to the driver. A <i>holder</i> is a worker as its {@link Site} names it.
+ */
+public interface ExchangeExecutor extends SuperstepExecutor.Streaming {
+  ExchangeSettings settings();
+
+  /** How many partitions it takes to keep every worker busy. */
+  int reducers();
+
+  /** As {@link #stream}, on workers other than these holders wherever a chunk has another copy. */
+  void streamAvoiding(Set<String> holders, Superstep superstep, Receiver receiver);
+
+  /** The same for tasks that have a partition's number in place of a chunk's, and run anywhere. */
+  void streamPartitions(Set<String> avoided, Superstep superstep, Receiver receiver);
+
+  /** Workers may hold runs of this exchange from now on, and are to keep them. */
+  void open(long exchange);
+
+  /**
+   * Workers may drop the exchange's runs. This doesn't wait for them, and doesn't fail.
+   *
+   * @param used whether any is known to have some
+   */
+  void release(long exchange, boolean used);
+}

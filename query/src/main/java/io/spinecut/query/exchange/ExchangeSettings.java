@@ -1,0 +1,48 @@
+package io.spinecut.query.exchange;
+
+import io.spinecut.tree.error.SpinecutException;
+
+/**
+ * When groups are exchanged, and in what portions. Only the limits can change an answer.
+ *
+ * @param inlineGroups a worker returns a pass's groups to the driver until it has seen more
+ *     distinct ones than this
+ * @param runBytes a task's table is put away once it takes this much heap
+ * @param partitionBytes about what one partition's table is to take
+ * @param maxGroups the most groups or distinct values of a query
+ * @param maxKeyBytes the most bytes in all their keys, of which those of under eight take none
+ */
+public record ExchangeSettings(
+    int inlineGroups, long runBytes, long partitionBytes, long maxGroups, long maxKeyBytes) {
+  public static final long MAX_GROUPS = 2_000_000_000L;
+  public static final long MAX_KEY_BYTES = 100_000_000_000L;
+
+  /** The defaults, except where a system property of docs/configuration.md gives another value. */
+  public static ExchangeSettings fromSystemProperties() {
+    return new ExchangeSettings(
+        (int) number("inlineGroups", 10_000),
+        number("runBytes", 4 << 20),
+        number("partitionBytes", 2 << 20),
+        MAX_GROUPS,
+        MAX_KEY_BYTES);
+  }
+
+  /** How much of a process's heap its runs may take before they go to disk. */
+  public static long memoryBytes() {
+    return number("memoryBytes", Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  private static long number(String name, long fallback) {
+    return Long.getLong("spinecut.exchange." + name, fallback);
+  }
+
+  /** Throws if a grouping is past the limits. */
+  public void requireWithinLimits(long groups, long keyBytes) {
+    if (groups > maxGroups || keyBytes > maxKeyBytes) {
+      throw SpinecutException.invalid(
+          "TOO_MANY_GROUPS",
+          ("a query may have " + maxGroups + " groups or distinct values, with ")
+              + (maxKeyBytes + " bytes in all their keys; filter first, or use a coarser key"));
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.spinecut.query.exchange;
+
+import io.spinecut.query.group.Buckets;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.DataInput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where one sink's runs are, as a superstep's tasks are told. It fetches any partition of them. */
+public final class Inputs {
+  /** About the most that a task has on its way from other holders. */
+  private static final long BYTES_IN_FLIGHT = 4 << 20;
+
+  private static final int MOST_IN_FLIGHT = 32;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Holder(String name, byte[] lots) {}
+
+  private record Reply(Holder holder, CompletableFuture<byte[]> bytes) {}
+
+  private final Ticket ticket;
+  private final Site site;
+  private final List<Holder> holders = new ArrayList<>();
+  private final int window;
+
+  /** So that the superstep's other tasks here don't wait for a silent holder in their turn. */
+  private volatile @Nullable String lost;
+
+  /** Reads what {@link Spread#writeHolders} wrote. */
+  public Inputs(Ticket ticket, Site site, DataInput in) throws IOException {
+    this.ticket = ticket;
+    this.site = site;
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      holders.add(new Holder(Wire.readString(in), Wire.readBytes(in)));
+    }
+    window = Math.clamp(BYTES_IN_FLIGHT / (Wire.readLong(in) + 1), 2, MOST_IN_FLIGHT);
+  }
+
+  /** Adds a partition's groups from every holder to a table, or throws {@link LostInput}. */
+  public void addTo(GroupTable table, Buckets buckets, BooleanSupplier cancelled) {
+    if (lost instanceof String holder) {
+      throw new LostInput(holder);
+    }
+    List<Holder> others = new ArrayList<>(holders);
+    others.removeIf(holder -> holder.name.equals(site.name()));
+    Collections.rotate(others, ThreadLocalRandom.current().nextInt(others.size() + 1));
+    Iterator<Holder> unasked = others.iterator();
+    List<Reply> awaited = new ArrayList<>();
+    BlockingQueue<Reply> arrived = new LinkedBlockingQueue<>();
+    try {
+      ask(unasked, buckets, awaited, arrived);
+      for (Holder holder : holders) {
+        if (holder.name.equals(site.name())) {
+          Fetch own = Wire.decode(request(holder, buckets), Fetch::read);
+          var _ = from(holder, () -> site.runs().merge(own, table));
+        }
+      }
+      while (!awaited.isEmpty()) {
+        Reply reply = next(arrived, cancelled);
+        awaited.remove(reply);
+        ask(unasked, buckets, awaited, arrived);
+        table.addAll(Wire.reader(from(reply.holder, reply.bytes::join)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("a holder's reply is malformed", e);
+    } finally {
+      awaited.forEach(reply -> reply.bytes.cancel(false));
+    }
+  }
+
+  private void ask(
+      Iterator<Holder> unasked, Buckets buckets, List<Reply> awaited, Queue<Reply> arrived) {
+    while (awaited.size() < window && unasked.hasNext()) {
+      Holder holder = unasked.next();
+      Reply reply =
+          new Reply(
+              holder, site.peers().fetch(holder.name, request(holder, buckets), ticket.patience()));
+      awaited.add(reply);
+      var _ = reply.bytes.whenComplete((_, _) -> arrived.add(reply));
+    }
+  }
+
+  private byte[] request(Holder holder, Buckets buckets) {
+    return Fetch.encode(ticket.exchange(), buckets, holder.lots);
+  }
+
+  private static Reply next(BlockingQueue<Reply> arrived, BooleanSupplier cancelled) {
+    try {
+      while (!cancelled.getAsBoolean()) {
+        if (arrived.poll(10, TimeUnit.MILLISECONDS) instanceof Reply reply) {
+          return reply;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new SpinecutException(
+        SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");
+  }
+
+  private <T> T from(Holder holder, Supplier<T> reply) {
+    try {
+      return reply.get();
+    } catch (CompletionException | SpinecutException e) {
+      if (!((e instanceof CompletionException ? e.getCause() : e)
+          instanceof SpinecutException cause)) {
+        throw e;
+      }
+      if (!cause.code().equals(LostInput.CODE)) {
+        throw cause;
+      }
+      lost = holder.name;
+      throw new LostInput(holder.name);
+    }
+  }
+}

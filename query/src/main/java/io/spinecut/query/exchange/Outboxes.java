@@ -1,0 +1,139 @@
+package io.spinecut.query.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.group.GroupHashes;
+import io.spinecut.query.group.GroupRun;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.plan.Sink;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for one worker's tasks of one superstep, which tables go to the driver and which stay.
+ * Few groups go, since the driver merges them in less time than another round would take.
+ */
+public final class Outboxes {
+  /** What the tasks have made of one sink so far. */
+  private static final class Seen {
+    final KeySketch sketch = new KeySketch();
+    final AtomicLong groups = new AtomicLong();
+    volatile boolean many;
+  }
+
+  private final @Nullable Ticket ticket;
+  private final @Nullable Site site;
+  private final Map<Integer, Seen> seen = new ConcurrentHashMap<>();
+
+  /** A process that is no site returns all of its groups. */
+  public Outboxes(@Nullable Ticket ticket, @Nullable Site site) {
+    this.ticket = ticket;
+    this.site = site;
+  }
+
+  /** Whether an output ends in receipts. */
+  public boolean hasReceipts() {
+    return ticket != null;
+  }
+
+  /** Whether an output is nothing but receipts. */
+  public boolean isAgain() {
+    return ticket != null && ticket.again();
+  }
+
+  /** For the task with this chunk or partition. */
+  public Outbox open(int task) {
+    if (isAgain() && site == null) {
+      throw LostInput.error("a task that has ended workers can't hold groups");
+    }
+    return new Outbox(task);
+  }
+
+  /** One attempt's runs. It is given the partial results of sinks of any kind. */
+  public final class Outbox {
+    private final int task;
+    private final Map<Integer, Receipt> receipts = new TreeMap<>();
+
+    private Outbox(int task) {
+      this.task = task;
+    }
+
+    /** The partial result to go on with, which is a new one if this has grown too large. */
+    public Object trim(int id, Sink<?> sink, Object partial) {
+      if (ticket != null
+          && site != null
+          && sink instanceof Partitioned groups
+          && partial instanceof GroupTable table
+          && table.footprint() > ticket.runBytes()) {
+        return hold(id, groups, table, groups.hashes(table, ticket.exchange()));
+      }
+      return partial;
+    }
+
+    /** What is left of a task's last partial result for the driver. */
+    public Object finish(int id, Sink<?> sink, Object partial) {
+      if (ticket == null
+          || site == null
+          || !(sink instanceof Partitioned groups && partial instanceof GroupTable table)
+          || table.size() == 0) {
+        return partial;
+      }
+      Seen all = seen(id);
+      boolean stays = ticket.again() || all.many || table.footprint() > ticket.runBytes() / 4;
+      if (!stays && all.groups.addAndGet(table.size()) <= ticket.inlineGroups()) {
+        return partial;
+      }
+      GroupHashes hashes = groups.hashes(table, ticket.exchange());
+      if (!stays) {
+        KeySketch own = new KeySketch();
+        own.add(hashes);
+        synchronized (all) {
+          all.sketch.add(own);
+          stays = all.sketch.estimate() > ticket.inlineGroups();
+        }
+      }
+      return stays ? hold(id, groups, table, hashes) : partial;
+    }
+
+    private GroupTable hold(int id, Partitioned sink, GroupTable table, GroupHashes hashes) {
+      Site here = requireNonNull(site);
+      seen(id).many = true;
+      Receipt receipt =
+          receipts.computeIfAbsent(
+              id, _ -> new Receipt(id, task, here.name(), here.runs().newLot(), new KeySketch()));
+      here.runs()
+          .put(requireNonNull(ticket).exchange(), receipt.lot, sink, GroupRun.write(table, hashes));
+      receipt.sketch.add(hashes);
+      receipt.runs++;
+      receipt.groups += table.size();
+      receipt.footprint += table.footprint();
+      return sink.start();
+    }
+
+    /**
+     * Ends an output. A sketch leaves out what other tasks here have beaten, since the driver gets
+     * theirs from some attempt.
+     */
+    public void write(DataOutput out) throws IOException {
+      for (Receipt receipt : receipts.values()) {
+        Seen all = seen(receipt.sink);
+        synchronized (all) {
+          all.sketch.add(receipt.sketch);
+          receipt.sketch.dropBelow(all.sketch);
+        }
+      }
+      if (hasReceipts()) {
+        Receipt.writeAll(receipts.values(), out);
+      }
+    }
+  }
+
+  private Seen seen(int id) {
+    return seen.computeIfAbsent(id, _ -> new Seen());
+  }
+}

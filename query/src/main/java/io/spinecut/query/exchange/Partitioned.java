@@ -1,0 +1,50 @@
+package io.spinecut.query.exchange;
+
+import io.spinecut.query.group.GroupHashes;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Sink;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/** A sink of groups, which may stay on the workers and be merged there, a partition at a time. */
+public abstract class Partitioned extends Sink<GroupTable> {
+  protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+    super(name, parameters, inputs);
+  }
+
+  /**
+   * How many of the first keys decide a group's partition. Unless it is all of them, something must
+   * bound the number of groups that share those.
+   */
+  public int bucketKeys(GroupTable table) {
+    return table.keyCount();
+  }
+
+  final GroupHashes hashes(GroupTable table, long seed) {
+    return new GroupHashes(table, bucketKeys(table), seed);
+  }
+
+  @Override
+  public final int rowCount(GroupTable groups) {
+    return groups.size();
+  }
+
+  @Override
+  public final GroupTable absorb(GroupTable groups, DataInput in) throws IOException {
+    groups.addAll(in);
+    return groups;
+  }
+
+  @Override
+  public final void write(GroupTable groups, DataOutput out) throws IOException {
+    groups.write(out);
+  }
+
+  @Override
+  public final GroupTable read(DataInput in) throws IOException {
+    return absorb(start(), in);
+  }
+}

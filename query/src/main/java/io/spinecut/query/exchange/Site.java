@@ -1,0 +1,27 @@
+package io.spinecut.query.exchange;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** One worker's part in exchanges: its name as a holder, its runs, and its way to the others'. */
+public record Site(String name, RunStore runs, Peers peers) {
+  /** The other holders. */
+  @FunctionalInterface
+  public interface Peers {
+    /**
+     * What {@link RunStore#serve} gives on a holder. It fails with {@link LostInput#CODE} if that
+     * is out of reach, or shows no sign of life for so long. Cancelling it ends the call.
+     */
+    CompletableFuture<byte[]> fetch(String holder, byte[] request, Duration patience);
+  }
+
+  /** The only worker, whose runs spill into the temporary folder. */
+  public static Site alone(long memoryBytes) {
+    Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+    return new Site(
+        "",
+        new RunStore(folder, memoryBytes, () -> Long.MAX_VALUE),
+        (holder, _, _) -> CompletableFuture.failedFuture(LostInput.error(holder + " is unknown")));
+  }
+}

@@ -1,0 +1,143 @@
+package io.spinecut.query.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.group.Buckets;
+import io.spinecut.query.group.GroupHashes;
+import io.spinecut.query.group.GroupRun;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.plan.Wire;
+import io.spinecut.tree.memory.Heap;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The driver's record of where one sink's groups are. It is the exchange's slots: each task has one
+ * receipt at most, and only the runs of these receipts are ever fetched.
+ */
+public final class Spread {
+  /** A holder's part of a partition is worth a call of its own from about this many groups. */
+  private static final int GROUPS_WORTH_A_REDUCER = 16_000;
+
+  private record Slot(String holder, Fetch.Lot lot, long groups) {}
+
+  private final Partitioned sink;
+  private final long exchange;
+  private final Map<Integer, Slot> slots = new HashMap<>();
+  private final Set<Integer> lost = new TreeSet<>();
+  private final KeySketch sketch = new KeySketch();
+  private long groups;
+  private long footprint;
+
+  /** The run of the groups that came to the driver. */
+  private @Nullable MemorySegment rest;
+
+  public Spread(Partitioned sink, long exchange) {
+    this.sink = sink;
+    this.exchange = exchange;
+  }
+
+  /** Counts a task's receipt. */
+  public void add(Receipt receipt) {
+    if (slots.put(receipt.task, slot(receipt)) != null) {
+      throw new IllegalStateException("task " + receipt.task + " has two receipts");
+    }
+    sketch.add(receipt.sketch);
+    groups += receipt.groups;
+    footprint += receipt.footprint;
+  }
+
+  /** Takes the receipt of a task that ran again, if its first was lost. */
+  public void replace(Receipt receipt) {
+    if (lost.remove(receipt.task)) {
+      slots.put(receipt.task, slot(receipt));
+    }
+  }
+
+  private static Slot slot(Receipt receipt) {
+    Heap.expect(200);
+    return new Slot(receipt.holder, new Fetch.Lot(receipt.lot, receipt.runs), receipt.groups);
+  }
+
+  /** Takes, once all tasks have counted, the groups of those that kept none. */
+  public void addRest(GroupTable table) {
+    GroupHashes hashes = sink.hashes(table, exchange);
+    rest = MemorySegment.ofArray(GroupRun.write(table, hashes));
+    sketch.add(hashes);
+    groups += table.size();
+    footprint += table.footprint();
+  }
+
+  public void lose(String holder) {
+    slots.forEach((task, slot) -> {
+      if (slot.holder.equals(holder)) {
+        lost.add(task);
+      }
+    });
+  }
+
+  /** The tasks that have to run again before any more is fetched. */
+  public Set<Integer> lost() {
+    return Set.copyOf(lost);
+  }
+
+  /** About how many distinct groups there are. */
+  public long estimate() {
+    return Math.min(groups, sketch.estimate());
+  }
+
+  /** Whether it has more groups than this, by so many standard errors that it is certain. */
+  public boolean isFarOver(long limit) {
+    return groups > 2 * limit && estimate() > 2 * limit;
+  }
+
+  /** About what they would take in one table. */
+  public long footprint() {
+    return groups == 0 ? 0 : estimate() * Math.ceilDiv(footprint, groups);
+  }
+
+  /** How many reducers its runs would keep busy. */
+  public long usefulReducers() {
+    return groups / GROUPS_WORTH_A_REDUCER;
+  }
+
+  /** What {@link Inputs} reads. */
+  public void writeHolders(int partitions, DataOutput out) throws IOException {
+    Map<String, List<Slot>> byHolder =
+        slots.values().stream()
+            .collect(Collectors.groupingBy(Slot::holder, TreeMap::new, Collectors.toList()));
+    long distinct = estimate();
+    long most = 0;
+    Wire.writeLong(out, byHolder.size());
+    for (var holder : byHolder.entrySet()) {
+      Wire.writeString(out, holder.getKey());
+      Wire.writeBytes(
+          out,
+          Fetch.encodeLots(
+              holder.getValue().stream()
+                  .map(Slot::lot)
+                  .sorted(Comparator.comparingLong(Fetch.Lot::number))
+                  .toList()));
+      long own = holder.getValue().stream().mapToLong(Slot::groups).sum();
+      most = Math.max(most, Math.min(own, distinct));
+    }
+    Wire.writeLong(out, most * Math.ceilDiv(footprint, Math.max(1, groups)) / partitions);
+  }
+
+  /** One partition of the groups that came to the driver. */
+  public GroupTable rest(Buckets buckets) {
+    GroupTable table = sink.start();
+    new GroupRun.Reader(table, buckets).add(requireNonNull(rest));
+    return table;
+  }
+}

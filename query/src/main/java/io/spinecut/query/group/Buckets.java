@@ -1,0 +1,24 @@
+package io.spinecut.query.group;
+
+/** A range of the buckets into which groups are hashed. A partition is such a range. */
+public record Buckets(int from, int to) {
+  static final int BITS = 16;
+  public static final int COUNT = 1 << BITS;
+
+  /** One of so many partitions, which between them have every bucket once. */
+  public static Buckets partition(int index, int partitions) {
+    return new Buckets(start(index, partitions), start(index + 1, partitions));
+  }
+
+  private static int start(int index, int partitions) {
+    return (int) ((long) index * COUNT / partitions);
+  }
+
+  static int of(long hash) {
+    return (int) (hash >>> Long.SIZE - BITS);
+  }
+
+  boolean contains(int bucket) {
+    return bucket >= from && bucket < to;
+  }
+}

@@ -1,0 +1,96 @@
+package io.spinecut.reference.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.query.Query;
+import io.spinecut.query.model.Page;
+import io.spinecut.reference.evaluator.Outcome;
+import io.spinecut.synthetic.Notation;
+import java.nio.charset.StandardCharsets;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every use of groups, on workers that lose them, against the evaluator. */
+final class ExchangeTest {
+  private static final int SEEDS = 8;
+  private static final String FORUM = forum();
+  private static final Trial TRIAL = Trial.of(FORUM, Notation.XML, IntStream.of(700));
+  private static final Cut CUT =
+      Cut.of(FORUM.getBytes(StandardCharsets.UTF_8), Notation.XML, 1_500);
+
+  private static String forum() {
+    SplittableRandom random = new SplittableRandom(7);
+    StringBuilder xml = new StringBuilder("<f>");
+    for (int thread = 0, id = 0; thread < 14; thread++) {
+      xml.append("<t id='t").append(thread).append("'>");
+      for (int post = random.nextInt(24); post >= 0; post--) {
+        int author = (int) (60 * Math.pow(random.nextDouble(), 2));
+        xml.append(
+            "<p id='%d' re='%d' by='%s' day='2024-01-0%d' n='%d' x='%s'/>"
+                .formatted(
+                    random.nextInt(20) == 0 ? id : ++id,
+                    random.nextInt(300),
+                    author % 3 == 0 ? "a long name, née " + author : "u" + author,
+                    1 + random.nextInt(6),
+                    random.nextInt(-3, 9),
+                    "1.00" + random.nextLong(Long.MAX_VALUE) + "1"));
+      }
+      xml.append("</t>");
+    }
+    return xml.append("</f>").toString();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(distinct-values(//p/@by))",
+        "count(//p) - count(distinct-values(//p/@id))",
+        "distinct-values(//p/number(@x))",
+        "for $p in //p group by $id := $p/@id where count($p) > 1 return [$id, count($p)]",
+        "for $p in //p group by $a := $p/@by order by count($p) descending return [$a, count($p)]",
+        "for $p in //p group by $a := $p/@by, $d := xs:date($p/@day)"
+            + " return [$a, $d, sum($p/@x), min($p/@n), avg($p/@n)]",
+        "for $p in //p group by $d := $p/@day return [$d, count(distinct-values($p/@by))]",
+        "for $p in //p group by $a := $p/@by return [$a, count(distinct-values($p/@day))]",
+        "for $t in /f/t, $p in $t/p group by $id := $t/@id return count(distinct-values($p/@by))",
+        "for $p in //p group by $a := $p/@by return [$a, median($p/@n), quantile($p/@x, 0.3)]",
+        "for $p in //p group by $a := $p/@by return median(($p/@n, $p/@x))",
+        "median(//p/@x)",
+        "median(for $p in //p group by $a := $p/@by return count($p))",
+        "for $p in //p group by $a := $p/@by return [string-join($p/@id, ' '), max($p/string(@day))]",
+        "for $p in //p group by $a := $p/@by return $p[@n = max($p/@n)]",
+        "for $p in //p group by $a := $p/@by where count($p) > 4 return $p[last()]",
+        "for $p in //p group by $a := $p/@by let $n := count($p) group by $n return [$n, count($a)]",
+        "(for $p in //p group by $a := $p/@by order by count($p) return $a)[position() = 3 to 9]",
+        "for $a at $i in (for $p in //p group by $a := $p/@by order by count($p) return $a)"
+            + " return [$i, $a]",
+        "string-join(distinct-values(//p/@by), '|')",
+        "let $counts := (for $p in //p group by $a := $p/@by return count($p))"
+            + " return count($counts[. > avg($counts)])",
+        "count(//p[@re = //p/@id])",
+        "//p[not(@re = //p/@id)][@by = //t[@id = 't3']/p/@by]/@id",
+        "let $ids := //p/@id return distinct-values(//p/@re)[. = $ids]",
+        "for $p in //p group by $a := $p/@by return 6 idiv (count($p) - 2) + xs:integer($a)",
+      })
+  void givesTheEvaluatorsAnswer(String text) {
+    assertThat(TRIAL.judge(text))
+        .matches(it -> !it.failed() && !it.name().startsWith(Trial.REFUSED));
+    Query query = Query.parse(text);
+    Outcome expected = CUT.run(query, Page.FIRST, CUT.oneThread());
+    int partitionTasks = 0;
+    int repeatedTasks = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      FlakyWorkers workers = CUT.flakyWorkers(seed);
+      assertThat(CUT.run(query, Page.FIRST, workers)).as("seed %d", seed).isEqualTo(expected);
+      Page stored = Page.FIRST.storingOn(new MemoryShelf());
+      assertThat(CUT.run(query, stored, workers)).as("stored, seed %d", seed).isEqualTo(expected);
+      assertThat(workers.isHolding()).as("runs are left").isFalse();
+      partitionTasks += workers.partitionTasks;
+      repeatedTasks += workers.repeatedTasks;
+    }
+    assertThat(partitionTasks).isPositive();
+    assertThat(repeatedTasks).as("tasks whose runs were lost").isPositive();
+  }
+}
