@@ -47,6 +47,9 @@ final class Attempt {
       if (status / 100 != 2) {
         throw refusal(http, status);
       }
+      if (http.getHeaderField("Spinecut-Ask-Again") != null) {
+        endpoint.markInviting();
+      }
       return reader.read(http.getInputStream());
     } catch (IOException e) {
       if (!aborted) {

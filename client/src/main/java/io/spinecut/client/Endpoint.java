@@ -5,6 +5,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.HttpsURLConnection;
 
 /** One coordinator, and what all of a client's requests together know about its health. */
@@ -13,12 +14,16 @@ final class Endpoint {
   private static final int PROBE_TIMEOUT_MILLIS = 2_000;
   private static final long PROBE_GAP_NANOS = 300_000_000;
 
+  /** An older invitation says little about the coordinator's load. */
+  private static final long INVITATION_NANOS = 10_000_000_000L;
+
   private final String base;
   private final ClientSettings settings;
   private final AtomicBoolean probing = new AtomicBoolean();
   private volatile long heardNanos = System.nanoTime();
   private volatile long probedNanos = System.nanoTime();
   private volatile boolean suspect;
+  private final AtomicLong invitedUntilNanos = new AtomicLong(System.nanoTime());
 
   Endpoint(URI url, ClientSettings settings) {
     String text = url.toString();
@@ -39,6 +44,18 @@ final class Endpoint {
   void markHeard() {
     heardNanos = System.nanoTime();
     suspect = false;
+  }
+
+  /** It has asked for the next query, which it expects to answer sooner than the others would. */
+  void markInviting() {
+    invitedUntilNanos.set(System.nanoTime() + INVITATION_NANOS);
+  }
+
+  /** An invitation is for one query, so a burst of them still spreads. */
+  boolean takeInvitation() {
+    long now = System.nanoTime();
+    return invitedUntilNanos.get() - now > 0
+        && invitedUntilNanos.getAndSet(now - INVITATION_NANOS) - now > 0;
   }
 
   void markSuspect() {

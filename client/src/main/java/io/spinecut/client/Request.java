@@ -23,6 +23,7 @@ public final class Request {
   byte @Nullable [] bytes;
   @Nullable Body stream;
   boolean repeatable = true;
+  boolean takesInvitation;
 
   /** Who answered it last, and so is asked first if it is sent again. */
   @Nullable Endpoint answeredBy;
@@ -78,6 +79,12 @@ public final class Request {
   /** Gives up, where others would retry, once a coordinator has accepted the connection. */
   public Request once() {
     repeatable = false;
+    return this;
+  }
+
+  /** Goes first to a coordinator that has asked for the next query. */
+  Request whereInvited() {
+    takesInvitation = true;
     return this;
   }
 

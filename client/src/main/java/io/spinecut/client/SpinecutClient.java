@@ -48,7 +48,7 @@ public final class SpinecutClient {
     if (query.limit() != null) {
       body.put("limit", query.limit());
     }
-    return await(new Request("PUT", "queries", query.id()).json(body), progress);
+    return await(new Request("PUT", "queries", query.id()).json(body).whereInvited(), progress);
   }
 
   private static Map<String, Object> body(QueryRequest query) {

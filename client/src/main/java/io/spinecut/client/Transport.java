@@ -91,6 +91,18 @@ final class Transport {
     return Map.copyOf(replies);
   }
 
+  private int firstToAsk(Request request) {
+    if (request.answeredBy != null && endpoints.contains(request.answeredBy)) {
+      return endpoints.indexOf(request.answeredBy);
+    }
+    for (int at = 0; request.takesInvitation && at < endpoints.size(); at++) {
+      if (endpoints.get(at).takeInvitation()) {
+        return at;
+      }
+    }
+    return turn.getAndIncrement();
+  }
+
   int coordinators() {
     return endpoints.size();
   }
@@ -121,8 +133,7 @@ final class Transport {
       this.errorNanos = errorNanos;
       this.request = request;
       this.reader = reader;
-      int last = endpoints.indexOf(request.answeredBy);
-      this.position = last >= 0 ? last : turn.getAndIncrement();
+      this.position = firstToAsk(request);
       boolean costly = request.stream != null || !request.repeatable;
       this.silentAfterNanos = costly ? STREAM_SILENT_AFTER_NANOS : SILENT_AFTER_NANOS;
     }

@@ -25,6 +25,7 @@ final class FakeCoordinator implements AutoCloseable {
 
   final List<Seen> requests = new CopyOnWriteArrayList<>();
   final Semaphore probes = new Semaphore(0);
+  volatile boolean invites;
   private final HttpServer server;
 
   FakeCoordinator(Script script) throws IOException {
@@ -49,6 +50,9 @@ final class FakeCoordinator implements AutoCloseable {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
     Seen seen = new Seen(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body);
     requests.add(seen);
+    if (invites) {
+      exchange.getResponseHeaders().add("Spinecut-Ask-Again", "1");
+    }
     try {
       send(exchange, script.reply(this, seen));
     } catch (InterruptedException e) {

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -40,6 +41,25 @@ class TransportTest {
       assertThat(server.requests)
           .hasSize(3)
           .containsOnly(new Seen("PUT", "/v1/queries/a%20b%2Fc", "{\"query\":\"1\"}"));
+    }
+  }
+
+  @Test
+  void queriesStayWithACoordinatorForAsLongAsItInvitesThem() throws IOException {
+    try (var plain = new FakeCoordinator((_, _) -> OK);
+        var near = new FakeCoordinator((_, _) -> OK)) {
+      Transport transport = transport(plain.url(), near.url());
+      Runnable tenQueries =
+          () -> {
+            plain.requests.clear();
+            IntStream.range(0, 10).forEach(_ -> transport.call(request().whereInvited()));
+          };
+      near.invites = true;
+      tenQueries.run();
+      assertThat(plain.requests).hasSizeLessThan(2);
+      near.invites = false;
+      tenQueries.run();
+      assertThat(plain.requests).hasSizeGreaterThan(3);
     }
   }
 

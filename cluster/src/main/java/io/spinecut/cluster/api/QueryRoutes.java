@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /** Running, reading, cancelling and listing a user's own queries. */
 public final class QueryRoutes {
@@ -31,12 +32,22 @@ public final class QueryRoutes {
   private static final long MAX_WAIT_MILLIS = 60_000;
   private static final long MAX_TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
 
+  /** Asks the client to send its next query here too. */
+  private static final String INVITATION = "Spinecut-Ask-Again";
+
+  private static final int MOST_RUNNING_TO_INVITE = 2;
+  private static final Duration LONGEST_QUERY_TO_INVITE = Duration.ofSeconds(1);
+
+  private final BooleanSupplier besideLeader;
   private final QueryService queries;
   private final Catalog catalog;
   private final Manifests manifests;
   private final PastErrors pastErrors;
 
-  public QueryRoutes(QueryService queries, Catalog catalog, Manifests manifests) {
+  /** {@code besideLeader} tells whether the catalog's leader is in this process. */
+  public QueryRoutes(
+      QueryService queries, Catalog catalog, Manifests manifests, BooleanSupplier besideLeader) {
+    this.besideLeader = besideLeader;
     this.manifests = manifests;
     this.queries = queries;
     this.catalog = catalog;
@@ -67,7 +78,19 @@ public final class QueryRoutes {
                     .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())));
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
-    reply(context, queries.submit(caller.user(), id(context), request, waitOf(context)));
+    QueryState state = queries.submit(caller.user(), id(context), request, waitOf(context));
+    if (invitesAfter(state)) {
+      context.header(INVITATION, "1");
+    }
+    reply(context, state);
+  }
+
+  /** A query here saves the round trip to the leader, whom many or long ones would slow. */
+  private boolean invitesAfter(QueryState state) {
+    return besideLeader.getAsBoolean()
+        && state instanceof QueryState.Done done
+        && done.outcome().getNanos() < LONGEST_QUERY_TO_INVITE.toNanos()
+        && queries.running() <= MOST_RUNNING_TO_INVITE;
   }
 
   private void get(Context context, Caller caller) {

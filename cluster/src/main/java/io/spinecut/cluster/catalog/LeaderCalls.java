@@ -58,6 +58,15 @@ final class LeaderCalls {
   /** The request may reach a leader more than once. */
   Result call(
       Duration patience, BiConsumer<CatalogVoterStub, StreamObserver<LeaderReply>> request) {
+    return callAt(patience, (address, replies) -> request.accept(stub(address), replies));
+  }
+
+  CatalogVoterStub stub(String address) {
+    return CatalogVoterGrpc.newStub(channels.apply(address)).withExecutor(Runnable::run);
+  }
+
+  /** The same, for a request that finds its own way to an address. */
+  Result callAt(Duration patience, BiConsumer<String, StreamObserver<LeaderReply>> request) {
     // A context of its own: the caller's may be cancelled, and closing this one cancels the losers.
     Context.CancellableContext context = Context.ROOT.withCancellation();
     Context previous = context.attach();
@@ -71,8 +80,7 @@ final class LeaderCalls {
     }
   }
 
-  private Result race(
-      Duration patience, BiConsumer<CatalogVoterStub, StreamObserver<LeaderReply>> request)
+  private Result race(Duration patience, BiConsumer<String, StreamObserver<LeaderReply>> request)
       throws InterruptedException {
     long start = System.nanoTime();
     long nextRound = start;
@@ -88,9 +96,7 @@ final class LeaderCalls {
         followed = latest;
         for (String address : round > 0 && takeSearch() ? addresses : asked) {
           if (waiting.add(address)) {
-            request.accept(
-                CatalogVoterGrpc.newStub(channels.apply(address)).withExecutor(Runnable::run),
-                into(outcomes, address));
+            request.accept(address, into(outcomes, address));
           }
         }
         nextRound = System.nanoTime() + (round++ == 0 ? LATE_NANOS : ROUND_NANOS);

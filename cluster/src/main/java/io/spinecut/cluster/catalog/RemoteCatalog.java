@@ -1,13 +1,17 @@
 package io.spinecut.cluster.catalog;
 
 import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterStub;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.Trunk;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog that a cluster's voters serve. */
 public final class RemoteCatalog {
@@ -25,7 +29,13 @@ public final class RemoteCatalog {
 
   /** The same for a node, which testifies with each command and notes each result's entry. */
   public static Catalog connect(Channels channels, List<String> addresses, Witness witness) {
-    CatalogClient.Transport leader = toLeader(channels::get, addresses, PATIENCE);
+    return connect(channels, addresses, witness, null);
+  }
+
+  /** The same for a node that may have a voter of its own. */
+  public static Catalog connect(
+      Channels channels, List<String> addresses, Witness witness, @Nullable OwnVoter own) {
+    CatalogClient.Transport leader = toLeader(channels::get, addresses, PATIENCE, own);
     return new CatalogClient(
         command -> {
           Testimony testimony = witness.testimony();
@@ -38,12 +48,37 @@ public final class RemoteCatalog {
 
   public static Catalog connect(
       Function<String, Channel> channels, List<String> addresses, Duration patience) {
-    return new CatalogClient(toLeader(channels, addresses, patience), new SecureRandom());
+    return new CatalogClient(toLeader(channels, addresses, patience, null), new SecureRandom());
   }
 
   private static CatalogClient.Transport toLeader(
-      Function<String, Channel> channels, List<String> addresses, Duration patience) {
+      Function<String, Channel> channels,
+      List<String> addresses,
+      Duration patience,
+      @Nullable OwnVoter own) {
     LeaderCalls calls = new LeaderCalls(channels, addresses);
-    return command -> calls.call(patience, (voter, replies) -> voter.submit(command, replies));
+    return command -> {
+      Result result =
+          calls.callAt(
+              patience,
+              (address, replies) -> {
+                if (own != null && own.isAt(address)) {
+                  own.submit(command, replies);
+                } else {
+                  routed(calls.stub(address), command).submit(command, replies);
+                }
+              });
+      if (own != null) {
+        own.noteLeader(calls.leader());
+      }
+      return result;
+    };
+  }
+
+  /** The commands that every query waits for take the trunk. Others may have long replies. */
+  private static CatalogVoterStub routed(CatalogVoterStub voter, Command command) {
+    return command.hasPin() || command.hasRecord() || command.hasGetQuery()
+        ? Trunk.ifShort(voter, command.getSerializedSize())
+        : voter;
   }
 }

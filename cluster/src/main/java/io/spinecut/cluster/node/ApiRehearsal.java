@@ -63,7 +63,7 @@ final class ApiRehearsal implements AutoCloseable {
             },
             Concurrency.system());
     Routes routes = new Routes();
-    new QueryRoutes(queries, catalog, manifests).addTo(routes);
+    new QueryRoutes(queries, catalog, manifests, () -> true).addTo(routes);
     var caller = Optional.of(new Caller(QueryService.REHEARSING_USER, Role.READ));
     var guard = new Guard(secret -> caller.filter(_ -> secret.equals(token)), audit);
     server =

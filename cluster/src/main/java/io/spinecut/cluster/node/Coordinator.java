@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Puts a coordinator together. It keeps nothing durable but its audit log and its witness. */
 final class Coordinator {
@@ -62,14 +63,25 @@ final class Coordinator {
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
 
+  /** {@code leads} tells whether the catalog's leader is in this process. */
   static ApiServer start(
-      NodeConfig config, NodeIdentity identity, Catalog catalog, Witness witness, Parts parts) {
+      NodeConfig config,
+      NodeIdentity identity,
+      Catalog catalog,
+      BooleanSupplier leads,
+      Witness witness,
+      Parts parts) {
     return new Coordinator(config, identity, catalog, parts)
-        .serve(config, identity, catalog, witness, parts);
+        .serve(config, identity, catalog, leads, witness, parts);
   }
 
   private ApiServer serve(
-      NodeConfig config, NodeIdentity identity, Catalog catalog, Witness witness, Parts parts) {
+      NodeConfig config,
+      NodeIdentity identity,
+      Catalog catalog,
+      BooleanSupplier leads,
+      Witness witness,
+      Parts parts) {
     Monitor monitor = new Monitor(config.id(), catalog, view, channels, transfers, dispatcher);
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
@@ -86,7 +98,7 @@ final class Coordinator {
             catalog, this::open, metrics, config.runningQueries(), config.waitingQueries());
     CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
     Routes routes = new Routes();
-    new QueryRoutes(queries, catalog, storage.manifests()).addTo(routes);
+    new QueryRoutes(queries, catalog, storage.manifests(), leads).addTo(routes);
     new DocumentRoutes(catalog, storage.manifests()).addTo(routes);
     new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
     new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);

@@ -2,6 +2,7 @@ package io.spinecut.cluster.node;
 
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.OwnVoter;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.consensus.Voter;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,13 +116,17 @@ public final class Node implements AutoCloseable {
     Channels channels = parts.add(new Channels(identity));
     Witness witness = new Witness(config.id(), config.dir().resolve("witness"));
     parts.add(new Chore("witness", Witness.SAVE_INTERVAL, Witness.SAVE_INTERVAL, witness::save));
-    Catalog catalog =
-        parts.add(RemoteCatalog.connect(channels, config.catalogAddresses(), witness));
+    OwnVoter own = null;
     if (config.role() == NodeConfig.Role.CATALOG) {
       Voter voter = parts.add(Voter.start(voterConfig(config), channels, failure::complete));
       parts.add(
           RpcServer.start(
               config.host(), config.port(), identity, List.of(voter.service(), witness)));
+      own = new OwnVoter(voterConfig(config).address(), voter.service());
+    }
+    Catalog catalog =
+        parts.add(RemoteCatalog.connect(channels, config.catalogAddresses(), witness, own));
+    if (own != null) {
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
     testify(catalog);
@@ -128,7 +134,8 @@ public final class Node implements AutoCloseable {
       runner = Worker.start(config, identity, catalog, witness, faults, parts);
     }
     if (config.servesApi()) {
-      api = Coordinator.start(config, identity, catalog, witness, parts);
+      BooleanSupplier leads = own == null ? () -> false : own::leads;
+      api = Coordinator.start(config, identity, catalog, leads, witness, parts);
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())

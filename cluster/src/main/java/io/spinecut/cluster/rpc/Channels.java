@@ -39,9 +39,11 @@ public final class Channels implements AutoCloseable {
 
   private static final class Entry {
     final ManagedChannel channel;
+    final Trunk trunk;
     volatile long reconnectedNanos = System.nanoTime();
 
-    Entry(ManagedChannel channel) {
+    Entry(ManagedChannel channel, Trunk trunk) {
+      this.trunk = trunk;
       this.channel = channel;
     }
   }
@@ -105,6 +107,7 @@ public final class Channels implements AutoCloseable {
   public void forget(String address) {
     Entry entry = entries.remove(address);
     if (entry != null) {
+      entry.trunk.close();
       entry.channel.shutdown();
     }
   }
@@ -118,6 +121,7 @@ public final class Channels implements AutoCloseable {
   }
 
   private Entry open(String address) {
+    Trunk trunk = new Trunk();
     return new Entry(
         NettyChannelBuilder.forTarget(
                 "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
@@ -126,6 +130,7 @@ public final class Channels implements AutoCloseable {
             .flowControlWindow(RpcServer.WINDOW_BYTES)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .executor(callbacks)
+            .intercept(trunk)
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()
             .disableRetry()
@@ -136,7 +141,8 @@ public final class Channels implements AutoCloseable {
             .keepAliveWithoutCalls(true)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
-            .build());
+            .build(),
+        trunk);
   }
 
   @Override

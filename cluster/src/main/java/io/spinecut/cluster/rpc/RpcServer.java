@@ -5,6 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A node's port for other nodes. Only a caller with the cluster's certificate gets past the
@@ -82,10 +84,15 @@ public final class RpcServer implements AutoCloseable {
       String host, int port, NodeIdentity identity, List<? extends BindableService> services) {
     ExecutorService handlers =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
-    Set<String> nonBlocking =
+    List<ServerServiceDefinition> quick =
         services.stream()
             .filter(NonBlocking.class::isInstance)
-            .map(service -> service.bindService().getServiceDescriptor().getName())
+            .map(BindableService::bindService)
+            .toList();
+    ServerServiceDefinition trunks = new TrunkService(quick).bindService();
+    Set<String> nonBlocking =
+        Stream.concat(quick.stream(), Stream.of(trunks))
+            .map(service -> service.getServiceDescriptor().getName())
             .collect(Collectors.toSet());
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
@@ -114,6 +121,7 @@ public final class RpcServer implements AutoCloseable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
     services.forEach(builder::addService);
+    builder.addService(trunks);
     try {
       return new RpcServer(host, builder.build().start(), handlers);
     } catch (IOException e) {

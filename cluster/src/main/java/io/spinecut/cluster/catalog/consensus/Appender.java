@@ -129,9 +129,20 @@ final class Appender extends LogAppenderBase {
     }
   }
 
+  /**
+   * Ratis also calls this twice at each commit. Waking then would only get in the applier's way.
+   */
   @Override
   public void notifyLogAppender() {
-    news.release();
+    boolean due;
+    try {
+      due = shouldSendAppendEntries();
+    } catch (RuntimeException forTheAppenderToMeet) {
+      due = true;
+    }
+    if (due) {
+      news.release();
+    }
   }
 
   private boolean maySend() {
@@ -285,7 +296,7 @@ final class Appender extends LogAppenderBase {
     switch (reply.getResult()) {
       case SUCCESS -> {
         inStep = true;
-        getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+
         count(report);
       }
       case INCONSISTENCY -> {

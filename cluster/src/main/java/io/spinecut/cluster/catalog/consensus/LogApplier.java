@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.state.BufferedStore;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.RocksStore;
 import io.spinecut.cluster.io.DurableFiles;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 final class LogApplier extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
 
-  private record Open(RocksStore store, CatalogState state) {}
+  private record Open(RocksStore store, BufferedStore buffer, CatalogState state) {}
 
   private final VoterFolder folder;
   private final Snapshots snapshots;
@@ -87,7 +88,8 @@ final class LogApplier extends BaseStateMachine {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("Log entry " + entry.getIndex() + " is not a command", e);
     }
-    CatalogState state = Objects.requireNonNull(open).state;
+    Open current = Objects.requireNonNull(open);
+    CatalogState state = current.state;
     boolean wasStopped = state.rollback().isPresent();
     Result result = state.apply(command, entry.getIndex());
     if (!wasStopped) {
@@ -97,6 +99,7 @@ final class LogApplier extends BaseStateMachine {
     }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     results.accept(ClientInvocationId.valueOf(entry.getStateMachineLogEntry()), result);
+    current.buffer.flush();
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
@@ -194,7 +197,8 @@ final class LogApplier extends BaseStateMachine {
   private void load() throws IOException {
     close();
     RocksStore store = snapshots.openLatest(folder.scratch().resolve("store"));
-    open = new Open(store, new CatalogState(store));
+    BufferedStore buffer = new BufferedStore(store);
+    open = new Open(store, buffer, new CatalogState(buffer));
     SnapshotInfo snapshot = snapshots.getLatestSnapshot();
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());

@@ -6,8 +6,10 @@ import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterStub;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.RaftReply;
+import io.spinecut.cluster.rpc.Trunk;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -56,16 +58,15 @@ final class RaftLinks {
           @Override
           public void onCompleted() {}
         };
-    Context.ROOT.run(() ->
+    RaftCall request =
+        call.setTo(id).setRecovering(!gate.isAdmitted()).setHearing(gate.isHearing()).build();
+    CatalogVoterStub plain =
         CatalogVoterGrpc.newStub(channels.apply(peer.getAddress()))
             .withExecutor(Runnable::run)
-            .withDeadlineAfter(deadlineMillis, TimeUnit.MILLISECONDS)
-            .raft(
-                call.setTo(id)
-                    .setRecovering(!gate.isAdmitted())
-                    .setHearing(gate.isHearing())
-                    .build(),
-                replies));
+            .withDeadlineAfter(deadlineMillis, TimeUnit.MILLISECONDS);
+    CatalogVoterStub stub =
+        request.hasAppendEntries() ? Trunk.ifShort(plain, request.getSerializedSize()) : plain;
+    Context.ROOT.run(() -> stub.raft(request, replies));
     return result;
   }
 }

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.catalog.consensus;
 
-import io.grpc.BindableService;
 import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.rpc.Channels;
@@ -119,7 +119,7 @@ public final class Voter implements AutoCloseable {
   }
 
   /** To be served at this voter's address. */
-  public BindableService service() {
+  public CatalogVoterGrpc.CatalogVoterImplBase service() {
     return service;
   }
 

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +54,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
 
   /** What a leader does for a caller. Empty means that the caller should ask again. */
   private interface Action {
-    Optional<Result> on(Replica leader) throws IOException;
+    CompletableFuture<Optional<Result>> on(Replica leader) throws IOException;
   }
 
   VoterService(Supplier<Replica> replicas, Seating seating, Path scratch) {
@@ -70,14 +73,16 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
         });
   }
 
-  private static Optional<Result> carryOut(Replica leader, Command command) {
+  private static CompletableFuture<Optional<Result>> carryOut(Replica leader, Command command) {
     if (leader.gate().isHearing()) {
       leader.witnesses().hear(command.getTestimony());
-      return Optional.empty();
+      return completedFuture(Optional.empty());
     }
-    Optional<Result> result =
-        leader.applier().read(command).or(() -> leader.submit(command).join());
-    if (Witnesses.mustSee(command) && result.filter(done -> !done.hasRefusal()).isPresent()) {
+    Optional<Result> read = leader.applier().read(command);
+    CompletableFuture<Optional<Result>> result =
+        read.isPresent() ? completedFuture(read) : leader.submit(command);
+    if (Witnesses.mustSee(command)
+        && result.join().filter(done -> !done.hasRefusal()).isPresent()) {
       leader.witnesses().tellPanel();
     }
     return result;
@@ -183,25 +188,28 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     pages.onNext(page);
   }
 
-  private static Optional<Result> doneIf(boolean done) {
-    return done ? Optional.of(Result.getDefaultInstance()) : Optional.empty();
+  private static CompletableFuture<Optional<Result>> doneIf(boolean done) {
+    return completedFuture(done ? Optional.of(Result.getDefaultInstance()) : Optional.empty());
   }
 
+  /** The reply leaves from the thread that has the result, which for a command is the applier. */
   private void asLeader(StreamObserver<LeaderReply> replies, Action action) {
     handOver(() ->
-        Replies.unary(
+        Replies.later(
             replies,
             () -> {
               Replica replica = replicas.get();
-              Optional<Result> result;
+              CompletableFuture<Optional<Result>> result;
               try {
-                result = replica.leads() ? action.on(replica) : Optional.empty();
+                result = replica.leads() ? action.on(replica) : completedFuture(Optional.empty());
               } catch (SpinecutException refusal) {
-                result = Optional.of(Refusals.toResult(refusal));
+                result = completedFuture(Optional.of(Refusals.toResult(refusal)));
               }
-              LeaderReply.Builder reply = LeaderReply.newBuilder();
-              result.ifPresentOrElse(reply::setResult, () -> reply.addAllVoters(replica.voters()));
-              return reply.build();
+              return result.thenApply(done -> {
+                LeaderReply.Builder reply = LeaderReply.newBuilder();
+                done.ifPresentOrElse(reply::setResult, () -> reply.addAllVoters(replica.voters()));
+                return reply.build();
+              });
             }));
   }
 

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -24,6 +26,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -109,6 +112,22 @@ public final class RocksStore implements Store, AutoCloseable {
   public void delete(ByteString key) {
     try {
       database.delete(unlogged, key.toByteArray());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Puts the values that are present, and deletes the other keys. */
+  void write(Map<ByteString, Optional<ByteString>> changes) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (var change : changes.entrySet()) {
+        if (change.getValue().isPresent()) {
+          batch.put(change.getKey().toByteArray(), change.getValue().get().toByteArray());
+        } else {
+          batch.delete(change.getKey().toByteArray());
+        }
+      }
+      database.write(unlogged, batch);
     } catch (RocksDBException e) {
       throw failure(e);
     }
