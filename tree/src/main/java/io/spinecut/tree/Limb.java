@@ -1,5 +1,7 @@
 package io.spinecut.tree;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Integers over a power of ten on some rows of a {@link Tile}, which are its <i>holders</i>. Small
  * numbers are one limb. Long ones are the sum of several, each with a few of their decimal places,
@@ -61,4 +63,9 @@ public interface Limb {
 
   /** The sum of the unscaled numbers on the given rows, modulo 2^64. */
   long sum(long[] rows);
+
+  /** Null unless the synopsis has them. */
+  default @Nullable TileSums sums() {
+    return null;
+  }
 }

@@ -44,6 +44,19 @@ public interface Tile {
   /** Writes the mask of the rows that have no parent here, which the hole may be one of. */
   void roots(long[] into);
 
+  /**
+   * Writes the mask of the rows that have a child row, if only the hole, and returns true. If that
+   * would have to be worked out from the parentheses, it only returns false.
+   */
+  default boolean parents(long[] into) {
+    return false;
+  }
+
+  /** The same for the rows that have a next sibling. Each root but the last has one. */
+  default boolean followed(long[] into) {
+    return false;
+  }
+
   /** Writes the mask of the rows whose label passes. */
   void select(LabelTest test, long[] into);
 

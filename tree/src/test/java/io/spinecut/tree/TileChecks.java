@@ -45,6 +45,7 @@ final class TileChecks {
     long[] roots = dirtyMask(rows);
     tile.roots(roots);
     assertMask(roots, rows, row -> depths[row] == 0);
+    checkLinks();
     holders = dirtyMask(rows);
     tile.holders(holders);
     ranks = ranksOf(tile, random.ints(4, 0, rows).toArray());
@@ -76,6 +77,63 @@ final class TileChecks {
         }
       }
     }
+  }
+
+  private void checkLinks() {
+    long[] links = dirtyMask(rows);
+    if (tile.parents(links)) {
+      assertMask(links, rows, row -> row + 1 < rows && depths[row + 1] > depths[row]);
+    }
+    if (tile.followed(links)) {
+      boolean[] followed = new boolean[rows];
+      boolean[] seenAtDepth = new boolean[rows + 1];
+      for (int row = rows - 1; row >= 0; row--) {
+        followed[row] = seenAtDepth[depths[row]];
+        seenAtDepth[depths[row]] = true;
+        seenAtDepth[depths[row] + 1] = false;
+      }
+      assertMask(links, rows, row -> followed[row]);
+    }
+  }
+
+  private @Nullable String[] check(@Nullable ValueColumn column) {
+    for (Limb limb : column == null ? List.<Limb>of() : column.limbs()) {
+      if (limb.sums() instanceof TileSums stored) {
+        assertThat(stored).isEqualTo(sumsOf(limb));
+      }
+    }
+    return ColumnChecks.check(column, rows, random);
+  }
+
+  private TileSums sumsOf(Limb limb) {
+    long[] own = IntStream.range(0, rows).mapToLong(limb::get).toArray();
+    int[] path = new int[rows];
+    int[] parents = new int[rows];
+    long[] above = new long[rows];
+    long[] below = new long[rows];
+    for (int row = 0; row < rows; row++) {
+      path[depths[row]] = row;
+      parents[row] = depths[row] == 0 ? -1 : path[depths[row] - 1];
+      above[row] = parents[row] < 0 ? 0 : above[parents[row]] + own[parents[row]];
+    }
+    for (int row = rows - 1; row >= 0; row--) {
+      if (parents[row] >= 0) {
+        below[parents[row]] += below[row] + own[row];
+      }
+    }
+    return new TileSums(
+        rangeOf(above, own),
+        rangeOf(below, own),
+        tile.hole() < 0 ? 0 : above[tile.hole()],
+        Arrays.stream(own).sum());
+  }
+
+  private TileSums.Range rangeOf(long[] sums, long[] own) {
+    var all =
+        IntStream.range(0, 2 * rows)
+            .mapToLong(at -> sums[at / 2] + at % 2 * own[at / 2])
+            .summaryStatistics();
+    return new TileSums.Range(all.getMin(), all.getMax());
   }
 
   /** Asks for some ranks one by one first, since the tile may keep all that it has worked out. */
@@ -139,7 +197,7 @@ final class TileChecks {
   }
 
   private void checkSelections() {
-    @Nullable String[] all = ColumnChecks.check(tile.value(ANY), rows, random);
+    @Nullable String[] all = check(tile.value(ANY));
     for (int row = 0; row < rows; row++) {
       assertThat(labels.get(row).kind() == NodeKind.HOLE).isEqualTo(row == tile.hole());
       assertThat(hasChildRows(row) && all[row] != null).isFalse();
@@ -149,7 +207,7 @@ final class TileChecks {
       tile.select(test, mask);
       assertMask(mask, rows, row -> test.matches(labels.get(row)));
       checkSynopsis(test);
-      @Nullable String[] some = ColumnChecks.check(tile.value(test), rows, random);
+      @Nullable String[] some = check(tile.value(test));
       for (int row = 0; row < rows; row++) {
         if (test.matches(labels.get(row)) || some[row] != null) {
           assertThat(some[row]).isEqualTo(all[row]);
@@ -217,7 +275,7 @@ final class TileChecks {
         ranksOf(lane, random.ints(3, 0, owners.length).map(i -> owners[i]).toArray());
     int[] codes = new int[rows + 128];
     List<Label> dictionary = lane.labels(codes);
-    @Nullable String[] column = ColumnChecks.check(lane.value(ANY), rows, random);
+    @Nullable String[] column = check(lane.value(ANY));
     for (int row = 0; row < rows; row++) {
       assertThat(column[row]).isEqualTo(places[row] < 0 ? null : values[places[row]]);
     }
@@ -284,8 +342,7 @@ final class TileChecks {
           byPlace[places[owners[attribute]]] = values[attribute];
         }
       }
-      assertThat(Arrays.asList(ColumnChecks.check(tile.attribute(name), rows, random)))
-          .isEqualTo(Arrays.asList(byRow));
+      assertThat(Arrays.asList(check(tile.attribute(name)))).isEqualTo(Arrays.asList(byRow));
       assertThat(
               Arrays.asList(
                   ColumnChecks.check(expanded.tile.attribute(name), expanded.rows, random)))

@@ -4,7 +4,7 @@ import io.spinecut.tree.bits.Bits;
 
 /**
  * The rows with nothing but leaves between them and their parent, as most fields of a record have.
- * Such a row's parent is the last row before it that has children, so scans between the two need no
+ * Such a row's parent is the last row before it that has children, so sums over children need no
  * stack.
  */
 final class Leading {
@@ -35,16 +35,6 @@ final class Leading {
 
   boolean covers(long[] rows) {
     return Bits.isEmpty(Bits.and(rows, others, scratch.mask(), length), length);
-  }
-
-  /** The parents of some rows that it {@link #covers}. */
-  long[] parentsOf(long[] marks) {
-    return Ripples.backward(marks, parents, scratch.mask(), length);
-  }
-
-  /** Clears from some rows that it {@link #covers} those whose parent isn't marked. */
-  void retainChildrenOf(long[] marks, long[] rows) {
-    Bits.and(rows, after(Bits.and(marks, parents, scratch.mask(), length)), rows, length);
   }
 
   /** What follows some rows, up to and including the next row with children. */

@@ -32,23 +32,26 @@ final class LongVectors {
     return tokens.lanewise(VectorOperators.LSHR, places);
   }
 
-  /** Extends each bit over the run of other bits that ends just before it. */
-  static LongVector smearBack(LongVector bits, LongVector runs) {
-    LongVector two = runs.and(earlier(runs, 1));
-    LongVector four = two.and(earlier(two, 2));
-    LongVector eight = four.and(earlier(four, 4));
-    LongVector sixteen = eight.and(earlier(eight, 8));
-    LongVector found = bits.or(earlier(bits, 1).and(runs));
-    found = found.or(earlier(found, 2).and(two));
-    found = found.or(earlier(found, 4).and(four));
-    found = found.or(earlier(found, 8).and(eight));
-    found = found.or(earlier(found, 16).and(sixteen));
-    return found.or(earlier(found, 32).and(sixteen).and(earlier(sixteen, 16)));
+  /** The places that come just before a marked one. It reads a word past the vector. */
+  static LongVector preceding(long[] marks, int word) {
+    return earlier(load(marks, word), 1)
+        .or(load(marks, word + 1).lanewise(VectorOperators.LSHL, 63));
   }
 
-  /** The part of a span that belongs to marked nodes. */
-  static LongVector marked(LongVector span, LongVector marks) {
-    return span.and(span.add(later(marks.and(span.not())).and(span)).not());
+  /** Of some brackets, the closes that have an open as the last before them. */
+  static LongVector closing(LongVector opens, LongVector brackets) {
+    return later(brackets.and(opens)).add(brackets.not()).and(brackets).and(opens.not());
+  }
+
+  /** Each run from the first of the starts, which lie in the runs, to its end. */
+  static LongVector filled(LongVector runs, LongVector starts) {
+    return runs.and(runs.add(starts).not()).or(starts);
+  }
+
+  /** What follows each start in its run, and the place after that run. */
+  static LongVector carries(LongVector runs, LongVector starts) {
+    return runs.add(starts)
+        .lanewise(VectorOperators.XOR, runs.lanewise(VectorOperators.XOR, starts));
   }
 
   static LongVector mirrored(LongVector words) {

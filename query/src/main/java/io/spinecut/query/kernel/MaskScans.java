@@ -2,7 +2,6 @@ package io.spinecut.query.kernel;
 
 import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  * and the kernels on numbers often ask for the same scan.
  */
 final class MaskScans {
+  /** With fewer rows than this to a candidate, the marks are tested on all of them. */
+  private static final int ROWS_PER_CANDIDATE = 48;
+
   private record Known(Axis axis, long[] marks, long[] result) {}
 
   private final Shape shape;
   private final Scratch scratch;
   private final List<Known> known = new ArrayList<>();
   private final Map<Selection, long[]> selectedTokens = new HashMap<>();
-  private @Nullable TokenScans tokenScans;
-  private @Nullable Leading leading;
+  private @Nullable LinkScans linkScans;
+  private @Nullable Partners partners;
 
   /** By axis, whether a sparse scan has given up on this tile, as the next is then likely to. */
   private int gaveUp;
@@ -80,58 +82,36 @@ final class MaskScans {
         return;
       }
     }
-    long[] seen = sparse(axis.inverse(), rows);
-    retainSeeingAny(
-        axis,
-        marksAmong.apply(seen == null ? shape.real() : scratch.and(seen, shape.real())),
-        rows);
-  }
-
-  private void retainSeeingAny(Axis axis, long[] marks, long[] rows) {
-    if (axis == Axis.PARENT && leading != null && leading.covers(rows)) {
-      leading.retainChildrenOf(marks, rows);
-    } else {
-      Bits.and(rows, scan(axis, marks), rows, shape.rows());
-    }
+    // One more scan may spare a dear test of most rows.
+    long[] tested =
+        axis.isVertical() && scratch.count(rows) <= shape.rows() / ROWS_PER_CANDIDATE
+            ? scratch.and(scan(axis.inverse(), rows), shape.real())
+            : shape.real();
+    Bits.and(rows, scan(axis, marksAmong.apply(tested)), rows, shape.rows());
   }
 
   private long[] scanAll(Axis axis, long[] marks) {
     return switch (axis) {
-      case CHILD -> parentsOf(marks);
+      case CHILD -> coversEveryChild(marks) ? parentsOfAll(marks) : linkScans().parentsOf(marks);
       case PARENT -> childrenOf(marks);
-      case ANCESTOR -> toRows(tokenScans().descendantsOf(toTokens(marks)));
-      case DESCENDANT -> toRows(tokenScans().ancestorsOf(toTokens(marks)));
-      case PRECEDING_SIBLING -> siblingsOf(marks, 1);
-      case FOLLOWING_SIBLING -> siblingsOf(marks, -1);
+      case ANCESTOR -> linkScans().descendantsOf(marks);
+      case DESCENDANT -> linkScans().ancestorsOf(marks);
+      case PRECEDING_SIBLING -> linkScans().laterSiblingsOf(marks);
+      case FOLLOWING_SIBLING -> linkScans().earlierSiblingsOf(marks);
       case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
       case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
     };
   }
 
   private long[] childrenOf(long[] marks) {
-    // Only so many marks are at all likely to include every parent.
-    return 2 * scratch.count(marks) > shape.rows() && scratch.isWithin(shape.parents(), marks)
+    return scratch.isWithin(shape.parents(), marks)
         ? scratch.andNot(scratch.all(), shape.roots())
-        : toRows(tokenScans().childrenOf(toTokens(marks)));
-  }
-
-  private long[] parentsOf(long[] marks) {
-    if (coversEveryChild(marks)) {
-      return parentsOfAll(marks);
-    }
-    // Only leaves are at all likely to be leading, and only they are worth finding out about.
-    if (leading == null && !scratch.overlap(marks, shape.parents())) {
-      leading = shape.forest(scratch.everyRow()).leading();
-    }
-    return leading != null && leading.covers(marks)
-        ? leading.parentsOf(marks)
-        : toRows(tokenScans().parentsOf(toTokens(marks)));
+        : linkScans().childrenOf(marks);
   }
 
   /** The opens and closes of some rows. */
   long[] tokensOf(Selection rows) {
-    return selectedTokens.computeIfAbsent(
-        rows, _ -> tokenScans().withCloses(toTokens(rows.mask())));
+    return selectedTokens.computeIfAbsent(rows, _ -> partners().withCloses(toTokens(rows.mask())));
   }
 
   /** The parentheses of some rows alone. */
@@ -141,11 +121,23 @@ final class MaskScans {
     return kept;
   }
 
-  private TokenScans tokenScans() {
-    if (tokenScans == null) {
-      tokenScans = new TokenScans(shape.parentheses(), 2 * shape.rows(), scratch);
+  private LinkScans linkScans() {
+    if (linkScans == null) {
+      linkScans = new LinkScans(shape.parents(), shape.followed(), scratch);
     }
-    return tokenScans;
+    return linkScans;
+  }
+
+  /** The rows with a next sibling, as the parentheses give them. */
+  long[] findFollowed() {
+    return toRows(partners().followedOpens());
+  }
+
+  private Partners partners() {
+    if (partners == null) {
+      partners = new Partners(shape.parentheses(), 2 * shape.rows(), scratch);
+    }
+    return partners;
   }
 
   long[] toTokens(long[] rows) {
@@ -175,22 +167,5 @@ final class MaskScans {
     long[] into = scratch.copy(shape.parents());
     Bits.clear(into, hole - 1);
     return into;
-  }
-
-  /** The rows beyond a marked sibling, going forward for a step of 1 and backward for -1. */
-  private long[] siblingsOf(long[] marks, int step) {
-    int rows = shape.rows();
-    char[] depths = shape.depths();
-    byte[] flags = Lanes.toBytes(marks, scratch.bytes(), rows);
-    byte[] passed = scratch.bytes();
-    Arrays.fill(passed, 0, shape.height() + 2, (byte) 0);
-    for (int done = 0, row = step > 0 ? 0 : rows - 1; done < rows; done++, row += step) {
-      int depth = depths[row];
-      byte seen = passed[depth];
-      passed[depth] = (byte) (seen | flags[row]);
-      passed[depth + 1] = 0;
-      flags[row] = seen;
-    }
-    return Lanes.havingBit(flags, 0, scratch.mask(), rows);
   }
 }

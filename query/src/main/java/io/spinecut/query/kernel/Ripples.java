@@ -3,12 +3,10 @@ package io.spinecut.query.kernel;
 import static io.spinecut.query.kernel.LongVectors.STEP;
 import static io.spinecut.query.kernel.LongVectors.full;
 import static io.spinecut.query.kernel.LongVectors.load;
-import static io.spinecut.query.kernel.LongVectors.mirrored;
 import static io.spinecut.query.kernel.LongVectors.overflowed;
 import static io.spinecut.query.kernel.LongVectors.reached;
 
 import io.spinecut.tree.bits.Bits;
-import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 
 /**
@@ -33,29 +31,5 @@ final class Ripples {
     }
     Bits.trim(into, length);
     return into;
-  }
-
-  /** Marks the last stop before each start. */
-  static long[] backward(long[] starts, long[] stops, long[] into, int length) {
-    int words = Bits.words(length);
-    Arrays.fill(starts, words, words + STEP, 0);
-    long carry = 0;
-    for (int word = (words - 1) & -STEP; word >= 0; word -= STEP) {
-      LongVector from = mirrored(load(starts, word));
-      LongVector passing = mirrored(load(stops, word)).not().or(from);
-      LongVector sum = passing.add(from);
-      long full = flipped(full(sum));
-      long carried = (flipped(overflowed(sum, from)) << 1 | carry) + full;
-      mirrored(reached(sum, passing, from, flipped(carried ^ full)))
-          .and(load(stops, word))
-          .intoArray(into, word);
-      carry = carried >>> STEP;
-    }
-    return into;
-  }
-
-  /** A bit for each lane, in the opposite order. */
-  private static long flipped(long lanes) {
-    return Long.reverse(lanes) >>> -STEP;
   }
 }

@@ -20,6 +20,8 @@ public final class Shape {
   private @Nullable Map<Selection, Forest> forests;
   private long @Nullable [] real;
   private long @Nullable [] roots;
+  private long @Nullable [] parents;
+  private long @Nullable [] followed;
   private long @Nullable [] spine;
   private int @Nullable [] ends;
   private int holeOpen = -1;
@@ -132,7 +134,20 @@ public final class Shape {
 
   /** The rows that have a child row, if only the hole. */
   public long[] parents() {
-    return whole().parents();
+    if (parents == null) {
+      long[] stored = scratch.mask();
+      parents = tile.parents(stored) ? stored : whole().parents();
+    }
+    return parents;
+  }
+
+  /** The rows that have a next sibling. Each root but the last has one. */
+  long[] followed() {
+    if (followed == null) {
+      long[] stored = scratch.mask();
+      followed = tile.followed(stored) ? stored : scans.findFollowed();
+    }
+    return followed;
   }
 
   /** The rows at the top, the hole included if it is there. */
@@ -147,14 +162,16 @@ public final class Shape {
   /** The hole's ancestors. */
   public long[] spine() {
     if (spine == null) {
-      // Only a long spine is worth the question.
-      boolean isLong = hole >= 0 && 8 * (2 * hole - holeOpen()) > rows;
       spine =
-          isLong && whole().hasOnlyLeavesOffSpine()
-              ? parents()
-              : seeing(Axis.DESCENDANT, holeMask());
+          hole >= 0 && areAllParentsAboveHole() ? parents() : seeing(Axis.DESCENDANT, holeMask());
     }
     return spine;
+  }
+
+  /** They are if none comes after the hole, and no list of children ends before it. */
+  private boolean areAllParentsAboveHole() {
+    return scratch.next(parents(), hole) < 0
+        && scratch.isWithin(scratch.range(0, hole), scratch.or(parents(), followed()));
   }
 
   /** The row after a row's last descendant. Small subtrees cost no pass over the tile. */
@@ -214,12 +231,11 @@ public final class Shape {
 
   /** Whether the hole has no parent in this tile. */
   public boolean holeIsRoot() {
-    return hole >= 0 && holeOpen() == 2 * hole;
+    return hole >= 0 && Bits.get(roots(), hole);
   }
 
   boolean holeIsOnlyChild() {
-    int open = holeOpen();
-    return !holeIsRoot() && Bits.get(parentheses(), open - 1) && !Bits.get(parentheses(), open + 2);
+    return hole > 0 && Bits.get(parents(), hole - 1) && !Bits.get(followed(), hole);
   }
 
   public long[] withHole(long[] rows) {
@@ -248,13 +264,14 @@ public final class Shape {
     return holeOpen;
   }
 
-  /** It is nearly always a few tokens back, and otherwise the last row of the spine. */
+  /** It nearly always has only leaves between itself and the hole. */
   private int holeParent() {
-    long[] tokens = parentheses();
-    int open = holeOpen();
-    for (int back = 1, row = hole; back <= Math.min(open, 32); back++) {
-      if (Bits.get(tokens, open - back) && 2 * (hole - --row) > back) {
+    for (int row = hole - 1; row >= Math.max(0, hole - SMALL_SUBTREE); row--) {
+      if (Bits.get(parents(), row)) {
         return row;
+      }
+      if (!Bits.get(followed(), row)) {
+        break;
       }
     }
     return Bits.last(spine(), rows);

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SparseScans {
   /** With fewer rows than this to a mark, it isn't worth trying. */
-  private static final int ROWS_PER_MARK = 48;
+  private static final int ROWS_PER_MARK = 512;
 
-  private static final int ROWS_PER_STEP = 16;
+  private static final int ROWS_PER_STEP = 64;
 
   /** What may be spent ahead of the shares, as a part of the whole. */
   private static final int ADVANCE = 8;

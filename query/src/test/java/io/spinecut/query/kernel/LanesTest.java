@@ -131,19 +131,14 @@ class LanesTest {
       long[] starts = sparse(scratch);
       long[] stops = sparse(scratch);
       long[] forward = Ripples.forward(starts, stops, scratch.mask(), rows);
-      long[] backward = Ripples.backward(starts, stops, scratch.mask(), rows);
       BitSet after = new BitSet();
-      BitSet before = new BitSet();
       BitSet stopping = bits(stops, rows);
       bits(starts, rows).stream()
           .forEach(start -> {
             int next = stopping.nextSetBit(start + 1);
             after.set(start + 1, next < 0 ? rows : next + 1);
-            int last = stopping.previousSetBit(start - 1);
-            before.set(Math.max(last, 0), last + 1);
           });
       assertThat(bits(forward, rows)).isEqualTo(after);
-      assertThat(bits(backward, rows)).isEqualTo(before);
     }
   }
 

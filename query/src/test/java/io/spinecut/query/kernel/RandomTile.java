@@ -6,7 +6,9 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -83,6 +85,26 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
     for (int row = 0; row < rows(); row++) {
       Bits.set(into, 2 * row - depths[row]);
     }
+  }
+
+  /** Half of the tiles leave their links to be worked out. */
+  @Override
+  public boolean parents(long[] into) {
+    Bits.clearAll(into, rows());
+    Arrays.stream(parents).filter(row -> row >= 0).forEach(row -> Bits.set(into, row));
+    return Arrays.hashCode(depths) % 2 == 0;
+  }
+
+  @Override
+  public boolean followed(long[] into) {
+    Bits.clearAll(into, rows());
+    Map<Integer, Integer> lastChildren = new HashMap<>();
+    for (int row = 0; row < rows(); row++) {
+      if (lastChildren.put(parents[row], row) instanceof Integer previous) {
+        Bits.set(into, previous);
+      }
+    }
+    return Arrays.hashCode(depths) % 2 == 0;
   }
 
   @Override

@@ -39,8 +39,6 @@ class ScanKernelsTest {
       long[] retained = mask(shape, asked);
       IntPredicate sees = row -> Arrays.stream(marked).anyMatch(it -> tile.sees(row, axis, it));
 
-      // A scan over children may leave behind what lets the next one take a short cut.
-      var _ = shape.seeing(Axis.CHILD, mask(shape, asked));
       shape.retainSeeing(axis, seen -> shape.scratch().and(seen, mask(shape, marked)), retained);
 
       assertThat(rows(tile, retained)).isEqualTo(IntStream.of(asked).filter(sees).toArray());

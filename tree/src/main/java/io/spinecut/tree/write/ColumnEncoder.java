@@ -111,6 +111,13 @@ final class ColumnEncoder {
     limbs.writeFilter(out);
   }
 
+  /** Gives the appendix the numbers of the column that was written last, if they are of use. */
+  void addSums(int column, long[] present, AppendixEncoder appendix) {
+    if (appendix.wantsSums(numbers) && limbs.summableLimb() instanceof long[] summable) {
+      appendix.addSums(column, summable, numbers, numbers < count ? numericRows : present);
+    }
+  }
+
   /** Adds all of the values to a tally. */
   void addTo(Tally tally) {
     tally.values += count;

@@ -14,6 +14,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the numbers of one column of a tile as limbs, and a filter if they look like ids. */
 final class NumberEncoder {
@@ -149,6 +150,23 @@ final class NumberEncoder {
         out.endPart(start);
       }
     }
+  }
+
+  /** The first limb's values, if all numbers hold it, they aren't ids, and any sum of them fits. */
+  long @Nullable [] summableLimb() {
+    if (limbs.isEmpty() || hasFilter()) {
+      return null;
+    }
+    LimbHeader limb = limbs.getFirst();
+    if (limb.holders() < count
+        || !Limb.fits(limb.minimum(), count)
+        || !Limb.fits(limb.maximum(), count)) {
+      return null;
+    }
+    if (limbs.size() > 1) {
+      var _ = stage(cutter.limbs().getFirst(), /* maySkipZeros= */ false);
+    }
+    return values;
   }
 
   void writeFilter(ColumnOutput out) {

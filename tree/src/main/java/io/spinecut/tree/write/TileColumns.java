@@ -18,6 +18,7 @@ final class TileColumns {
 
   private final CodedRows tile;
   private final Lanes lanes;
+  private final AppendixEncoder appendix;
   private final SortedCells sorted = new SortedCells();
   private final ColumnEncoder encoder = new ColumnEncoder(sorted);
   private final Marks marks = new Marks();
@@ -30,7 +31,8 @@ final class TileColumns {
   private int[] starts = {};
   private int[] lastCodes = {};
 
-  TileColumns(CodedRows tile, Lanes lanes) {
+  TileColumns(CodedRows tile, Lanes lanes, AppendixEncoder appendix) {
+    this.appendix = appendix;
     this.tile = tile;
     this.lanes = lanes;
     census = new TileCensus(tile, encoder);
@@ -76,6 +78,9 @@ final class TileColumns {
       out.beginColumn(rows, isByRow ? out.addSet(present) : -1);
       encoder.write(present, rows, alphabets, out);
       out.endColumn();
+      if (isByRow) {
+        encoder.addSums(column, present, appendix);
+      }
     }
     if (lanes.blanks > 0) {
       census.addRepeatedBlanks(count(columns));

@@ -26,7 +26,8 @@ final class TileEncoder {
   private final Folder folder = new Folder(tile);
   private final Lanes lanes = folder.lanes;
   private final LabelEncoder labels = new LabelEncoder(tile, lanes);
-  private final TileColumns columns = new TileColumns(tile, lanes);
+  private final AppendixEncoder appendix = new AppendixEncoder(tile);
+  private final TileColumns columns = new TileColumns(tile, lanes, appendix);
   private final PackedColumns depthColumn = new PackedColumns();
   private final Outlines outlines = new Outlines();
   private Function<ByteWriter, Blob> file = _ -> new Blob(0, 0, 0);
@@ -52,6 +53,7 @@ final class TileEncoder {
     writeLanes();
     labels.writePages(out);
     columns.write(alphabets, out);
+    appendix.write(out);
     return new TileForest.Entry(
         file.apply(out.body()),
         out.synopsis(),

@@ -17,6 +17,7 @@ final class TileOutput implements ColumnOutput {
   final TileHeader header = new TileHeader(new byte[TileHeader.FIXED_BYTES]);
   final ByteWriter fieldSets = new ByteWriter();
   final ByteWriter frequentLabels = new ByteWriter();
+  final ByteWriter appendix = new ByteWriter();
 
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter pages = new ByteWriter();
@@ -27,7 +28,7 @@ final class TileOutput implements ColumnOutput {
   private final ByteWriter columnSections = new ByteWriter();
   private final ByteWriter reference = new ByteWriter();
   private final List<ByteWriter> tables =
-      List.of(pages, sets, columnChecksums, lanes, fieldSets, frequentLabels);
+      List.of(pages, sets, columnChecksums, lanes, fieldSets, frequentLabels, appendix);
   private int sectionStart;
 
   void clear() {

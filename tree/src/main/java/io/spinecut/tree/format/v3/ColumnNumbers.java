@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bloom;
 import io.spinecut.tree.bits.Scratch;
@@ -59,6 +60,10 @@ final class ColumnNumbers {
       limbs = read;
     }
     return limbs;
+  }
+
+  @Nullable TileSums sumsOf(StoredLimb limb) {
+    return limb == limbs().getFirst() ? sections.sums() : null;
   }
 
   /** Asks the filter, which the column has, about an integer modulo 2^64. */

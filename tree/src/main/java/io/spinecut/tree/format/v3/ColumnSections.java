@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
@@ -21,10 +22,12 @@ public final class ColumnSections {
 
   final Scratch scratch;
   private final TileSections tile;
+  private final int number;
   private final byte[] entry;
   private long @Nullable [] all;
 
-  ColumnSections(TileSections tile, byte[] entry) {
+  ColumnSections(TileSections tile, int number, byte[] entry) {
+    this.number = number;
     this.tile = tile;
     this.entry = entry;
     scratch = tile.scratch;
@@ -61,6 +64,11 @@ public final class ColumnSections {
       Bits.fill(all, rows());
     }
     return all;
+  }
+
+  /** Those of the first limb. */
+  @Nullable TileSums sums() {
+    return tile.appendix().sums(number);
   }
 
   int length(int section) {

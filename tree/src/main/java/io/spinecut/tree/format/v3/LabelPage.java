@@ -113,6 +113,11 @@ public final class LabelPage {
     return -1;
   }
 
+  /** Where the page ends in its array. */
+  int end() {
+    return nameStart(count);
+  }
+
   private int entryOf(int code) {
     return Bytes.getInt(bytes, start + count + 2 * (code - firstCode)) & 0xFFFF;
   }

@@ -1,6 +1,7 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Limb;
+import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.bits.Planes;
@@ -128,6 +129,11 @@ final class StoredLimb implements Limb {
     long sum = count == 0 ? 0 : PlaneKernels.BEST.sum(planes(), packed) + minimum() * count;
     temporary.release(mark);
     return sum;
+  }
+
+  @Override
+  public @Nullable TileSums sums() {
+    return column.sumsOf(this);
   }
 
   /** Writes each holder's number less the minimum, which has to fit in an int. */

@@ -11,6 +11,7 @@ import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.format.v3.TileAppendix.Link;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
 import io.spinecut.tree.format.v3.TileHeader.TagSet;
@@ -79,6 +80,33 @@ final class StoredTile implements Tile {
   @Override
   public void roots(long[] into) {
     RowSets.read(sections.read(Section.ROOTS), 0, header.get(Count.ROOTS), rows, into);
+  }
+
+  @Override
+  public boolean parents(long[] into) {
+    if (header.get(Count.ROOTS) < rows) {
+      return read(Link.HAS_CHILD, into);
+    }
+    Bits.clearAll(into, rows);
+    return true;
+  }
+
+  @Override
+  public boolean followed(long[] into) {
+    if (header.get(Count.ROOTS) < rows) {
+      return read(Link.HAS_NEXT_SIBLING, into);
+    }
+    Bits.fill(into, rows);
+    Bits.clear(into, rows - 1);
+    return true;
+  }
+
+  private boolean read(Link link, long[] into) {
+    int set = sections.appendix().set(link);
+    if (set >= 0) {
+      sections.readSet(set, into);
+    }
+    return set >= 0;
   }
 
   /** The parentheses, not to be changed. */

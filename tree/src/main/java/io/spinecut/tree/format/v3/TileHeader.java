@@ -18,6 +18,8 @@ import io.spinecut.tree.bits.Bytes;
  *   <li>for each of the fields' labels, 16 bits for the set of the rows with such a field;
  *   <li>the {@link LabelPage} of the frequent labels.
  * </ul>
+ *
+ * <p>It may end with a {@link TileAppendix}.
  */
 public final class TileHeader {
   /** The 32-bit fields. */

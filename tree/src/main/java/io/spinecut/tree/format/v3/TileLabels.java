@@ -36,9 +36,7 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
   TileLabels(TileSections sections) {
     this.sections = sections;
     header = sections.header;
-    frequent =
-        new LabelPage(
-            header.bytes(), header.frequentLabelsStart(), 0, header.get(Count.FREQUENT_LABELS));
+    frequent = sections.frequentLabels();
     latest = frequent;
     firstField = header.get(Count.FIRST_FIELD_LABEL);
     endOfFields = header.get(Count.END_OF_FIELD_LABELS);

@@ -19,6 +19,7 @@ final class TileSections {
 
   private final BlobFile file;
   private final long body;
+  private final int headerBytes;
   private final long columnEntries;
   private long @Nullable [] @Nullable [] sets;
 
@@ -33,8 +34,18 @@ final class TileSections {
     this.file = file;
     this.body = body;
     this.scratch = scratch;
+    this.headerBytes = headerBytes;
     columnEntries = synopsis + headerBytes;
     header = new TileHeader(copy(synopsis, headerBytes, checksum, scratch.kept));
+  }
+
+  LabelPage frequentLabels() {
+    return new LabelPage(
+        header.bytes(), header.frequentLabelsStart(), 0, header.get(Count.FREQUENT_LABELS));
+  }
+
+  TileAppendix appendix() {
+    return new TileAppendix(header.bytes(), frequentLabels().end(), headerBytes);
   }
 
   boolean has(Section section) {
@@ -61,18 +72,23 @@ final class TileSections {
     }
     long[] mask = sets[set];
     if (mask == null) {
-      int mark = scratch.temporary.mark();
       mask = scratch.kept.mask(header.get(Count.ROWS));
-      RowSets.read(readSet(set), 0, members(set), header.get(Count.ROWS), mask);
-      scratch.temporary.release(mark);
+      readSet(set, mask);
       sets[set] = mask;
     }
     return mask;
   }
 
+  void readSet(int set, long[] into) {
+    int mark = scratch.temporary.mark();
+    RowSets.read(readSet(set), 0, members(set), header.get(Count.ROWS), into);
+    scratch.temporary.release(mark);
+  }
+
   ColumnSections column(int number) {
     return new ColumnSections(
         this,
+        number,
         copy(
             columnEntries + (long) ColumnSections.ENTRY_BYTES * number,
             ColumnSections.ENTRY_BYTES,

@@ -1,0 +1,278 @@
+package io.spinecut.query.kernel;
+
+import static io.spinecut.query.kernel.LongVectors.LONGS;
+import static io.spinecut.query.kernel.LongVectors.STEP;
+import static io.spinecut.query.kernel.LongVectors.carries;
+import static io.spinecut.query.kernel.LongVectors.earlier;
+import static io.spinecut.query.kernel.LongVectors.filled;
+import static io.spinecut.query.kernel.LongVectors.later;
+import static io.spinecut.query.kernel.LongVectors.load;
+import static io.spinecut.query.kernel.LongVectors.mirrored;
+import static io.spinecut.query.kernel.LongVectors.preceding;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+
+import io.spinecut.tree.bits.Bits;
+import jdk.incubator.vector.LongVector;
+
+/**
+ * Boolean scans on masks of rows, from the tile's two <i>links</i>: which rows have a child, and
+ * which have a next sibling.
+ *
+ * <p>A row with both is an <i>open</i>, and a row with neither a <i>close</i>. They pair up as
+ * brackets do: an open's close is its last descendant, and its next sibling comes right after that.
+ * Every other row leads straight to the next. So a word covers 64 rows, a chain has no brackets at
+ * all, and a random tree has a quarter as many as it has parentheses.
+ *
+ * <p>A row's <i>level</i> is the innermost pair that it lies in. Each scan is an addition for each
+ * of the {@link Spans}, and then one loop that joins the words. Scans that go backward work on
+ * mirrored words.
+ */
+final class LinkScans {
+  private final Scratch scratch;
+  private final long[] parents;
+  private final long[] followed;
+  private final Spans spans;
+  private final int rows;
+  private final int words;
+
+  LinkScans(long[] parents, long[] followed, Scratch scratch) {
+    this.scratch = scratch;
+    this.parents = parents;
+    this.followed = followed;
+    rows = scratch.rows();
+    words = Bits.words(rows);
+    long[] brackets = scratch.mask();
+    for (int word = 0; word < words; word++) {
+      brackets[word] = ~(parents[word] ^ followed[word]);
+    }
+    spans = new Spans(parents, brackets, rows, scratch);
+  }
+
+  long[] childrenOf(long[] marks) {
+    long[] firsts = firstChildren(marks);
+    return Bits.or(firsts, laterSiblingsOf(firsts), firsts, rows);
+  }
+
+  long[] parentsOf(long[] marks) {
+    long[] leading = earlierSiblingsOf(marks);
+    return parentsOfFirst(Bits.or(leading, marks, leading, rows));
+  }
+
+  /** The descendants of a row are the rest of its first child's level. */
+  long[] descendantsOf(long[] marks) {
+    long[] starts = firstChildren(marks);
+    long[] into = scratch.mask();
+    long[] leaving = scratch.mask();
+    for (int word = 0; word < words; word += STEP) {
+      fillWords(word, starts, into, leaving);
+    }
+    fillAcrossWords(spans.unpaired, parents, leaving, into, words);
+    Bits.trim(into, rows);
+    return into;
+  }
+
+  /**
+   * Fills each level from its starts, as far as a word goes. It also writes with how many later
+   * unpaired closes the filling that leaves the word ends.
+   */
+  private void fillWords(int word, long[] starts, long[] into, long[] leaving) {
+    LongVector pending = load(starts, word);
+    LongVector found = LongVector.zero(LONGS);
+    for (int at = spans.start(word), to = spans.start(word + STEP); at < to; at += STEP) {
+      LongVector span = load(spans.forward, at);
+      LongVector own = pending.and(span);
+      found = found.or(filled(span, own));
+      pending = pending.sub(own);
+    }
+    LongVector unpaired = load(spans.unpaired, word);
+    LongVector passing = unpaired.not().or(load(parents, word));
+    LongVector rest = pending.or(carries(passing, pending.and(passing)));
+    found.or(rest).intoArray(into, word);
+    LongVector passed = rest.and(passing);
+    earlier(passed, 63).add(passed.and(unpaired).lanewise(BIT_COUNT)).intoArray(leaving, word);
+  }
+
+  private static void fillAcrossWords(
+      long[] unpaired, long[] parents, long[] leaving, long[] into, int words) {
+    long left = 0;
+    for (int word = 0; word < words; word++) {
+      long opens = unpaired[word] & parents[word];
+      long closes = unpaired[word] ^ opens;
+      long beyond = left - Long.bitCount(closes);
+      long goesOn = -beyond >> 63;
+      long last = Long.expand(1L << left - 1, closes);
+      into[word] |= (2 * last - 1 | goesOn) & -left >> 63;
+      left = Math.max(beyond + Long.bitCount(opens) & goesOn, leaving[word]);
+    }
+  }
+
+  /** A row has a marked descendant if the rest of its first child's level has a mark. */
+  long[] ancestorsOf(long[] marks) {
+    long[] into = scratch.mask();
+    reachAcrossWords(spans.unpaired, parents, marks, into, words);
+    for (int word = 0; word < words; word += STEP) {
+      LongVector passing =
+          mirrored(load(spans.unpaired, word).and(load(parents, word).not()).not());
+      LongVector starts = mirrored(load(into, word));
+      starts.or(filled(passing, later(starts).and(passing))).intoArray(into, word);
+      fillSpansBackward(
+          spans.backward, spans.start(word), spans.start(word + STEP), marks, into, word);
+    }
+    return parentsOfFirst(into);
+  }
+
+  /** Writes the marks, and with them the last row of each level that has one in a later word. */
+  private static void reachAcrossWords(
+      long[] unpaired, long[] parents, long[] marks, long[] into, int words) {
+    // So many more unpaired opens lie between here and the level of a mark.
+    int apart = Integer.MAX_VALUE / 2;
+    for (int word = words - 1; word >= 0; word--) {
+      long opens = unpaired[word] & parents[word];
+      long closes = unpaired[word] ^ opens;
+      long own = marks[word];
+      int reached = Long.bitCount(opens) - apart;
+      into[word] =
+          own
+              | Long.expand(1L << reached & ~reached >> 31, opens)
+              | (long) (apart - 1 >>> 31) << 63 & ~closes;
+      long before = ~own & own - 1;
+      apart = Long.bitCount(closes & before) + (Math.max(-reached, 0) & (int) (before >> 63));
+    }
+  }
+
+  /** Takes mirrored words, redoes the rows inside each span, and turns the words round again. */
+  private static void fillSpansBackward(
+      long[] spans, int from, int to, long[] marks, long[] into, int word) {
+    LongVector own = mirrored(load(marks, word));
+    LongVector found = load(into, word);
+    for (int at = to - STEP; at >= from; at -= STEP) {
+      LongVector span = load(spans, at);
+      found = found.and(span.not()).or(filled(span, own.and(span)));
+    }
+    mirrored(found).intoArray(into, word);
+  }
+
+  long[] laterSiblingsOf(long[] marks) {
+    long[] into = scratch.mask();
+    long[] inner = scratch.mask();
+    for (int word = 0; word < words; word += STEP) {
+      passAlongSpans(spans.forward, word, followed, marks, into, inner);
+    }
+    passAcrossWords(spans.unpaired, followed, inner, marks, into, scratch.mask(), words);
+    Bits.trim(into, rows);
+    return into;
+  }
+
+  /**
+   * Carries marks along the linked rows of each span's own level, and over the spans within it. It
+   * also writes the mask of all spans.
+   */
+  private void passAlongSpans(
+      long[] rounds, int word, long[] links, long[] marks, long[] into, long[] spanned) {
+    LongVector linked = load(links, word);
+    LongVector given = load(marks, word).and(linked);
+    LongVector found = LongVector.zero(LONGS);
+    LongVector inner = found;
+    for (int at = spans.start(word), to = spans.start(word + STEP); at < to; at += STEP) {
+      LongVector span = load(rounds, at);
+      LongVector own = span.and(inner.not());
+      found = found.or(carries(span.and(linked.or(inner)), given.and(own)).and(own));
+      inner = inner.or(span);
+    }
+    found.intoArray(into, word);
+    inner.intoArray(spanned, word);
+  }
+
+  /** An unpaired open leaves on the stack what its next sibling gets, and its close takes that. */
+  private static void passAcrossWords(
+      long[] unpaired,
+      long[] followed,
+      long[] inner,
+      long[] marks,
+      long[] into,
+      long[] stack,
+      int words) {
+    long carry = 0;
+    // The last row is a close with no open.
+    for (int word = 0, depth = 1; word < words; word++) {
+      long opens = unpaired[word] & followed[word];
+      long closes = unpaired[word] ^ opens;
+      long passing = (followed[word] | inner[word]) ^ opens;
+      depth -= Long.bitCount(closes);
+      long given = marks[word] & passing & ~inner[word] | BitStack.pop(stack, depth, closes);
+      passing |= given;
+      long found = passing + given + carry ^ passing ^ given;
+      carry = (given | passing & found) >>> 63;
+      BitStack.push(stack, depth, found | marks[word], opens);
+      depth += Long.bitCount(opens);
+      into[word] |= found & ~inner[word];
+    }
+  }
+
+  long[] earlierSiblingsOf(long[] marks) {
+    long[] firsts = firstChildren(parents);
+    long[] preceded = scratch.mask();
+    long[] own = scratch.mask();
+    long[] opens = scratch.mask();
+    long[] closes = scratch.mask();
+    long[] inner = scratch.mask();
+    long[] into = scratch.mask();
+    for (int word = 0; word < words; word += STEP) {
+      LongVector unpaired = load(spans.unpaired, word);
+      mirrored(unpaired.and(load(parents, word))).intoArray(opens, word);
+      mirrored(unpaired.and(load(parents, word).not())).intoArray(closes, word);
+      mirrored(load(firsts, word).not()).intoArray(preceded, word);
+      mirrored(load(marks, word)).intoArray(own, word);
+      passAlongSpans(spans.backward, word, preceded, own, into, inner);
+    }
+    passBackAcrossWords(opens, closes, preceded, inner, own, into, scratch.mask(), words);
+    for (int word = 0; word < words; word += STEP) {
+      mirrored(load(into, word)).intoArray(into, word);
+    }
+    return into;
+  }
+
+  /** An unpaired close leaves on the stack what comes from the row after it, for its open. */
+  private static void passBackAcrossWords(
+      long[] opens,
+      long[] closes,
+      long[] preceded,
+      long[] inner,
+      long[] marks,
+      long[] into,
+      long[] stack,
+      int words) {
+    long carry = 0;
+    for (int word = words - 1, depth = 0; word >= 0; word--) {
+      depth -= Long.bitCount(opens[word]);
+      long popped = BitStack.pop(stack, depth, opens[word]);
+      long given = (marks[word] & ~inner[word] | popped) & preceded[word];
+      long passing = (preceded[word] | inner[word]) & ~closes[word] | given;
+      long found = passing + given + carry ^ passing ^ given;
+      carry = (given | passing & found) >>> 63;
+      BitStack.push(stack, depth, found, closes[word]);
+      depth += Long.bitCount(closes[word]);
+      into[word] |= found & ~(inner[word] | closes[word]) | popped;
+    }
+  }
+
+  private long[] firstChildren(long[] marks) {
+    long[] into = scratch.mask();
+    into[0] = (marks[0] & parents[0]) << 1;
+    for (int word = 1; word < words; word += STEP) {
+      later(load(marks, word).and(load(parents, word)))
+          .or(earlier(load(marks, word - 1).and(load(parents, word - 1)), 63))
+          .intoArray(into, word);
+    }
+    return into;
+  }
+
+  /** The rows whose first child is marked. */
+  private long[] parentsOfFirst(long[] marks) {
+    long[] into = scratch.mask();
+    for (int word = 0; word < words; word += STEP) {
+      preceding(marks, word).and(load(parents, word)).intoArray(into, word);
+    }
+    return into;
+  }
+}
