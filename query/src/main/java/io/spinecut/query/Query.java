@@ -1,19 +1,27 @@
 package io.spinecut.query;
 
+import io.spinecut.query.analyze.Advice;
+import io.spinecut.query.analyze.Misreading;
+import io.spinecut.query.analyze.NameSearch;
 import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.Plan;
-import io.spinecut.query.lower.Compiler;
+import io.spinecut.query.engine.WantedRows;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Source;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.plan.Arguments;
+import io.spinecut.query.plan.Assumptions;
+import io.spinecut.query.plan.Output;
 import io.spinecut.query.syntax.Parameters;
+import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Layout;
-import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
@@ -29,14 +37,21 @@ public final class Query {
       List<String> hints,
       @Nullable StoredTable table) {}
 
-  private final String text;
-  private final Parameters parameters;
-  private final Compiler compiler;
+  private static final Planner PLANNER = new Planner();
+
+  /** The plan of this query on one version, bound to its arguments, and what workers are sent. */
+  private record Prepared(Plan plan, byte[] recipe, List<String> hints) {}
+
+  private final Source source;
+  private final Program written;
+  private final Form form;
+  private final Planner.Accepted accepted;
 
   private Query(String text, Parameters parameters) {
-    this.parameters = parameters;
-    this.text = text;
-    this.compiler = Compiler.of(text, parameters);
+    this.source = new Source(text);
+    this.written = Parser.parse(text, parameters);
+    this.form = Form.of(written, source);
+    this.accepted = PLANNER.accept(form);
   }
 
   /** Throws if the query is malformed, past a limit, or can't run in linear time. */
@@ -46,71 +61,76 @@ public final class Query {
 
   /** The same, with values for its external variables. */
   public static Query parse(String text, Parameters parameters) {
-    Query query = new Query(text, parameters);
-    var _ = new Plan(query.compiler.forAnyDocument(), Page.FIRST);
-    return query;
+    return new Query(text, parameters);
   }
 
   public String text() {
-    return text;
+    return source.text();
   }
 
   public boolean searchesText() {
-    return compiler.searchesText();
+    return accepted.searchesText();
   }
 
   /** The most that the query takes, on any document. */
   public String explain() {
-    return Explanation.of(new Plan(compiler.forAnyDocument(), Page.FIRST));
+    Output output =
+        new Assumptions()
+            .during(form.arguments(), () -> Planner.forAnyDocument(accepted.plan(), form));
+    return Explanation.of(new Plan(output, WantedRows.FIRST).bind(form.arguments()));
   }
 
   /** What the query takes on one document, whose layout may let it leave out checks and passes. */
   public String explain(Layout layout) {
-    return Explanation.of(plan(layout.profile(), layout, Page.FIRST));
+    return Explanation.of(prepare(layout, Page.FIRST, false).plan);
   }
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     try {
-      return Heap.within(() -> run(layout, layout.profile(), page, executor, 0));
+      return Heap.within(() -> run(layout, page, executor, 0));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
   }
 
-  private Result run(
-      Layout layout, Profile profile, Page page, SuperstepExecutor executor, int done) {
-    Recipe recipe = Recipe.write(this, profile, layout, page);
-    try (Driver driver = new Driver(recipe.plan(), recipe.bytes(), layout, executor, done)) {
+  private Result run(Layout layout, Page page, SuperstepExecutor executor, int done) {
+    Prepared prepared = prepare(layout, page, done > 0);
+    try (Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done)) {
       driver.run();
       // An error about a text node without a row would name its element, and whether it has a row
       // can depend on the cut.
       if (driver.hasFailed()
           && done == 0
           && driver.supersteps() > 0
-          && compiler.forAnyDocument().expanded()
-          && !recipe.plan().isExpanded()) {
-        return run(layout, Compiler.anyOfSameFormat(profile), page, executor, driver.supersteps());
+          && accepted.expanded()
+          && !prepared.plan.isExpanded()) {
+        return run(layout, page, executor, driver.supersteps());
       }
       StoredTable table = driver.store();
       Answer answer =
           table != null && page.shelf() instanceof Shelf shelf
               ? StoredCells.page(table, shelf, page.offset(), page.limit())
               : driver.answer();
-      return new Result(
-          answer, driver.supersteps(), driver.reading(), recipe.plan().hints(), table);
+      return new Result(answer, driver.supersteps(), driver.reading(), prepared.hints, table);
     }
   }
 
-  Parameters parameters() {
-    return parameters;
-  }
-
   public boolean givesScalar() {
-    return compiler.givesScalar();
+    return accepted.columns() == null;
   }
 
-  Plan plan(Profile profile, Layout layout, Page page) {
-    return new Plan(compiler.compile(profile, page.whole()), page, layout);
+  private Prepared prepare(Layout layout, Page page, boolean general) {
+    Advice advice = PLANNER.advise(form, layout);
+    List<Misreading> misreadings =
+        advice.misreadings(written, source, form.places(), layout.profile());
+    NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
+    Recipe recipe = PLANNER.plan(form, accepted, layout, WantedRows.of(page), search, general);
+    Arguments arguments = form.arguments().with(Advice.verdict(misreadings, source));
+    Shelf shelf = givesScalar() ? null : page.shelf();
+    return new Prepared(
+        recipe.plan().bind(shelf == null ? arguments : arguments.with(shelf)),
+        recipe.bytes(arguments, shelf == null ? new byte[0] : shelf.address()),
+        advice.hints());
   }
 }

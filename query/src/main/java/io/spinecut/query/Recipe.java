@@ -3,96 +3,126 @@ package io.spinecut.query;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
-import io.spinecut.query.lower.Compiler;
-import io.spinecut.query.model.Page;
+import io.spinecut.query.engine.WantedRows;
+import io.spinecut.query.logical.LiteralSet;
+import io.spinecut.query.plan.Arguments;
+import io.spinecut.query.plan.Output;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.query.syntax.Parameters;
 import io.spinecut.results.store.Shelf;
-import io.spinecut.tree.JsonType;
-import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
-import java.util.function.Predicate;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 
 /**
- * A plan, and the few bytes from which a worker makes the same one: the query's text, parameters
- * and form, the page, the answers that the document's profile gave the compiler, in the order it
- * asked, and the shortcuts.
+ * The plan of a form of query on one version, and the few bytes from which a worker makes the same:
+ * the {@link Request}, the {@link ProfileAnswers}, the page and the shortcuts. A worker keeps the
+ * plan by those bytes, and binds it to each query's arguments, which follow them.
  */
-record Recipe(Plan plan, byte[] bytes) {
+record Recipe(Plan plan, byte[] shared) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 7;
+  private static final int ENGINE_VERSION = 8;
 
-  static Recipe write(Query query, Profile profile, Layout layout, Page page) {
+  private static final int NUMBER = 0;
+  private static final int STRING = 1;
+  private static final int LIST = 2;
+
+  /**
+   * @param columns of a table, which has the same ones on every document
+   */
+  static Recipe of(
+      Request request,
+      List<String> columns,
+      Profile profile,
+      Layout layout,
+      WantedRows rows,
+      Arguments arguments) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
-    Profile recording =
-        profile(question -> {
-          boolean answer = question.test(profile);
-          answers.write(answer ? 1 : 0);
-          return answer;
-        });
-    Plan plan = query.plan(recording, layout, page);
+    Output output = request.lower(ProfileAnswers.recording(profile, answers), arguments);
+    Plan plan = new Plan(output.withColumns(columns), rows, layout);
     return new Recipe(
         plan,
         Messages.encode(out -> {
-          Wire.writeLong(out, ENGINE_VERSION);
-          Wire.writeString(out, query.text());
-          Wire.writeBytes(out, query.parameters().bytes());
-          out.writeBoolean(query.givesScalar());
-          Wire.writeLong(out, page.offset());
-          Wire.writeLong(out, page.limit());
-          out.writeBoolean(page.whole());
-          Wire.writeBytes(out, page.shelf() instanceof Shelf it ? it.address() : new byte[0]);
+          request.write(out);
           Wire.writeBytes(out, answers.toByteArray());
+          rows.write(out);
           plan.shortcuts().write(out);
         }));
   }
 
-  static Plan follow(DataInput in, Shelf.Opener shelves) throws IOException {
+  /** What workers are sent for one query. */
+  byte[] bytes(Arguments arguments, byte[] shelf) {
+    return Messages.encode(out -> {
+      Wire.writeLong(out, ENGINE_VERSION);
+      Wire.writeBytes(out, shared);
+      Wire.writeBytes(out, shelf);
+      writeValues(arguments.values(), out);
+    });
+  }
+
+  static Plan follow(DataInput in, KeptPlans<ByteBuffer, Plan> kept, Shelf.Opener shelves)
+      throws IOException {
     if (Wire.readLong(in) != ENGINE_VERSION) {
       throw SpinecutException.unavailable(
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
     }
-    String text = Wire.readString(in);
-    Parameters parameters = Parameters.fromBytes(Wire.readBytes(in));
-    boolean scalar = in.readBoolean();
-    Page page = new Page(Wire.readLong(in), Wire.readInt(in), in.readBoolean());
+    byte[] shared = Wire.readBytes(in);
     byte[] shelf = Wire.readBytes(in);
-    ByteArrayInputStream answers = new ByteArrayInputStream(Wire.readBytes(in));
+    Arguments arguments = new Arguments(readValues(in));
+    Plan plan =
+        kept.get(
+            ByteBuffer.wrap(shared),
+            arguments,
+            () -> Messages.decode(shared, bytes -> plan(bytes, arguments)));
+    return plan.bind(shelf.length == 0 ? arguments : arguments.with(shelves.open(shelf)));
+  }
+
+  private static Plan plan(DataInput in, Arguments arguments) throws IOException {
     return new Plan(
-        Compiler.compileAccepted(
-            text, parameters, scalar, page.whole(), profile(_ -> answers.read() == 1)),
-        shelf.length == 0 ? page : page.storingOn(shelves.open(shelf)),
+        Request.read(in).lower(ProfileAnswers.replaying(Wire.readBytes(in)), arguments),
+        WantedRows.read(in),
         Shortcuts.read(in));
   }
 
-  /** A profile that hands every question to one function. */
-  private static Profile profile(Predicate<Predicate<Profile>> answerer) {
-    return new Profile() {
-      @Override
-      public boolean mayOccur(LabelTest test) {
-        return answerer.test(profile -> profile.mayOccur(test));
+  private static void writeValues(Collection<?> values, DataOutput out) throws IOException {
+    Wire.writeLong(out, values.size());
+    for (Object value : values) {
+      switch (value) {
+        case BigDecimal number -> {
+          out.writeByte(NUMBER);
+          Wire.writeNumber(out, number);
+        }
+        case LiteralSet set -> {
+          out.writeByte(LIST);
+          Wire.writeString(out, set.name());
+          writeValues(set.members(), out);
+        }
+        default -> {
+          out.writeByte(STRING);
+          Wire.writeString(out, (String) value);
+        }
       }
+    }
+  }
 
-      @Override
-      public boolean mayHaveChildRows(LabelTest test) {
-        return answerer.test(profile -> profile.mayHaveChildRows(test));
-      }
-
-      @Override
-      public boolean mayBeNonNumeric(LabelTest test) {
-        return answerer.test(profile -> profile.mayBeNonNumeric(test));
-      }
-
-      @Override
-      public boolean mayHaveType(LabelTest test, JsonType type) {
-        return answerer.test(profile -> profile.mayHaveType(test, type));
-      }
-    };
+  private static List<Object> readValues(DataInput in) throws IOException {
+    List<Object> values = new ArrayList<>();
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      values.add(
+          switch (in.readByte()) {
+            case NUMBER -> Wire.readNumber(in);
+            case LIST -> new LiteralSet(Wire.readString(in), readValues(in));
+            default -> Wire.readString(in);
+          });
+    }
+    return values;
   }
 }

@@ -18,6 +18,7 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -36,16 +37,17 @@ public final class TaskRunner {
 
   /** A plan, and the tile summaries that its passes have left on this worker. */
   private record Planned(byte[] recipe, Plan plan, Map<Chunk, Sweep.TileSummaries> summaries) {
-    Planned(byte[] recipe, Shelf.Opener shelves) {
+    Planned(byte[] recipe, KeptPlans<ByteBuffer, Plan> forms, Shelf.Opener shelves) {
       this(
           recipe,
-          Messages.decode(recipe, in -> Recipe.follow(in, shelves)),
+          Messages.decode(recipe, in -> Recipe.follow(in, forms, shelves)),
           Collections.synchronizedMap(new WeakHashMap<>()));
     }
   }
 
   private record Prepared(Planned planned, Sweep sweep) {}
 
+  private final KeptPlans<ByteBuffer, Plan> forms = new KeptPlans<>(Plan::size);
   private final RecentlyUsed<Planned> plans = new RecentlyUsed<>();
   private final RecentlyUsed<Prepared> sweeps = new RecentlyUsed<>();
   private final RecentlyUsed<Reduction> reductions = new RecentlyUsed<>();
@@ -159,6 +161,7 @@ public final class TaskRunner {
     sweeps.clear();
     reductions.clear();
     plans.clear();
+    forms.clear();
     idleScratch.clear();
   }
 
@@ -199,6 +202,6 @@ public final class TaskRunner {
 
   private Planned planned(DataInput shared) throws IOException {
     byte[] recipe = Wire.readBytes(shared);
-    return plans.get(recipe, () -> new Planned(recipe, shelves));
+    return plans.get(recipe, () -> new Planned(recipe, forms, shelves));
   }
 }

@@ -17,12 +17,12 @@ import java.util.stream.Stream;
 /**
  * Tells the user of names in a query that occur nowhere in the document, and of {@link Pitfalls}.
  */
-public final class Hints {
+final class Hints {
   private static final int MAX_HINTS = 5;
 
   private Hints() {}
 
-  public static List<String> of(Program program, Profile profile) {
+  static List<String> of(Program program, Profile profile, boolean json) {
     Stream<String> missing =
         program.namedSteps().stream()
             .map(Expr.Step::test)
@@ -30,7 +30,9 @@ public final class Hints {
             .filter(test -> !profile.mayOccur(Labels.of(test).toTest()))
             .limit(MAX_HINTS)
             .map(test -> hint(test, profile));
-    return Stream.concat(missing, Pitfalls.of(program, profile).stream()).limit(MAX_HINTS).toList();
+    return Stream.concat(missing, json ? Stream.empty() : Pitfalls.of(program, profile).stream())
+        .limit(MAX_HINTS)
+        .toList();
   }
 
   private static String hint(NodeTest test, Profile profile) {
@@ -52,8 +54,7 @@ public final class Hints {
             + "?";
       }
     }
-    // A profile answers only yes or no, so the names are noted as it tries them. Workers, which
-    // are just told the answer, show no hints.
+    // A profile answers only yes or no, so the names are noted as it tries them.
     Set<String> names = new HashSet<>();
     Predicate<Label> noting =
         label -> {

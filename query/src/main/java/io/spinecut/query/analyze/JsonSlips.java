@@ -6,6 +6,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Source;
 import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
@@ -99,8 +100,8 @@ final class JsonSlips {
     this.profile = profile;
   }
 
-  static List<Misreading> of(Program program, Profile profile) {
-    JsonSlips slips = new JsonSlips(program.source().text(), profile);
+  static List<Misreading> of(Program program, Source source, Profile profile) {
+    JsonSlips slips = new JsonSlips(source.text(), profile);
     program.functions().forEach(it -> slips.visit(it.body(), new Scope(UNKNOWN, Map.of())));
     slips.visit(program.body(), new Scope(AT_DOCUMENT, Map.of()));
     return slips.found;

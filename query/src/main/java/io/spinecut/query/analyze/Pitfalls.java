@@ -32,9 +32,7 @@ final class Pitfalls {
   }
 
   static List<String> of(Program program, Profile profile) {
-    if (Misreading.isJson(profile)) {
-      return List.of();
-    }
+
     Pitfalls pitfalls = new Pitfalls(profile);
     program.functions().forEach(function -> pitfalls.visit(function.body()));
     pitfalls.visit(program.body());

@@ -30,8 +30,11 @@ final class Prefixes {
   private Prefixes() {}
 
   /** The names with another prefix, and the same local name unless that is null. */
-  private record Others(NodeKind kind, String prefix, @Nullable String local)
-      implements Predicate<Label> {
+  record Others(NodeKind kind, String prefix, @Nullable String local) implements Predicate<Label> {
+    LabelTest toTest() {
+      return new LabelTest(Set.of(kind), null, this);
+    }
+
     @Override
     public boolean test(Label label) {
       if (label.kind() != kind || (local != null && !label.name().endsWith(local))) {
@@ -58,7 +61,7 @@ final class Prefixes {
           && isInNamespace(name.kind(), prefix)
           && seen.add(step.test())) {
         Others others = new Others(name.kind(), prefix, name.local());
-        LabelTest test = new LabelTest(Set.of(name.kind()), null, others);
+        LabelTest test = others.toTest();
         if (profile.mayOccur(test)) {
           found.add(
               new Misreading(step.position(), List.of(test), it -> verdict(name, others, it)));

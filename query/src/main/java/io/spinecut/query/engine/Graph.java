@@ -7,6 +7,7 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -68,7 +69,8 @@ final class Graph {
     inputs = unbound.inputs;
     heights = unbound.heights;
     alone = unbound.alone;
-    byId = unbound.byId;
+    byId = new Operator<?>[unbound.size()];
+    Arrays.setAll(byId, id -> unbound.byId[id].boundTo(arguments));
     relevance = unbound.relevance;
     farSighted = unbound.farSighted;
     this.arguments = arguments;
@@ -123,7 +125,12 @@ final class Graph {
 
   int id(Operator<?> operator) {
     Integer id = ids.get(operator);
-    if (id == null) {
+    return id != null ? id : idOfBound(operator);
+  }
+
+  private int idOfBound(Operator<?> operator) {
+    int id = Arrays.asList(byId).lastIndexOf(operator);
+    if (id < 0) {
       throw new IllegalStateException(operator.name() + " is used without being declared an input");
     }
     return id;
@@ -175,12 +182,12 @@ final class Graph {
   /** The engine only hands summaries and results back to the operator that made them. */
   @SuppressWarnings("unchecked")
   Homomorphism<Object, ?> scan(int id) {
-    return (Homomorphism<Object, ?>) operators.get(id);
+    return (Homomorphism<Object, ?>) byId[id];
   }
 
   @SuppressWarnings("unchecked")
   Sink<Object> sink(int id) {
-    return (Sink<Object>) operators.get(id);
+    return (Sink<Object>) byId[id];
   }
 
   /** All that the inputs of the targets are computed from, going no further than a sink. */

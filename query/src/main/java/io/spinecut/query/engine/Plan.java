@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.model.Answer;
-import io.spinecut.query.model.Page;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Logic;
@@ -15,6 +14,7 @@ import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.operator.sink.Spool;
+import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
@@ -37,33 +37,36 @@ public final class Plan {
   private record Listed(Operator<Shortlist> listing, Operator<Numbers> total, long omitted) {}
 
   private final Output output;
-  private final Page page;
-  private final List<Listing> checks = new ArrayList<>();
-  private final List<Listed> parts = new ArrayList<>();
-  private final List<List<Spool>> spools = new ArrayList<>();
+  private final WantedRows page;
+  private final List<Listing> checks;
+  private final List<Listed> parts;
+  private final List<List<Spool>> spools;
   private final Graph graph;
   private final Shortcuts shortcuts;
   private final List<Pass> passes;
-  private final Map<Integer, List<@Nullable Boundary<Object>>> byLineage =
-      new ConcurrentHashMap<>();
+  private final Map<Integer, List<@Nullable Boundary<Object>>> byLineage;
 
   /** The plan for a document of any layout. */
-  public Plan(Output output, Page page) {
+  public Plan(Output output, WantedRows page) {
     this(output, page, _ -> Shortcuts.none());
   }
 
-  public Plan(Output output, Page page, Layout layout) {
+  public Plan(Output output, WantedRows page, Layout layout) {
     this(output, page, graph -> Shortcuts.of(graph, layout));
   }
 
   /** The same plan again, given its {@link #shortcuts}. */
-  public Plan(Output output, Page page, Shortcuts shortcuts) {
+  public Plan(Output output, WantedRows page, Shortcuts shortcuts) {
     this(output, page, _ -> shortcuts);
   }
 
-  private Plan(Output output, Page page, Function<Graph, Shortcuts> findShortcuts) {
+  private Plan(Output output, WantedRows page, Function<Graph, Shortcuts> findShortcuts) {
     this.output = output;
     this.page = page;
+    checks = new ArrayList<>();
+    parts = new ArrayList<>();
+    spools = new ArrayList<>();
+    byLineage = new ConcurrentHashMap<>();
     for (Output.Check check : output.checks()) {
       checks.add(
           new Listing(new Output.Part(check.failing(), List.of(check.subject()), List.of()), 1));
@@ -71,10 +74,8 @@ public final class Plan {
     switch (output.result()) {
       case Output.Scalar scalar ->
           list(List.of(new Output.Part(Logic.TRUE, List.of(scalar.value()), List.of())), 1);
-      case Output.Table table when page.shelf() instanceof Shelf shelf ->
-          table
-              .runs()
-              .forEach(run -> spools.add(run.stream().map(it -> new Spool(it, shelf)).toList()));
+      case Output.Table table when page.stored() ->
+          table.runs().forEach(run -> spools.add(run.stream().map(Spool::new).toList()));
       case Output.Table table ->
           table.runs().forEach(run -> listPage(run, table.runs().size() == 1));
     }
@@ -87,6 +88,28 @@ public final class Plan {
     graph = new Graph(roots);
     shortcuts = findShortcuts.apply(graph);
     passes = Schedule.of(graph, shortcuts);
+  }
+
+  private Plan(Plan shared, Arguments arguments) {
+    output = shared.output;
+    page = shared.page;
+    checks = shared.checks;
+    parts = shared.parts;
+    spools = shared.spools;
+    shortcuts = shared.shortcuts;
+    passes = shared.passes;
+    byLineage = shared.byLineage;
+    graph = new Graph(shared.graph, arguments);
+  }
+
+  /** The plan of one query, which can run. */
+  public Plan bind(Arguments arguments) {
+    return new Plan(this, arguments);
+  }
+
+  /** How many operators it has. */
+  public int size() {
+    return graph.size();
   }
 
   private void listPage(List<Output.Part> run, boolean alone) {
@@ -173,20 +196,16 @@ public final class Plan {
     return 2 * passes.size();
   }
 
-  public List<String> hints() {
-    return output.hints();
-  }
-
   /** Once every pass has run, the whole table if the page has a shelf, or the error. */
   @Nullable StoredTable store(Frame frame) {
-    if (!(output.result() instanceof Output.Table table && page.shelf() instanceof Shelf shelf)) {
+    if (!(output.result() instanceof Output.Table table && page.stored())) {
       return null;
     }
     raiseEarliestError(frame);
     return StoredTable.of(
         table.columns(),
         spools.stream().map(run -> run.stream().map(spool -> frame.get(spool)).toList()).toList(),
-        shelf);
+        frame.arguments().attached(Shelf.class));
   }
 
   /** The answer or the error, once every pass has run, unless the rows are stored. */
@@ -237,7 +256,8 @@ public final class Plan {
     }
     if (earliest != null && failed != null) {
       throw SpinecutException.invalid(
-          failed.code(), failed.message().apply(earliest.values().getFirst().cell()));
+          failed.code(),
+          failed.message().apply(earliest.values().getFirst().cell(), frame.arguments()));
     }
   }
 }

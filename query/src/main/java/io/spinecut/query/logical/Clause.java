@@ -1,11 +1,29 @@
 package io.spinecut.query.logical;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A clause of a FLWOR expression. Variables' names have no dollar sign. */
 public sealed interface Clause {
   int position();
+
+  /** The same clause, with each of its expressions replaced. */
+  default Clause map(UnaryOperator<Expr> change) {
+    return switch (this) {
+      case For each -> new For(position(), each.variable, each.counter, change.apply(each.source));
+      case Let let -> new Let(position(), let.variable, change.apply(let.value));
+      case Where where -> new Where(position(), change.apply(where.condition));
+      case GroupBy _ -> this;
+      case OrderBy order ->
+          new OrderBy(
+              position(),
+              order.keys.stream()
+                  .map(key ->
+                      new OrderKey(change.apply(key.value), key.descending, key.emptyGreatest))
+                  .toList());
+    };
+  }
 
   /** The counter is the variable after {@code at}, if there is one. */
   record For(int position, String variable, @Nullable String counter, Expr source)

@@ -10,7 +10,9 @@ import java.util.List;
  * depth, so code may recurse on it.
  */
 public sealed interface Expr {
-  /** The index of the character in the query's text at which an error's caret points. */
+  /**
+   * Where an error's caret points: an index in the text, or once the plan is read back, of a node.
+   */
   int position();
 
   /** Integers, decimals and doubles alike: all are exact. */
@@ -20,6 +22,21 @@ public sealed interface Expr {
 
   /** A parameter with too many values to write out. */
   record LongList(int position, LiteralSet values) implements Expr {}
+
+  /** Stands for a literal whose value is one of the query's arguments. */
+  record Parameter(int position, int index, Type type) implements Expr {
+    /** The kind of literal. */
+    public enum Type {
+      NUMBER,
+      STRING,
+      LIST
+    }
+  }
+
+  /**
+   * A side of a comparison that is spelled like a date, such as 2024-01-31, but is a subtraction.
+   */
+  record UnquotedDate(int position, String spelling, Expr value) implements Expr {}
 
   /** The name has no dollar sign. */
   record Variable(int position, String name) implements Expr {}
@@ -45,7 +62,8 @@ public sealed interface Expr {
   record Sequence(int position, List<Expr> items) implements Expr {}
 
   /** {@code [a, b]}: a row of a table. */
-  record ArrayConstructor(int position, List<Expr> members) implements Expr {}
+  record ArrayConstructor(int position, List<Expr> members, List<String> headings)
+      implements Expr {}
 
   /** {@code from to to}. */
   record Range(int position, Expr from, Expr to) implements Expr {}

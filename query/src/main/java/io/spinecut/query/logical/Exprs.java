@@ -3,6 +3,7 @@ package io.spinecut.query.logical;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Walks over expressions. */
@@ -13,7 +14,8 @@ public final class Exprs {
   public static List<Expr> operands(Expr expr) {
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> List.of();
-      case Expr.ContextItem _, Expr.Root _, Expr.LongList _ -> List.of();
+      case Expr.ContextItem _, Expr.Root _, Expr.LongList _, Expr.Parameter _ -> List.of();
+      case Expr.UnquotedDate date -> List.of(date.value());
       case Expr.Step step -> step.predicates();
       case Expr.Path path -> List.of(path.left(), path.right());
       case Expr.SimpleMap map -> List.of(map.left(), map.right());
@@ -33,6 +35,61 @@ public final class Exprs {
       case Expr.Quantified quantified -> List.of(quantified.source(), quantified.condition());
       case Expr.Flwor flwor -> operandsOf(flwor);
     };
+  }
+
+  /** The same expression, with each of its operands replaced in the order written. */
+  public static Expr map(Expr expr, UnaryOperator<Expr> change) {
+    int at = expr.position();
+    return switch (expr) {
+      case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> expr;
+      case Expr.ContextItem _, Expr.Root _, Expr.LongList _, Expr.Parameter _ -> expr;
+      case Expr.UnquotedDate date ->
+          new Expr.UnquotedDate(at, date.spelling(), change.apply(date.value()));
+      case Expr.Step step ->
+          new Expr.Step(at, step.axis(), step.test(), map(step.predicates(), change));
+      case Expr.Path(_, Expr left, Expr right) ->
+          new Expr.Path(at, change.apply(left), change.apply(right));
+      case Expr.SimpleMap(_, Expr left, Expr right) ->
+          new Expr.SimpleMap(at, change.apply(left), change.apply(right));
+      case Expr.Filter(_, Expr base, Expr predicate) ->
+          new Expr.Filter(at, change.apply(base), change.apply(predicate));
+      case Expr.Sequence sequence -> new Expr.Sequence(at, map(sequence.items(), change));
+      case Expr.ArrayConstructor array ->
+          new Expr.ArrayConstructor(at, map(array.members(), change), array.headings());
+      case Expr.Range(_, Expr from, Expr to) ->
+          new Expr.Range(at, change.apply(from), change.apply(to));
+      case Expr.Call call -> new Expr.Call(at, call.name(), map(call.arguments(), change));
+      case Expr.Arithmetic(_, var operator, Expr left, Expr right) ->
+          new Expr.Arithmetic(at, operator, change.apply(left), change.apply(right));
+      case Expr.Negation(_, Expr operand) -> new Expr.Negation(at, change.apply(operand));
+      case Expr.Comparison(_, var relation, boolean general, Expr left, Expr right) ->
+          new Expr.Comparison(at, relation, general, change.apply(left), change.apply(right));
+      case Expr.NodeComparison(_, var relation, Expr left, Expr right) ->
+          new Expr.NodeComparison(at, relation, change.apply(left), change.apply(right));
+      case Expr.And(_, Expr left, Expr right) ->
+          new Expr.And(at, change.apply(left), change.apply(right));
+      case Expr.Or(_, Expr left, Expr right) ->
+          new Expr.Or(at, change.apply(left), change.apply(right));
+      case Expr.SetOperation(_, var operator, Expr left, Expr right) ->
+          new Expr.SetOperation(at, operator, change.apply(left), change.apply(right));
+      case Expr.If(_, Expr condition, Expr then, Expr otherwise) ->
+          new Expr.If(at, change.apply(condition), change.apply(then), change.apply(otherwise));
+      case Expr.Quantified(_, boolean every, String variable, Expr source, Expr condition) ->
+          new Expr.Quantified(at, every, variable, change.apply(source), change.apply(condition));
+      case Expr.Flwor flwor ->
+          new Expr.Flwor(
+              at,
+              flwor.clauses().stream().map(clause -> clause.map(change)).toList(),
+              change.apply(flwor.result()));
+    };
+  }
+
+  private static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> change) {
+    Expr[] changed = new Expr[exprs.size()];
+    for (int at = 0; at < changed.length; at++) {
+      changed[at] = change.apply(exprs.get(at));
+    }
+    return List.of(changed);
   }
 
   /** Whether the expression, or any inside it, passes the test. */

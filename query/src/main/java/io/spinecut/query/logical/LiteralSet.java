@@ -6,6 +6,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +45,10 @@ public final class LiteralSet {
 
   public String name() {
     return name;
+  }
+
+  public Set<Object> members() {
+    return Collections.unmodifiableSet(members);
   }
 
   public boolean isNumeric() {

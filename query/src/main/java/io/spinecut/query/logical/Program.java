@@ -4,13 +4,40 @@ import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
-/** A parsed query: the user's functions, and the expression to evaluate at the document node. */
-public record Program(Source source, List<FunctionDeclaration> functions, Expr body) {
+/**
+ * A query's logical plan: the user's functions, and the expression to evaluate at the document
+ * node.
+ */
+public record Program(List<FunctionDeclaration> functions, Expr body) {
   public Optional<FunctionDeclaration> function(String name, int arity) {
     return functions.stream()
         .filter(function -> function.name().equals(name) && function.parameters().size() == arity)
         .findFirst();
+  }
+
+  /** The same with another body for the query and for each function. */
+  public Program map(UnaryOperator<Expr> change) {
+    List<FunctionDeclaration> changed = new ArrayList<>();
+    for (FunctionDeclaration it : functions) {
+      changed.add(
+          new FunctionDeclaration(
+              it.position(),
+              it.name(),
+              it.parameters(),
+              it.parameterTypes(),
+              it.resultType(),
+              change.apply(it.body())));
+    }
+    return new Program(changed, change.apply(body));
+  }
+
+  /** Whether any expression of the query or its functions passes the test. */
+  public boolean contains(Predicate<Expr> test) {
+    return Exprs.contains(body, test)
+        || functions.stream().anyMatch(it -> Exprs.contains(it.body(), test));
   }
 
   /** The steps that test the name of an element or an attribute, in the order written. */

@@ -3,6 +3,7 @@ package io.spinecut.query.lower;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.plan.Assumptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ final class DeepStack {
     }
     Thread.Builder threads = Thread.ofPlatform().name("compiler").daemon().stackSize(BYTES);
     try {
-      return CompletableFuture.supplyAsync(translation, threads::start).join();
+      return CompletableFuture.supplyAsync(Assumptions.carried(translation), threads::start).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

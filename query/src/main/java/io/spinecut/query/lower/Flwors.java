@@ -86,7 +86,10 @@ final class Flwors {
   private static boolean isListOfLiterals(Expr expr) {
     return (expr instanceof Expr.Range || expr instanceof Expr.Sequence)
         && Exprs.operands(expr).stream()
-            .allMatch(it -> it instanceof Expr.NumberLiteral || it instanceof Expr.StringLiteral);
+            .allMatch(it ->
+                it instanceof Expr.NumberLiteral
+                    || it instanceof Expr.StringLiteral
+                    || it instanceof Expr.Parameter);
   }
 
   private static List<Clause> loops(List<Clause> clauses) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower;
 
+import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Context;
@@ -14,6 +15,8 @@ import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Output;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Turns a query's value into the scalar or the table that the engine shows. */
@@ -62,10 +65,12 @@ final class Results {
         : List.of(ItemTypes.isNodes(item) ? "node" : "value");
   }
 
-  /** A table has the same columns for every document. */
-  static Output.Result withColumnsOf(Output.Result model, Output.Result result) {
-    return model instanceof Output.Table first && result instanceof Output.Table table
-        ? new Output.Table(first.columns(), table.runs())
-        : result;
+  /** Which of an array's members name a node, rather than ask for a value. */
+  static Set<Integer> variables(List<Expr> members) {
+    return IntStream.range(0, members.size())
+        .filter(at ->
+            members.get(at) instanceof Expr.Variable || members.get(at) instanceof Expr.ContextItem)
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -1,11 +1,11 @@
 package io.spinecut.query.lower;
 
 import io.spinecut.query.analyze.CallGraph;
-import io.spinecut.query.analyze.Headings;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.LiteralSet;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.fold.Folds;
@@ -27,9 +27,12 @@ import io.spinecut.query.lower.value.Translation;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.plan.Constant;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each kind of expression its {@link Value}. */
 final class Translator implements Translation {
@@ -107,8 +110,16 @@ final class Translator implements Translation {
       case Expr.NumberLiteral number -> Numeric.of(Amounts.of(number.value()));
       case Expr.StringLiteral string -> Textual.of(Text.of(string.value()));
       case Expr.LongList _ ->
-          throw Refusal.tooComplex(
-              "a parameter with so many values can only be looked in: write x = $list, or not(x = $list)");
+          throw new IllegalArgumentException("a long list is always a parameter");
+      case Expr.Parameter(_, int index, Expr.Parameter.Type type) ->
+          switch (type) {
+            case NUMBER -> Numeric.of(Amounts.of(Constant.argument(index, BigDecimal.class)));
+            case STRING -> Textual.of(Text.of(Constant.argument(index, String.class)));
+            case LIST ->
+                throw Refusal.tooComplex(
+                    "a parameter with so many values can only be looked in: write x = $list, or not(x = $list)");
+          };
+      case Expr.UnquotedDate date -> dispatch(context, date.value());
       case Expr.Variable variable -> context.variable(variable.name());
       case Expr.ContextItem _ -> context.contextItem();
       case Expr.Root _ -> context.root();
@@ -122,12 +133,9 @@ final class Translator implements Translation {
       case Expr.Filter(_, Expr base, Expr predicate) ->
           Predicates.filter(this, context, translate(context, base), predicate, false);
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
-      case Expr.ArrayConstructor(_, List<Expr> members) ->
+      case Expr.ArrayConstructor(_, List<Expr> members, List<String> headings) ->
           new Value.Row(
-              translateAll(context, members),
-              Headings.of(members),
-              Headings.variables(members),
-              Mask.ALL);
+              translateAll(context, members), headings, Results.variables(members), Mask.ALL);
       case Expr.Range(_, Expr from, Expr to) ->
           NumberFunctions.range(translate(context, from), translate(context, to));
       case Expr.Call call -> call(context, call);
@@ -179,13 +187,11 @@ final class Translator implements Translation {
   private Value compare(Context context, Expr.Comparison comparison) {
     Relation relation = relation(comparison.relation());
     if (comparison.general() && relation == Relation.EQUAL) {
-      if (comparison.right() instanceof Expr.LongList list) {
-        return Truth.of(
-            Comparisons.anyIn(context, translate(context, comparison.left()), list.values()));
+      if (longList(comparison.right()) instanceof LiteralSet list) {
+        return Truth.of(Comparisons.anyIn(context, translate(context, comparison.left()), list));
       }
-      if (comparison.left() instanceof Expr.LongList list) {
-        return Truth.of(
-            Comparisons.anyIn(context, translate(context, comparison.right()), list.values()));
+      if (longList(comparison.left()) instanceof LiteralSet list) {
+        return Truth.of(Comparisons.anyIn(context, translate(context, comparison.right()), list));
       }
     }
     Value left = translate(context, comparison.left());
@@ -195,6 +201,12 @@ final class Translator implements Translation {
     return comparison.general()
         ? Truth.of(Comparisons.general(context, relation, left, right))
         : Comparisons.value(context, relation, left, right);
+  }
+
+  private static @Nullable LiteralSet longList(Expr expr) {
+    return expr instanceof Expr.Parameter list && list.type() == Expr.Parameter.Type.LIST
+        ? Constant.argument(list.index(), LiteralSet.class).decide()
+        : null;
   }
 
   private Value choose(Context context, Expr.If choice) {

@@ -1,38 +1,61 @@
 package io.spinecut.query.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 
-/** What sets one query apart from the others that share its plan. It is thread-safe. */
+/**
+ * What sets one query apart from the others that share its plan: the values of the parameters, and
+ * whatever else is attached for operators to find. It is thread-safe.
+ */
 public final class Arguments {
   public static final Arguments NONE = new Arguments(List.of());
 
-  private final List<?> values;
-  private final IntFunction<String> pointer;
-  private final Map<Constant<?>, Object> derived = new ConcurrentHashMap<>();
-
-  /** Those of a worker, which raises no error about a place in the query. */
-  public Arguments(List<?> values) {
-    this(values, _ -> "");
+  /** Attached on a coordinator: shows a position of the logical plan in the query's text. */
+  public interface Pointer {
+    String pointAt(int position);
   }
 
-  /**
-   * @param pointer shows, in the query's text, a position of its logical plan
-   */
-  public Arguments(List<?> values, IntFunction<String> pointer) {
+  private final List<?> values;
+  private final List<Object> attachments;
+  private final Map<Constant<?>, Object> derived;
+
+  public Arguments(List<?> values) {
+    this(values, List.of(), new ConcurrentHashMap<>());
+  }
+
+  private Arguments(List<?> values, List<Object> attachments, Map<Constant<?>, Object> derived) {
     this.values = values;
-    this.pointer = pointer;
+    this.attachments = attachments;
+    this.derived = derived;
   }
 
   public List<?> values() {
     return values;
   }
 
+  public Arguments with(Object attachment) {
+    List<Object> more = new ArrayList<>(attachments);
+    more.add(attachment);
+    return new Arguments(values, more, derived);
+  }
+
+  public <T> T attached(Class<T> type) {
+    for (Object attachment : attachments) {
+      if (type.isInstance(attachment)) {
+        return type.cast(attachment);
+      }
+    }
+    throw new IllegalStateException("the query has no " + type.getSimpleName());
+  }
+
+  /** Empty on a worker, which has no text. */
   public String pointAt(int position) {
-    return pointer.apply(position);
+    return attachments.stream().anyMatch(Pointer.class::isInstance)
+        ? attached(Pointer.class).pointAt(position)
+        : "";
   }
 
   /** One derivation may need another, so two threads may both do the work. */

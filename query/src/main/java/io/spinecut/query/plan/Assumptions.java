@@ -21,6 +21,15 @@ public final class Assumptions {
     return ScopedValue.where(CURRENT, new Planning(arguments, this)).call(planner::get);
   }
 
+  /** The same work for another thread, while this one waits. */
+  public static <T> Supplier<T> carried(Supplier<T> work) {
+    if (!CURRENT.isBound()) {
+      return work;
+    }
+    Planning planning = CURRENT.get();
+    return () -> planning.assumptions.during(planning.arguments, work);
+  }
+
   static <T> T assume(Constant<T> constant) {
     Planning planning = CURRENT.get();
     T value = constant.in(planning.arguments);
@@ -37,8 +46,8 @@ public final class Assumptions {
     return true;
   }
 
-  /** Whether a whole string went into the plan, as a pattern does. */
-  public boolean includeStrings() {
-    return decided.values().stream().anyMatch(String.class::isInstance);
+  /** False if a whole string or list went into the plan, as a pattern does. */
+  public boolean areOnlyOfNumbers() {
+    return decided.values().stream().allMatch(it -> it instanceof Boolean || it instanceof Number);
   }
 }

@@ -109,6 +109,14 @@ public abstract class Operator<C> {
     return false;
   }
 
+  /**
+   * What takes its place in one query, if it needs something that is attached to the arguments
+   * where it has no frame to ask. A plan is shared, so its own operators hold nothing of a query.
+   */
+  public Operator<C> boundTo(Arguments arguments) {
+    return this;
+  }
+
   public Support support() {
     return Support.ANYWHERE;
   }

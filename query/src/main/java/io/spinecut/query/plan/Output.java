@@ -2,7 +2,7 @@ package io.spinecut.query.plan;
 
 import io.spinecut.query.model.Answer;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * What the compiler hands to the engine.
@@ -10,9 +10,15 @@ import java.util.function.Function;
  * @param checks if any fails the query fails, with the one about the earliest node, or among equals
  *     the first listed
  * @param expanded whether tiles need a row for every attribute and text node
- * @param hints advice for the user, such as that a name occurs nowhere
  */
-public record Output(Result result, List<Check> checks, boolean expanded, List<String> hints) {
+public record Output(Result result, List<Check> checks, boolean expanded) {
+  /** A table with other names for its columns. */
+  public Output withColumns(List<String> columns) {
+    return result instanceof Table table
+        ? new Output(new Table(columns, table.runs), checks, expanded)
+        : this;
+  }
+
   /** The form of the answer. */
   public sealed interface Result {}
 
@@ -48,5 +54,5 @@ public record Output(Result result, List<Check> checks, boolean expanded, List<S
       Operator<long[]> failing,
       Field subject,
       String code,
-      Function<Answer.Cell, String> message) {}
+      BiFunction<Answer.Cell, Arguments, String> message) {}
 }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Recursive descent over the grammar, with one method for each level of precedence. */
@@ -52,6 +54,7 @@ public final class Parser {
       Map.of("|", SetOperator.UNION, "union", SetOperator.UNION);
   private static final Map<String, SetOperator> INTERSECTION =
       Map.of("intersect", SetOperator.INTERSECT, "except", SetOperator.EXCEPT);
+  private static final Pattern DATE = Pattern.compile("[0-9]{4}-[01][0-9]-[0-3][0-9]\\b");
   private static final Set<String> STEP_SYMBOLS = Set.of("*", "@", ".", "..", "$", "(");
 
   private final Source source;
@@ -126,7 +129,7 @@ public final class Parser {
     }
     functions.forEach(function -> checkDepth(function.body(), 1));
     checkDepth(body, 1);
-    return new Program(source, List.copyOf(functions), body);
+    return new Program(List.copyOf(functions), body);
   }
 
   private void checkDepth(Expr expr, int depth) {
@@ -344,11 +347,20 @@ public final class Parser {
     for (Relation relation : Relation.values()) {
       boolean general = tokens.accept(relation.symbol());
       if (general || tokens.accept(relation.keyword())) {
-        return new Expr.Comparison(position, relation, general, left, concatenation());
+        return new Expr.Comparison(position, relation, general, side(left), side(concatenation()));
       }
     }
     Relation order = operator(NODE_ORDER);
     return order == null ? left : new Expr.NodeComparison(position, order, left, concatenation());
+  }
+
+  private Expr side(Expr side) {
+    if (side
+        instanceof Expr.Arithmetic(_, _, Expr.Arithmetic(_, _, Expr.NumberLiteral year, _), _)) {
+      Matcher date = DATE.matcher(source.text().substring(year.position()));
+      return date.lookingAt() ? new Expr.UnquotedDate(side.position(), date.group(), side) : side;
+    }
+    return side;
   }
 
   private Expr concatenation() {
@@ -549,7 +561,8 @@ public final class Parser {
       return new Expr.ContextItem(position);
     }
     if (tokens.accept("[")) {
-      return new Expr.ArrayConstructor(position, listUntil("]", this::single));
+      List<Expr> members = listUntil("]", this::single);
+      return new Expr.ArrayConstructor(position, members, Headings.of(members));
     }
     if (!tokens.accept("(")) {
       throw tokens.expected("an expression");

@@ -8,11 +8,12 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.lower.Compiler;
-import io.spinecut.query.model.Page;
+import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
-import io.spinecut.query.syntax.Parameters;
+import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Skeleton;
@@ -121,7 +122,10 @@ class HomomorphismLawsTest {
   }
 
   private void check(String query, Profile profile, Piece piece, Set<String> checked) {
-    Plan plan = new Plan(Compiler.of(query, Parameters.NONE).compile(profile, false), Page.FIRST);
+    Plan plan =
+        new Plan(
+            Compiler.lower(Parser.parse(query), AnswerForm.EITHER, profile, Arguments.NONE),
+            WantedRows.FIRST);
     Graph graph = plan.graph();
     int[] none = {};
     Pass pass = new Pass(none, none, none, none, Guesses.none(graph), none);

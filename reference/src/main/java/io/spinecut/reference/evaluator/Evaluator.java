@@ -104,7 +104,9 @@ public final class Evaluator {
     return switch (expr) {
       case Expr.NumberLiteral number -> List.of(number.value());
       case Expr.StringLiteral string -> List.of(string.value());
-      case Expr.LongList _ -> throw new IllegalStateException("the evaluator takes no parameters");
+      case Expr.LongList _, Expr.Parameter _ ->
+          throw new IllegalStateException("the evaluator takes no parameters");
+      case Expr.UnquotedDate date -> value(date.value(), scope);
       case Expr.Variable variable -> scope.variable(variable.name());
       case Expr.ContextItem _ -> List.of(scope.item());
       case Expr.Root _ -> List.of(Values.node(scope.item()).root());

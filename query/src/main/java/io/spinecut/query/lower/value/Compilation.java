@@ -2,7 +2,6 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Labels;
-import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.model.Answer;
@@ -13,6 +12,7 @@ import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Output;
@@ -24,7 +24,6 @@ import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +50,7 @@ public final class Compilation {
     }
   }
 
-  private final Program program;
+  private final Arguments arguments;
   private final Profile profile;
   private final AnswerForm form;
   private final boolean expanded;
@@ -66,12 +65,12 @@ public final class Compilation {
    * @param foreseen the totals that an earlier attempt asked of each grouping in turn
    */
   public Compilation(
-      Program program,
+      Arguments arguments,
       Profile profile,
       AnswerForm form,
       boolean expanded,
       List<List<Grouping.Aggregate>> foreseen) {
-    this.program = program;
+    this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
     this.expanded = expanded;
@@ -99,10 +98,6 @@ public final class Compilation {
     public boolean mayHaveType(LabelTest test, JsonType type) {
       return stored.mayHaveType(test, type);
     }
-  }
-
-  public Program program() {
-    return program;
   }
 
   public Profile profile() {
@@ -146,7 +141,8 @@ public final class Compilation {
   }
 
   private SpinecutException error(Refusal refusal) {
-    return program.source().error(position, refusal.code(), Objects.toString(refusal.getMessage()));
+    return SpinecutException.invalid(
+        refusal.code(), refusal.getMessage() + "\n" + arguments.pointAt(position));
   }
 
   /** Accounts for one more expression. */
@@ -190,7 +186,7 @@ public final class Compilation {
             failing.operator(),
             Field.of(new Field.StringCase(failing.operator(), subject)),
             code,
-            cell -> message(message, (Answer.Atom) cell) + "\n" + program.source().pointAt(place)));
+            (cell, query) -> message(message, (Answer.Atom) cell) + "\n" + query.pointAt(place)));
   }
 
   private static String message(String template, Answer.Atom subject) {

@@ -22,8 +22,6 @@ import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Dates, held as the stamps of {@link ZonedDate}s. They are carried and ordered as they are, but
@@ -32,8 +30,6 @@ import java.util.regex.Pattern;
  */
 public final class Dates {
   public static final long DAY = 86_400;
-
-  private static final Pattern UNQUOTED = Pattern.compile("[0-9]{4}-[01][0-9]-[0-3][0-9]\\b");
 
   private Dates() {}
 
@@ -96,17 +92,10 @@ public final class Dates {
 
   /** Fails the query on any item that is compared with a subtraction such as 2024-01-31. */
   public static void refuseUnquoted(Context context, Expr side, Value others) {
-    if (!(side
-        instanceof Expr.Arithmetic(_, _, Expr.Arithmetic(_, _, Expr.NumberLiteral year, _), _))) {
-      return;
-    }
-    Matcher date =
-        UNQUOTED.matcher(
-            context.compilation().program().source().text().substring(year.position()));
-    if (date.lookingAt()) {
+    if (side instanceof Expr.UnquotedDate date) {
       String message =
           "%1$s is a subtraction: write xs:date('%1$s') or xs:dateTime('%1$s 00:00')"
-              .formatted(date.group());
+              .formatted(date.spelling());
       var _ =
           Sequences.total(
               context,

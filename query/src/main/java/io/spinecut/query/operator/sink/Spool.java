@@ -6,6 +6,7 @@ import io.spinecut.query.operator.item.CellWriter;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Output;
@@ -20,6 +21,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every row of a part, however many, with a key whose bytes have the order that a {@link Listing}
@@ -28,13 +31,22 @@ import java.util.List;
 public final class Spool extends Sink<Pile> {
   private final Output.Part part;
   private final List<Ordering.Direction> directions;
-  private final Shelf shelf;
+  private final @Nullable Shelf shelf;
 
-  public Spool(Output.Part part, Shelf shelf) {
+  public Spool(Output.Part part) {
+    this(part, null);
+  }
+
+  private Spool(Output.Part part, @Nullable Shelf shelf) {
     super("store", Listing.parameters(part, Integer.MAX_VALUE), Listing.inputs(part));
     this.part = part;
     this.directions = Ordering.of(part.order()).directions();
     this.shelf = shelf;
+  }
+
+  @Override
+  public Spool boundTo(Arguments arguments) {
+    return new Spool(part, arguments.attached(Shelf.class));
   }
 
   @Override
@@ -44,7 +56,7 @@ public final class Spool extends Sink<Pile> {
 
   @Override
   public Pile start() {
-    return new Pile(shelf, part.fields().size(), part.order().isEmpty());
+    return new Pile(Objects.requireNonNull(shelf), part.fields().size(), part.order().isEmpty());
   }
 
   @Override

@@ -1,18 +1,16 @@
-package io.spinecut.query.analyze;
+package io.spinecut.query.syntax;
 
 import io.spinecut.query.logical.Expr;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Names a table's columns after the expressions that fill them. */
-public final class Headings {
+final class Headings {
   private Headings() {}
 
-  public static List<String> of(List<Expr> members) {
+  static List<String> of(List<Expr> members) {
     Set<String> headings = new LinkedHashSet<>();
     for (Expr member : members) {
       String name = name(member);
@@ -36,14 +34,5 @@ public final class Headings {
               : name;
       default -> "value";
     };
-  }
-
-  /** Which of an array's members name a node, rather than ask for a value. */
-  public static Set<Integer> variables(List<Expr> members) {
-    return IntStream.range(0, members.size())
-        .filter(at ->
-            members.get(at) instanceof Expr.Variable || members.get(at) instanceof Expr.ContextItem)
-        .boxed()
-        .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -1,0 +1,124 @@
+package io.spinecut.query;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.spinecut.query.analyze.Advice;
+import io.spinecut.query.analyze.NameSearch;
+import io.spinecut.query.engine.Plan;
+import io.spinecut.query.engine.WantedRows;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.lower.AnyDocument;
+import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.plan.Output;
+import io.spinecut.tree.Layout;
+import io.spinecut.tree.Profile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's steps from a {@link Form} to a {@link Recipe}. Each is taken once for a form of
+ * query, and not for each query. Whether a query is accepted, and what columns its answer has,
+ * never depends on the document.
+ */
+final class Planner {
+  private static final int BYTES_PER_NODE = 4;
+
+  /**
+   * What is known of a query that can run on any document.
+   *
+   * @param columns null for a scalar
+   * @param expanded whether some document needs a row for every attribute and text node
+   */
+  record Accepted(
+      Program plan,
+      @Nullable List<String> columns,
+      boolean expanded,
+      boolean searchesText,
+      int weight) {}
+
+  private record OnVersion(ByteBuffer form, Object version) {}
+
+  private record Variant(
+      OnVersion query, WantedRows rows, @Nullable NameSearch search, boolean general) {}
+
+  /** Stands for a layout in keys, which must not keep it in memory. */
+  private final LoadingCache<Layout, Object> versions =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(_ -> new Object());
+
+  private final KeptPlans<ByteBuffer, Accepted> accepted = new KeptPlans<>(Accepted::weight);
+  private final KeptPlans<OnVersion, Weighed<Advice>> advice = new KeptPlans<>(Weighed::weight);
+  private final KeptPlans<Variant, Recipe> recipes =
+      new KeptPlans<>(it -> it.plan().size() + weight(it.shared().length));
+
+  private record Weighed<T>(T value, int weight) {}
+
+  private static int weight(int bytes) {
+    return bytes / BYTES_PER_NODE;
+  }
+
+  /** Throws if the query is past a limit, or can't run in linear time. */
+  Accepted accept(Form form) {
+    return accepted.get(
+        form.bytes(),
+        form.arguments(),
+        () -> {
+          Program plan = form.plan();
+          Output output = forAnyDocument(plan, form);
+          var _ = new Plan(output, WantedRows.FIRST);
+          return new Accepted(
+              plan,
+              output.result() instanceof Output.Table table ? table.columns() : null,
+              output.expanded(),
+              plan.contains(it ->
+                  it instanceof Expr.Call call && call.name().matches("contains|matches|replace")),
+              weight(form.bytes().capacity()));
+        });
+  }
+
+  /** The operators for a document about which nothing is known: the most that the query needs. */
+  static Output forAnyDocument(Program plan, Form form) {
+    return new Request(plan, AnswerForm.EITHER, null).lower(AnyDocument.AT_ALL, form.arguments());
+  }
+
+  Advice advise(Form form, Layout layout) {
+    return advice
+        .get(
+            new OnVersion(form.bytes(), versions.get(layout)),
+            form.arguments(),
+            () ->
+                new Weighed<>(
+                    Advice.of(form.plan(), layout.profile()), weight(form.bytes().capacity())))
+        .value();
+  }
+
+  /**
+   * @param general whether to plan as for any document of the version's format
+   */
+  Recipe plan(
+      Form form,
+      Accepted query,
+      Layout layout,
+      WantedRows rows,
+      @Nullable NameSearch search,
+      boolean general) {
+    List<String> columns = query.columns();
+    WantedRows wanted = columns == null ? WantedRows.FIRST : rows;
+    return recipes.get(
+        new Variant(new OnVersion(form.bytes(), versions.get(layout)), wanted, search, general),
+        form.arguments(),
+        () -> {
+          Request request =
+              new Request(query.plan(), AnswerForm.of(columns == null, wanted.whole()), search);
+          Profile profile = general ? AnyDocument.like(layout.profile()) : layout.profile();
+          return Recipe.of(
+              request,
+              columns == null ? List.of() : columns,
+              profile,
+              layout,
+              wanted,
+              form.arguments());
+        });
+  }
+}

@@ -1,0 +1,50 @@
+package io.spinecut.query;
+
+import io.spinecut.query.analyze.NameSearch;
+import io.spinecut.query.logical.PlanReader;
+import io.spinecut.query.logical.PlanWriter;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.lower.Compiler;
+import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.plan.Arguments;
+import io.spinecut.query.plan.Output;
+import io.spinecut.tree.Profile;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that lowering needs to know, bar its questions about the document and the arguments.
+ *
+ * @param search null if the query can't be misread
+ */
+record Request(Program plan, AnswerForm answer, @Nullable NameSearch search) {
+  Output lower(Profile profile, Arguments arguments) {
+    Output output = Compiler.lower(plan, answer, profile, arguments);
+    if (search == null) {
+      return output;
+    }
+    List<Output.Check> checks = new ArrayList<>(List.of(search.check()));
+    checks.addAll(output.checks());
+    return new Output(output.result(), checks, output.expanded());
+  }
+
+  void write(DataOutput out) throws IOException {
+    PlanWriter.write(plan, out, _ -> {});
+    out.writeByte(answer.ordinal());
+    out.writeBoolean(search != null);
+    if (search != null) {
+      search.write(out);
+    }
+  }
+
+  static Request read(DataInput in) throws IOException {
+    return new Request(
+        PlanReader.read(in),
+        AnswerForm.values()[in.readByte()],
+        in.readBoolean() ? NameSearch.read(in) : null);
+  }
+}
