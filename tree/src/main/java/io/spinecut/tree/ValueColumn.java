@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
@@ -72,4 +73,29 @@ public interface ValueColumn {
    * -1.
    */
   int codes(int[] into);
+
+  /** Hands over the values of some rows, each of which has one, in order. */
+  default void list(long[] rows, int count, StringSink into) {
+    Slice value = new Slice();
+    for (int row = Bits.next(rows, 0, count); row >= 0; row = Bits.next(rows, row + 1, count)) {
+      read(row, value);
+      into.add(value);
+    }
+  }
+
+  /** Null unless the values are stored as the codes of one dictionary. It reads no section. */
+  default @Nullable Dictionary dictionary() {
+    return null;
+  }
+
+  /** The distinct values of a column, by code. */
+  interface Dictionary {
+    int size();
+
+    /** Writes the codes of some rows, each of which has a value, one after another. */
+    void pack(long[] rows, int[] into);
+
+    /** Hands over the values of a mask of codes, in order. */
+    void list(long[] codes, StringSink into);
+  }
 }

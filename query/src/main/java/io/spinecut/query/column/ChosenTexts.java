@@ -2,8 +2,10 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One column's strings on the rows of a mask, and another's elsewhere. */
 public final class ChosenTexts extends Texts {
@@ -52,6 +54,25 @@ public final class ChosenTexts extends Texts {
       into[row] = offset + codes[row];
     }
     return bound < 0 ? -1 : offset + bound;
+  }
+
+  @Override
+  public @Nullable Coded coded(long[] rows) {
+    return soleSource(rows) instanceof Texts source ? source.coded(rows) : super.coded(rows);
+  }
+
+  @Override
+  public void list(long[] rows, StringSink into) {
+    if (soleSource(rows) instanceof Texts source) {
+      source.list(rows, into);
+    } else {
+      super.list(rows, into);
+    }
+  }
+
+  /** The column that all of some rows take, if there is one. */
+  private @Nullable Texts soleSource(long[] rows) {
+    return scratch.isWithin(rows, mask) ? chosen : scratch.overlap(rows, mask) ? null : others;
   }
 
   @Override

@@ -343,24 +343,6 @@ public final class Narrow extends Numbers {
     return byRow().longs();
   }
 
-  /**
-   * If the valid numbers span no more than there are of them, writes how far each lies above the
-   * least, and returns a bound on that. Otherwise returns -1.
-   */
-  public int offsets(int[] into) {
-    int count = scratch.count(valid);
-    long least = count == 0 ? 0 : minimum();
-    long span = count == 0 ? 0 : maximum() - least;
-    if (span >= count) {
-      return -1;
-    }
-    long[] numbers = values();
-    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
-      into[row] = (int) (numbers[row] - least);
-    }
-    return (int) span + 1;
-  }
-
   /** Compares the numbers of two valid rows. */
   public IntBinaryOperator comparator() {
     Integers numbers = byRow();

@@ -2,6 +2,7 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
@@ -130,5 +131,26 @@ public final class StoredTexts extends Texts {
       into[row] = bound;
     }
     return bound + 1;
+  }
+
+  @Override
+  public @Nullable Coded coded(long[] rows) {
+    if (column != null
+        && column.dictionary() instanceof ValueColumn.Dictionary dictionary
+        && scratch.isWithin(rows, present())) {
+      int[] codes = scratch.ints();
+      dictionary.pack(rows, codes);
+      return new Coded(codes, dictionary.size(), dictionary::list);
+    }
+    return super.coded(rows);
+  }
+
+  @Override
+  public void list(long[] rows, StringSink into) {
+    if (column != null && scratch.isWithin(rows, present())) {
+      column.list(rows, scratch.rows(), into);
+    } else {
+      super.list(rows, into);
+    }
   }
 }

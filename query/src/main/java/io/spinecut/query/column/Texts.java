@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
@@ -169,6 +170,29 @@ public abstract class Texts {
             ? joined
             : null;
       }
+
+      @Override
+      public @Nullable Coded coded(long[] rows) {
+        return source.coded(rows) instanceof Coded own
+            ? new Coded(
+                own.codes(),
+                own.bound(),
+                (wanted, into) -> own.entries().accept(wanted, changing(into)))
+            : null;
+      }
+
+      @Override
+      public void list(long[] rows, StringSink into) {
+        source.list(rows, changing(into));
+      }
+
+      private StringSink changing(StringSink into) {
+        Slice changed = new Slice();
+        return value -> {
+          change.apply(changed.set(value.bytes(), value.start(), value.end()));
+          into.add(changed);
+        };
+      }
     };
   }
 
@@ -263,5 +287,36 @@ public abstract class Texts {
     Slice slice = new Slice();
     read(row, slice);
     return slice.toString();
+  }
+
+  /** The strings of some rows by dictionary, or null unless they have {@link #codes}. */
+  public @Nullable Coded coded(long[] rows) {
+    int[] codes = scratch.ints();
+    int bound = codes(rows, codes);
+    if (bound < 0) {
+      return null;
+    }
+    int[] packed = scratch.ints();
+    int[] rowOfCode = bound <= scratch.rows() ? scratch.ints() : new int[bound];
+    for (int at = 0, count = Bits.list(rows, scratch.rows(), packed); at < count; at++) {
+      int row = packed[at];
+      packed[at] = codes[row];
+      rowOfCode[codes[row]] = row;
+    }
+    return new Coded(
+        packed, bound, (wanted, into) -> readEach(wanted, bound, code -> rowOfCode[code], into));
+  }
+
+  /** Hands over the strings of some rows in order. */
+  public void list(long[] rows, StringSink into) {
+    readEach(rows, scratch.rows(), row -> row, into);
+  }
+
+  private void readEach(long[] mask, int count, IntUnaryOperator rowOf, StringSink into) {
+    Slice value = new Slice();
+    for (int at = Bits.next(mask, 0, count); at >= 0; at = Bits.next(mask, at + 1, count)) {
+      read(rowOf.applyAsInt(at), value);
+      into.add(value);
+    }
   }
 }

@@ -16,6 +16,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,15 @@ public final class GroupTable {
   /** The group of each of so many rows, which is made if it is new. */
   public int[] add(int count, KeyReader reader) {
     int[] groups = number(count, reader, arriving, true);
+    admitNewGroups();
+    return groups;
+  }
+
+  /** For a table of one key: the group of each value that the reader lists, made if it is new. */
+  public int[] addValues(Consumer<KeyList> reader) {
+    arriving.clear();
+    reader.accept(arriving);
+    int[] groups = keys[0].number(arriving, true);
     admitNewGroups();
     return groups;
   }

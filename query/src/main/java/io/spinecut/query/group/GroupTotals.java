@@ -51,6 +51,13 @@ public final class GroupTotals {
     }
   }
 
+  /** Adds the n-th count to the sum of the n-th of the groups. */
+  public void addCounts(int[] counts, int[] groups) {
+    for (int at = 0; at < groups.length; at++) {
+      add(groups[at], counts[at], 0);
+    }
+  }
+
   /** Adds the valid numbers, all on the listed rows, the n-th row's to the n-th of the groups. */
   public void add(Numbers numbers, int[] rows, int[] groups, int count) {
     long[] valid = numbers.valid();

@@ -9,6 +9,7 @@ import io.spinecut.tree.memory.Heap;
  */
 final class KeyIndex {
   private static final int BLOCK = 512;
+  private static final int AHEAD = 4 * BLOCK;
   private static final int FIRST_SLOTS = 64;
 
   /** A table that fits the cache is kept emptier, since each collision is a mispredicted branch. */
@@ -43,7 +44,15 @@ final class KeyIndex {
     for (int from = 0; from < ids.length; from += BLOCK) {
       int misses = guess(list.words(), from, Math.min(ids.length, from + BLOCK), ids, missed);
       if (adds) {
-        makeRoom(size() + misses);
+        // The rest of the list is likely to be as new as this block, so growing once will do.
+        int expected =
+            (int)
+                (size()
+                    + (long) misses
+                        * Math.min(ids.length - from, AHEAD)
+                        / Math.min(ids.length - from, BLOCK));
+        makeRoom(expected);
+        values.expect(expected);
       }
       for (int miss = 0; miss < misses; miss++) {
         int at = missed[miss];

@@ -6,6 +6,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * word, which holds a hash, and its bytes are kept beside it. Equal values have equal words and
  * bytes, so 1.50 and 1.5 are one value.
  */
-public final class KeyList {
+public final class KeyList implements StringSink {
   private static final int FORM_SHIFT = 61;
   private static final long PAYLOAD = (1L << FORM_SHIFT) - 1;
 
@@ -109,6 +110,16 @@ public final class KeyList {
     }
   }
 
+  @Override
+  public void add(Slice text) {
+    addString(text);
+  }
+
+  @Override
+  public void addShort(long key) {
+    add(word(SHORT_STRING, key));
+  }
+
   /** The number that a text spells, or NaN. */
   public void addNumeral(Slice text) {
     if (text.length() > MAX_SHORT_PRECISION
@@ -186,6 +197,13 @@ public final class KeyList {
       reserve(size + size / 2);
     }
     words[size++] = word;
+  }
+
+  /** Makes room for so many values in all. */
+  void expect(int values) {
+    if (values > words.length) {
+      reserve(Math.max(values, size + size / 2));
+    }
   }
 
   private void reserve(int values) {

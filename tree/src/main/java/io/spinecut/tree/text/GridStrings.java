@@ -1,10 +1,12 @@
 package io.spinecut.tree.text;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.PlaneSieve;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.bits.SymbolKernels;
@@ -136,12 +138,64 @@ final class GridStrings extends StringList {
 
   /** Writes a block's bytes, a position at a time. */
   private void spell(int block, byte[] into) {
-    int words = Bits.words(first(block + 1) - first(block));
     for (int position = 0; position < width; position++) {
-      System.arraycopy(directory, symbolsAt[position], byteOf, 0, symbolCounts[position]);
-      SymbolKernels.BEST.spell(
-          codes(position), block * BLOCK_WORDS, words, byteOf, into, position * BLOCK_STRINGS);
+      spell(codes(position), position, block, into);
     }
+  }
+
+  private void spell(Planes planes, int position, int block, byte[] into) {
+    int words = Math.min(BLOCK_WORDS, Bits.words(planes.count()) - block * BLOCK_WORDS);
+    System.arraycopy(directory, symbolsAt[position], byteOf, 0, symbolCounts[position]);
+    SymbolKernels.BEST.spell(
+        planes, block * BLOCK_WORDS, words, byteOf, into, position * BLOCK_STRINGS);
+  }
+
+  /** Only the chosen strings are spelled, and a short one is never anything but a word. */
+  @Override
+  public void list(long[] chosen, StringSink into) {
+    Scratch.Pool pool = scratch.temporary;
+    int mark = pool.mark();
+    PlaneSieve sieve = new PlaneSieve(chosen, size, pool);
+    Planes[] sifted = new Planes[width];
+    Arrays.setAll(sifted, position -> sieve.sift(codes(position)));
+    int eights = Math.max(1, Math.ceilDiv(width, 8));
+    byte[] spelled = pool.bytes(8 * eights * BLOCK_STRINGS);
+    long[] words = pool.longs(eights * BLOCK_STRINGS);
+    byte[] text = pool.bytes(8 * eights);
+    Arrays.fill(spelled, width * BLOCK_STRINGS, 8 * eights * BLOCK_STRINGS, (byte) 0);
+    for (int block = 0; block * BLOCK_STRINGS < sieve.kept(); block++) {
+      int count = Math.min(BLOCK_STRINGS, sieve.kept() - block * BLOCK_STRINGS);
+      for (int position = 0; position < width; position++) {
+        spell(sifted[position], position, block, spelled);
+      }
+      for (int eight = 0; eight < eights; eight++) {
+        transpose(spelled, eight * BLOCK_STRINGS, count, words);
+      }
+      handOver(words, eights, count, text, into);
+    }
+    pool.release(mark);
+  }
+
+  private static void handOver(long[] words, int eights, int count, byte[] text, StringSink into) {
+    Slice value = new Slice();
+    for (int string = 0; string < count; string++) {
+      long first = words[string];
+      if (first >>> 56 == 0) {
+        into.addShort(first | 1L << 8 * bytesIn(first));
+        continue;
+      }
+      int length = 0;
+      for (int eight = 0; eight < eights; eight++) {
+        long word = words[eight * BLOCK_STRINGS + string];
+        Bytes.setLong(text, 8 * eight, word);
+        length += bytesIn(word);
+      }
+      into.add(value.set(text, 0, length));
+    }
+  }
+
+  private static int bytesIn(long word) {
+    return Long.BYTES - (Long.numberOfLeadingZeros(word) >>> 3);
   }
 
   @Override
@@ -204,7 +258,7 @@ final class GridStrings extends StringList {
 
   private static void countBytes(long[] words, int at, int count, int[] lengths) {
     for (int string = 0; string < count; string++) {
-      lengths[string + 1] += Long.BYTES - (Long.numberOfLeadingZeros(words[at + string]) >>> 3);
+      lengths[string + 1] += bytesIn(words[at + string]);
     }
   }
 

@@ -2,6 +2,7 @@ package io.spinecut.tree.text;
 
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
@@ -106,6 +107,21 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     for (int index = decoded.first; index < decoded.first + decoded.count; index++) {
       decoded.read(index, value);
       into[index] = codePoints ? value.codePoints() : value.length();
+    }
+  }
+
+  /** Hands over the chosen strings in order. */
+  public void list(long[] chosen, StringSink into) {
+    forEachBlock(chosen, block -> list(borrow(block), chosen, into));
+  }
+
+  private static void list(Block block, long[] chosen, StringSink into) {
+    Slice value = new Slice();
+    int end = block.first + block.count;
+    for (int index = Bits.next(chosen, block.first, end);
+        index >= 0 && index < end;
+        index = Bits.next(chosen, index + 1, end)) {
+      into.add(block.read(index, value));
     }
   }
 

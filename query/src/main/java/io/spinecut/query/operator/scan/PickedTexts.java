@@ -1,5 +1,8 @@
 package io.spinecut.query.operator.scan;
 
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
@@ -8,6 +11,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -85,6 +89,45 @@ final class PickedTexts extends Texts {
       into[listed[at]] = bound;
     }
     return bound + 1 + known.visitors.length;
+  }
+
+  @Override
+  public @Nullable Coded coded(long[] rows) {
+    return sourcesInOrder(rows) instanceof long[] local
+        ? requireNonNull(sources).texts.coded(local)
+        : super.coded(rows);
+  }
+
+  @Override
+  public void list(long[] rows, StringSink into) {
+    if (sourcesInOrder(rows) instanceof long[] local) {
+      requireNonNull(sources).texts.list(local, into);
+    } else {
+      super.list(rows, into);
+    }
+  }
+
+  /** The rows that some rows have picked, or null unless the n-th has picked the n-th of them. */
+  private long @Nullable [] sourcesInOrder(long[] rows) {
+    if (scratch.isEmpty(rows)
+        || !scratch.isWithin(rows, picks.valid())
+        || !(sources() instanceof Sources known)) {
+      return null;
+    }
+    if (known.rows.equals(Picks.Provenance.OWN_ROW)) {
+      return rows;
+    }
+    int[] listed = scratch.ints();
+    long[] local = scratch.emptyMask();
+    for (int at = 0, last = -1, count = Bits.list(rows, scratch.rows(), listed); at < count; at++) {
+      int source = known.rows.applyAsInt(listed[at]);
+      if (source <= last) {
+        return null;
+      }
+      Bits.set(local, source);
+      last = source;
+    }
+    return local;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.ByPartition;
@@ -209,13 +208,18 @@ public final class Grouping extends Partitioned {
       columns.add(frame.get(aggregate.numbers).where(rows));
       onlyCounted &= aggregate.kind.sign() == 0 && isOne(columns.getLast(), rows, frame.scratch());
     }
-    Narrow counts = onlyCounted ? Tally.of(frame, keys.getFirst(), rows) : null;
-    RowKeys members =
-        new RowKeys(frame, keys, counts == null ? rows : counts.valid(), counts == null);
+    RowKeys members = new RowKeys(frame, keys, rows);
+    if (onlyCounted) {
+      int[] counts = frame.scratch().ints();
+      int[] groupOf = groups.addValues(into -> members.tally(into, counts));
+      for (int at = 0; at < aggregates.size(); at++) {
+        groups.totals(at).addCounts(counts, groupOf);
+      }
+      return groups;
+    }
     int[] groupOf = groups.add(members.count(), members);
     for (int at = 0; at < aggregates.size(); at++) {
-      Numbers numbers = counts == null ? columns.get(at) : counts;
-      groups.totals(at).add(numbers, members.rows(), groupOf, members.count());
+      groups.totals(at).add(columns.get(at), members.rows(), groupOf, members.count());
     }
     return groups;
   }

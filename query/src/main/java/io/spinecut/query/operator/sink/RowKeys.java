@@ -1,50 +1,45 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.KeyList;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
-import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Lists the keys of some rows. Where a column has codes, only the first row with each code is read.
- */
+/** Lists the keys of some rows. Where a column has codes, each code that occurs is read once. */
 final class RowKeys implements GroupTable.KeyReader {
-  /** With more codes than this for each row, few rows share one. */
-  private static final int MAX_CODES_A_ROW = 8;
-
   private final Frame frame;
   private final Scratch scratch;
   private final List<Field> fields;
   private final long[] mask;
-  private final int[] rows;
   private final int count;
-  private final boolean repeats;
+  private int @Nullable [] rows;
 
   RowKeys(Frame frame, List<Field> fields, long[] mask) {
-    this(frame, fields, mask, true);
-  }
-
-  /** Unless a code may be on several rows, which is to say it {@code repeats}, none is read. */
-  RowKeys(Frame frame, List<Field> fields, long[] mask, boolean repeats) {
-    this.repeats = repeats;
     this.frame = frame;
     this.scratch = frame.scratch();
     this.fields = fields;
     this.mask = mask;
-    this.rows = scratch.ints();
-    this.count = Bits.list(mask, scratch.rows(), rows);
+    this.count = scratch.count(mask);
   }
 
   /** The rows of the mask, in order. */
   int[] rows() {
+    if (rows == null) {
+      rows = scratch.ints();
+      var _ = Bits.list(mask, scratch.rows(), rows);
+    }
     return rows;
   }
 
@@ -54,36 +49,53 @@ final class RowKeys implements GroupTable.KeyReader {
 
   @Override
   public int[] read(int key, KeyList into) {
-    Reading reading = new Reading(into);
-    long[] rest = mask;
-    for (Field.Case alternative : fields.get(key).cases()) {
-      long[] chosen = frame.among(rest, alternative.when());
-      if (!scratch.isEmpty(chosen)) {
-        rest = scratch.andNot(rest, chosen);
-        reading.read(alternative, chosen);
-      }
-    }
-    reading.fill(rest, into::addEmpty);
-    return reading.places;
+    Placing placing = new Placing(into);
+    placing.read(fields.get(key));
+    return placing.places;
   }
 
-  /** One key's values, and each row's place among them. */
-  private final class Reading {
-    private final KeyList values;
-    private final int[] places = scratch.ints();
+  /** Lists values of the only key, and writes for each how many rows it stands for. */
+  void tally(KeyList into, int[] counts) {
+    new Counting(into, counts).read(fields.getFirst());
+  }
 
-    /** The rows whose values are to be added next. */
-    private int[] wanted = rows;
-
-    private int wantedCount;
+  /**
+   * Adds one key's values to a list, some rows at a time, and first tells which rows have which.
+   */
+  private abstract class Reading {
+    final KeyList values;
 
     Reading(KeyList values) {
       this.values = values;
     }
 
-    void read(Field.Case alternative, long[] chosen) {
+    /** The rows have the next value. */
+    abstract void noteAlike(long[] chosen, int chosenCount);
+
+    /** The n-th row has the n-th of the next values. */
+    abstract void noteEach(long[] chosen, int chosenCount);
+
+    /** The next values are those of the codes that occur. It may change both arrays. */
+    abstract void noteCoded(long[] chosen, int chosenCount, int[] codes, int[] counts, int bound);
+
+    final void read(Field key) {
+      long[] rest = mask;
+      for (Field.Case alternative : key.cases()) {
+        long[] chosen = frame.among(rest, alternative.when());
+        if (!scratch.isEmpty(chosen)) {
+          rest = scratch.andNot(rest, chosen);
+          read(alternative, chosen);
+        }
+      }
+      fill(rest, values::addEmpty);
+    }
+
+    private void read(Field.Case alternative, long[] chosen) {
       switch (alternative) {
-        case Field.StringCase it -> readStrings(frame.get(it.column()), chosen);
+        case Field.StringCase it -> {
+          Texts texts = frame.get(it.column());
+          readTexts(texts, texts.coded(chosen), chosen, values);
+        }
         case Field.NumeralCase it -> readNumerals(frame.get(it.column()), chosen);
         case Field.NumberCase it -> readNumbers(frame.get(it.column()).where(chosen), chosen);
         case Field.BooleanCase it -> {
@@ -96,103 +108,185 @@ final class RowKeys implements GroupTable.KeyReader {
       }
     }
 
-    private void readStrings(Texts texts, long[] chosen) {
-      int[] codes = scratch.ints();
-      place(chosen, codes, repeats ? texts.codes(chosen, codes) : -1);
-      Slice value = new Slice();
-      for (int at = 0; at < wantedCount; at++) {
-        texts.read(wanted[at], value);
-        values.addString(value);
+    private void readTexts(Texts texts, @Nullable Coded coded, long[] chosen, StringSink into) {
+      int chosenCount = scratch.count(chosen);
+      if (coded == null) {
+        noteEach(chosen, chosenCount);
+        texts.list(chosen, into);
+      } else {
+        coded.entries().accept(occurring(chosen, chosenCount, coded.codes(), coded.bound()), into);
       }
     }
 
     /** A long number is kept as it prints, so its spelling is the shorter way there. */
     private void readNumerals(Texts texts, long[] chosen) {
-      int[] codes = scratch.ints();
-      int bound = repeats ? texts.codes(chosen, codes) : -1;
-      if (repeats && bound < 0 && texts.numbers(chosen) instanceof Narrow numbers) {
+      Coded coded = texts.coded(chosen);
+      if (coded == null && texts.numbers(chosen) instanceof Narrow numbers) {
         readNumbers(numbers, chosen);
-        return;
-      }
-      place(chosen, codes, bound);
-      Slice value = new Slice();
-      for (int at = 0; at < wantedCount; at++) {
-        texts.read(wanted[at], value);
-        values.addNumeral(value);
+      } else {
+        readTexts(texts, coded, chosen, values::addNumeral);
       }
     }
 
     private void readNumbers(Numbers numbers, long[] chosen) {
-      fill(scratch.andNot(chosen, numbers.valid()), values::addNan);
-      if (scratch.isEmpty(numbers.valid())) {
+      long[] valid = numbers.valid();
+      fill(scratch.andNot(chosen, valid), values::addNan);
+      if (scratch.isEmpty(valid)) {
         return;
       }
-      int[] codes = scratch.ints();
       if (numbers.narrow() instanceof Narrow narrow) {
-        long[] unscaled = narrow.values();
-        place(numbers.valid(), codes, repeats ? narrow.offsets(codes) : -1);
-        for (int at = 0; at < wantedCount; at++) {
-          values.addNumber(unscaled[wanted[at]], narrow.scale());
+        Selection selection = scratch.exactly(valid);
+        readNarrow(narrow.values(selection), narrow.scale(), selection);
+        return;
+      }
+      noteEach(valid, scratch.count(valid));
+      for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
+        values.addNumber(numbers.get(row));
+      }
+    }
+
+    /** Numbers that span no more than there are of them are their own codes. */
+    private void readNarrow(Integers packed, int scale, Selection chosen) {
+      long[] every = scratch.range(0, chosen.count());
+      long least = packed.minimum(every);
+      long span = packed.maximum(every) - least;
+      long[] unscaled = packed.longs();
+      if (span >= chosen.count()) {
+        noteEach(chosen.mask(), chosen.count());
+        for (int at = 0; at < chosen.count(); at++) {
+          values.addNumber(unscaled[at], scale);
         }
         return;
       }
-      place(numbers.valid(), codes, -1);
-      for (int at = 0; at < wantedCount; at++) {
-        values.addNumber(numbers.get(wanted[at]));
+      int bound = (int) span + 1;
+      int[] codes = scratch.ints();
+      for (int at = 0, end = chosen.count(); at < end; at++) {
+        codes[at] = (int) (unscaled[at] - least);
+      }
+      long[] used = occurring(chosen.mask(), chosen.count(), codes, bound);
+      for (int code = Bits.next(used, 0, bound);
+          code >= 0;
+          code = Bits.next(used, code + 1, bound)) {
+        values.addNumber(least + code, scale);
       }
     }
 
-    /** Gives the chosen rows their places, and says which rows' values are to fill them. */
-    private void place(long[] chosen, int[] codes, int bound) {
-      boolean all = scratch.isSame(chosen, mask);
-      wanted = all ? rows : scratch.ints();
-      wantedCount = all ? count : Bits.list(chosen, scratch.rows(), wanted);
-      int[] own = all ? places : scratch.ints();
-      if (bound < 0 || bound > (long) MAX_CODES_A_ROW * wantedCount) {
-        int first = values.size();
-        for (int at = 0; at < wantedCount; at++) {
-          own[at] = first + at;
-        }
-      } else {
-        placeByCode(codes, bound, own);
-      }
-      for (int at = 0, next = 0; !all && at < count; at++) {
-        if (Bits.get(chosen, rows[at])) {
-          places[at] = own[next++];
-        }
-      }
-    }
-
-    private void placeByCode(int[] codes, int bound, int[] own) {
-      int[] byCode = bound <= scratch.rows() ? scratch.ints() : new int[bound];
-      Arrays.fill(byCode, 0, bound, -1);
-      for (int at = 0; at < wantedCount; at++) {
-        own[at] = codes[wanted[at]];
-        byCode[own[at]] = wanted[at];
-      }
-      // Whether a code occurs can't be predicted, so those that do are listed without a branch.
-      int[] firsts = scratch.ints();
-      int distinct = 0;
-      for (int code = 0, first = values.size(); code < bound; code++) {
-        int row = byCode[code];
-        firsts[distinct] = row;
-        byCode[code] = first + distinct;
-        distinct += ~row >>> 31;
-      }
-      for (int at = 0; at < wantedCount; at++) {
-        own[at] = byCode[own[at]];
-      }
-      wanted = firsts;
-      wantedCount = distinct;
+    /** Notes some rows' codes, and gives the mask of those that occur. */
+    private long[] occurring(long[] chosen, int chosenCount, int[] codes, int bound) {
+      boolean fits = bound <= scratch.rows();
+      int[] counts = fits ? scratch.ints() : new int[bound];
+      long[] used = fits ? scratch.mask() : new long[Bits.words(bound) + 2];
+      histogram(codes, chosenCount, counts, bound);
+      markPositive(counts, bound, used);
+      noteCoded(chosen, chosenCount, codes, counts, bound);
+      return used;
     }
 
     /** Gives the chosen rows one value, which isn't added unless there are some. */
-    void fill(long[] chosen, Runnable add) {
+    private void fill(long[] chosen, Runnable add) {
       if (!scratch.isEmpty(chosen)) {
-        int place = values.size();
+        noteAlike(chosen, scratch.count(chosen));
         add.run();
-        for (int at = 0; at < count; at++) {
-          places[at] = Bits.get(chosen, rows[at]) ? place : places[at];
+      }
+    }
+  }
+
+  private static void histogram(int[] codes, int count, int[] counts, int bound) {
+    Arrays.fill(counts, 0, bound, 0);
+    for (int at = 0; at < count; at++) {
+      counts[codes[at]]++;
+    }
+  }
+
+  /** Whether a code occurs can't be predicted, so nothing branches on it. */
+  private static void markPositive(int[] counts, int bound, long[] into) {
+    for (int first = 0; first < bound; first += Long.SIZE) {
+      long bits = 0;
+      for (int code = Math.min(bound, first + Long.SIZE) - 1; code >= first; code--) {
+        bits = bits << 1 | -counts[code] >>> 31;
+      }
+      into[first >>> 6] = bits;
+    }
+  }
+
+  /** Keeps how many rows each value stands for. */
+  private final class Counting extends Reading {
+    private final int[] weights;
+
+    Counting(KeyList values, int[] weights) {
+      super(values);
+      this.weights = weights;
+    }
+
+    @Override
+    void noteAlike(long[] chosen, int chosenCount) {
+      weights[values.size()] = chosenCount;
+    }
+
+    @Override
+    void noteEach(long[] chosen, int chosenCount) {
+      Arrays.fill(weights, values.size(), values.size() + chosenCount, 1);
+    }
+
+    @Override
+    void noteCoded(long[] chosen, int chosenCount, int[] codes, int[] counts, int bound) {
+      for (int code = 0, place = values.size(); code < bound; code++) {
+        weights[place] = counts[code];
+        place += -counts[code] >>> 31;
+      }
+    }
+  }
+
+  /** Keeps each row's place among the values. */
+  private final class Placing extends Reading {
+    private final int[] places = scratch.ints();
+
+    Placing(KeyList values) {
+      super(values);
+    }
+
+    @Override
+    void noteAlike(long[] chosen, int chosenCount) {
+      int[] own = roomFor(chosenCount);
+      Arrays.fill(own, 0, chosenCount, values.size());
+      merge(chosen, own);
+    }
+
+    @Override
+    void noteEach(long[] chosen, int chosenCount) {
+      int[] own = roomFor(chosenCount);
+      for (int at = 0, first = values.size(); at < chosenCount; at++) {
+        own[at] = first + at;
+      }
+      merge(chosen, own);
+    }
+
+    @Override
+    void noteCoded(long[] chosen, int chosenCount, int[] codes, int[] counts, int bound) {
+      for (int code = 0, place = values.size(); code < bound; code++) {
+        int occurs = -counts[code] >>> 31;
+        counts[code] = place;
+        place += occurs;
+      }
+      int[] own = roomFor(chosenCount);
+      for (int at = 0; at < chosenCount; at++) {
+        own[at] = counts[codes[at]];
+      }
+      merge(chosen, own);
+    }
+
+    private int[] roomFor(int chosenCount) {
+      return chosenCount == count ? places : scratch.ints();
+    }
+
+    /** Puts the places of some of the rows among those of all. */
+    private void merge(long[] chosen, int[] own) {
+      if (own != places) {
+        long[] among = scratch.mask();
+        Bits.extract(chosen, mask, scratch.rows(), among);
+        int[] listed = scratch.ints();
+        for (int at = 0, end = Bits.list(among, count, listed); at < end; at++) {
+          places[listed[at]] = own[at];
         }
       }
     }

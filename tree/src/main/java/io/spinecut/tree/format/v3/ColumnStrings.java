@@ -1,8 +1,10 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.PlaneSieve;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.text.PartReader;
@@ -114,6 +116,31 @@ final class ColumnStrings {
     return header.texts();
   }
 
+  /** The codes of some rows that have values, one after another. */
+  void pack(long[] rows, int[] into) {
+    int mark = temporary.mark();
+    new PlaneSieve(slotsOf(rows), places.count, temporary)
+        .sift(codePlanes())
+        .unpack(into, temporary);
+    temporary.release(mark);
+  }
+
+  void listEntries(long[] entries, StringSink into) {
+    list().list(entries, into);
+  }
+
+  /** Whether string n of the list is slot n's value. */
+  boolean isPlain() {
+    return text.isComplete() && !header.dictionary();
+  }
+
+  /** For a {@linkplain #isPlain plain} column. */
+  void list(long[] rows, StringSink into) {
+    int mark = temporary.mark();
+    list().list(slotsOf(rows), into);
+    temporary.release(mark);
+  }
+
   /** Where a slot's string is in the list. A read or two isn't worth unpacking every code for. */
   private int indexOf(int slot) {
     if (!header.dictionary()) {
@@ -157,7 +184,7 @@ final class ColumnStrings {
     if (header.texts() > 0) {
       list().measure(indexesOf(slots), codePoints, lengths);
     }
-    boolean isPlain = text.isComplete() && !header.dictionary();
+    boolean isPlain = isPlain();
     for (int word = 0, before = 0; word < Bits.words(places.rows); word++) {
       long present = places.present[word];
       for (long left = rows[word] & present; left != 0; left &= left - 1) {

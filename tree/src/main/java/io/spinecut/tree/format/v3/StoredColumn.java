@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
@@ -170,6 +171,37 @@ final class StoredColumn implements ValueColumn {
     }
     numbers.limbs().getFirst().codes(slots(), into);
     return (int) (header.maximum() - header.minimum()) + 1;
+  }
+
+  @Override
+  public void list(long[] chosen, int count, StringSink into) {
+    if (strings().isPlain()) {
+      strings().list(chosen, into);
+    } else {
+      ValueColumn.super.list(chosen, count, into);
+    }
+  }
+
+  @Override
+  public @Nullable Dictionary dictionary() {
+    return !header.dictionary()
+        ? null
+        : new Dictionary() {
+          @Override
+          public int size() {
+            return header.texts();
+          }
+
+          @Override
+          public void pack(long[] chosen, int[] into) {
+            strings().pack(chosen, into);
+          }
+
+          @Override
+          public void list(long[] codes, StringSink into) {
+            strings().listEntries(codes, into);
+          }
+        };
   }
 
   private Slots slots() {
