@@ -49,6 +49,8 @@ public final class Metrics implements QueryService.Observer, AutoCloseable {
     gauge("workers.down", seen -> seen.workers(false));
     gauge("free.bytes", seen -> total(seen, Heartbeat::getFreeBytes));
     gauge("corrupt.copies", seen -> total(seen, Heartbeat::getCorruptCopies));
+    gauge("exchange.held.bytes", seen -> total(seen, Heartbeat::getHeldGroupBytes));
+    gauge("exchange.spilled.bytes", seen -> total(seen, Heartbeat::getSpilledBytes));
     gauge("queries.running", ClusterStatus::running);
     gauge("queries.queued", ClusterStatus::queued);
   }

@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.ResultGuard;
@@ -50,6 +51,7 @@ final class Coordinator {
   private final Channels channels;
   private final Channels transfers;
   private final Dispatcher dispatcher;
+  private final Exchanger exchanger;
   private final CoordinatorStorage storage;
   private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
 
@@ -59,6 +61,7 @@ final class Coordinator {
     dispatcher =
         parts.add(
             new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT, guard::arrived));
+    exchanger = parts.add(new Exchanger(view::members, channels::get, dispatcher::isSuspect));
     transfers = parts.add(Channels.forTransfers(identity));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
@@ -158,6 +161,7 @@ final class Coordinator {
     return new Evaluator.Opened(
         manifest,
         dispatcher.executor(queryId, new VersionLocations(view, version, manifest)),
-        guard);
+        guard,
+        exchanger);
   }
 }

@@ -251,7 +251,8 @@ final class Warmup implements AutoCloseable {
         new Evaluator.Opened(
             documents.get(Integer.parseInt(version.getDocument())).manifest(),
             dispatcher.executor(id, new OnOneWorker(version.getDocument())),
-            guard);
+            guard,
+            null);
   }
 
   /** An upload through cold code takes several times the CPU, and takes it from queries. */

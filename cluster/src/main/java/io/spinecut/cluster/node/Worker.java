@@ -4,6 +4,8 @@ import io.grpc.BindableService;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.exchange.ExchangeService;
+import io.spinecut.cluster.exchange.Reducers;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.RightOfWay;
@@ -15,10 +17,15 @@ import io.spinecut.cluster.storage.OpenChunk;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.exchange.LostInput;
+import io.spinecut.query.exchange.RunStore;
+import io.spinecut.results.store.NoShelf;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** Puts a worker together: its files, its task pool and its port. */
@@ -42,6 +49,11 @@ final class Worker {
                 StorageSettings.fromSystemProperties(),
                 rightOfWay));
     WorkerStore store = storage.store();
+    RunStore runs =
+        new RunStore(
+            config.dir().resolve("spill"), ExchangeSettings.memoryBytes(), store::freeBytes);
+    var exchange =
+        parts.add(new ExchangeService(config.id(), runs, identity, config.workerThreads()));
     Warmup warmup = parts.add(new Warmup(Warmup.Course.WORKER, config.dir(), rightOfWay::giveWay));
     if (config.warmup()) {
       warmup.start(identity);
@@ -55,12 +67,15 @@ final class Worker {
                 Heartbeat.newBuilder()
                     .setFreeBytes(store.freeBytes())
                     .setWarming(warmup.isRunning())
+                    .setHeldGroupBytes(runs.usage().heapBytes() + runs.usage().diskBytes())
+                    .setSpilledBytes(runs.usage().spilledBytes())
                     .setCorruptCopies(store.corruptCopies())
                     .build());
-    TaskRunner runner = new TaskRunner();
+    TaskRunner runner = new TaskRunner(NoShelf.OPENER, exchange.site());
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(presence);
     services.add(witness);
+    services.add(exchange);
     services.add(
         parts.add(
             new TaskService(
@@ -77,13 +92,16 @@ final class Worker {
   private static TaskService.Engine engine(
       WorkerStore store, TaskRunner runner, TaskProcess apart) {
     return (upload, task, shared, cancelled) -> {
+      if (upload.equals(Reducers.NO_UPLOAD)) {
+        return reduce(runner, task, shared, cancelled);
+      }
       try (OpenChunk copy = open(store, upload, task)) {
         Heap.expect(task.getInput().size());
         byte[] input = task.getInput().toByteArray();
         return WorkerStore.readMapping(() ->
             task.getSuspect()
                 ? apart.run(shared, copy.bytes(), input)
-                : runner.run(shared, copy.chunk(), input, cancelled));
+                : runner.run(shared, task.getChunk(), copy.chunk(), input, cancelled));
       } catch (SpinecutException e) {
         if (e.kind() == SpinecutException.Kind.CORRUPT) {
           // The check reads the whole file, and the task must not wait for it.
@@ -94,6 +112,16 @@ final class Worker {
         throw e;
       }
     };
+  }
+
+  /** A process apart could fetch nothing, so a task that may have ended workers isn't run. */
+  private static byte[] reduce(
+      TaskRunner runner, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled) {
+    if (task.getSuspect()) {
+      throw LostInput.error("two workers in turn have ended while they merged these groups");
+    }
+    Heap.expect(task.getInput().size());
+    return runner.reduce(shared, task.getChunk(), task.getInput().toByteArray(), cancelled);
   }
 
   /** What is wrong with this worker's copy must never be recorded as the query's own error. */

@@ -32,6 +32,8 @@ final class Evaluation {
   private final Version version;
   private final AtomicBoolean started = new AtomicBoolean();
   private final CompletableFuture<QueryOutcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> needsPin = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> pinned = new CompletableFuture<>();
   private volatile @Nullable ClusterExecutor executor;
 
   Evaluation(Execution.Key key, Query query, Page page, Version version) {
@@ -65,10 +67,22 @@ final class Evaluation {
     return outcome.join();
   }
 
-  /** Empty if there is no outcome in time, or if {@link #join} would throw. */
+  /** The query's ID is pinned to this version. */
+  void pinned() {
+    pinned.complete(true);
+  }
+
+  private void awaitPin() {
+    needsPin.complete(true);
+    var _ = CompletableFuture.anyOf(pinned, outcome).join();
+  }
+
+  /** Empty if there is no outcome in time or before the pin, or if {@link #join} would throw. */
   Optional<QueryOutcome> await(Duration patience) {
     try {
-      return Optional.of(outcome.get(patience.toNanos(), TimeUnit.NANOSECONDS));
+      Object first =
+          CompletableFuture.anyOf(outcome, needsPin).get(patience.toNanos(), TimeUnit.NANOSECONDS);
+      return first instanceof QueryOutcome early ? Optional.of(early) : Optional.empty();
     } catch (ExecutionException | TimeoutException e) {
       return Optional.empty();
     } catch (InterruptedException e) {
@@ -115,7 +129,7 @@ final class Evaluation {
   private QueryOutcome evaluate(Evaluator.Opened opened) {
     QueryOutcome.Builder built = QueryOutcome.newBuilder();
     try {
-      Query.Result result = opened.run(query, page);
+      Query.Result result = opened.run(query, page, this::awaitPin);
       built
           .setAnswer(AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))

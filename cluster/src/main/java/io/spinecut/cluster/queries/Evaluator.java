@@ -1,16 +1,24 @@
 package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
+import org.jspecify.annotations.Nullable;
 
 /** Gets a version ready for a query. */
 public interface Evaluator {
-  record Opened(Layout layout, ClusterExecutor executor, ResultGuard guard) {
-    Query.Result run(Query query, Page page) {
-      return guard.watch(executor, () -> query.run(layout, page, executor));
+  /** Without an exchanger, all groups come to the coordinator. */
+  record Opened(
+      Layout layout, ClusterExecutor executor, ResultGuard guard, @Nullable Exchanger exchanger) {
+    /** {@code awaitPin} is run before any exchange. */
+    Query.Result run(Query query, Page page, Runnable awaitPin) {
+      SuperstepExecutor workers =
+          exchanger == null ? executor : exchanger.around(executor, awaitPin);
+      return guard.watch(executor, () -> query.run(layout, page, workers));
     }
   }
 

@@ -139,7 +139,7 @@ public final class QueryService implements AutoCloseable {
           .thenApplyAsync(
               opened -> {
                 opened.executor().chargeTo(user);
-                return opened.run(query, page).answer();
+                return opened.run(query, page, () -> {}).answer();
               },
               drivers)
           .join();
@@ -271,6 +271,7 @@ public final class QueryService implements AutoCloseable {
       return;
     }
     long queuedNanos = queued ? System.nanoTime() - execution.startNanos : 0;
+    execution.evaluation.pinned();
     execution.evaluation.start(evaluator, drivers);
     Thread.ofVirtual()
         .name("query")

@@ -61,6 +61,11 @@ public final class Channels implements AutoCloseable {
     return new Channels(identity, Duration.ofSeconds(15));
   }
 
+  /** Connections among workers for the groups of queries, which stay open between those. */
+  public static Channels forExchanges(NodeIdentity identity) {
+    return new Channels(identity, Duration.ofMinutes(5));
+  }
+
   private Channels(NodeIdentity identity, Duration idleTimeout) {
     this.idleTimeout = idleTimeout;
     try {

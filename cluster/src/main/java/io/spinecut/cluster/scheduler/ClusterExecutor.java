@@ -40,9 +40,27 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
    */
   @Override
   public void stream(Superstep superstep, Receiver receiver) {
+    stream(job, superstep, receiver);
+  }
+
+  /** The same for tasks whose chunks are elsewhere. So many of them have run before. */
+  public void streamOn(Locations elsewhere, Superstep superstep, int repeated, Receiver receiver) {
+    stream(job.on(elsewhere), superstep, receiver);
+    dispatcher.run(_ -> {
+      SuperstepStats last = ended.removeLast();
+      ended.add(last.toBuilder().setRetriedTasks(last.getRetriedTasks() + repeated).build());
+    });
+  }
+
+  public Locations locations() {
+    return job.locations();
+  }
+
+  private void stream(Job job, Superstep superstep, Receiver receiver) {
     int count = superstep.tasks().size();
     Tally tally = new Tally(count, receiver);
     runWave(
+        job,
         superstep,
         bundles ->
             superstep.mergeable()
@@ -54,13 +72,14 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
       int[] wave = tally.left().limit(waveSize).toArray();
       List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
       runWave(
+          job,
           new Superstep(superstep.number(), superstep.shared(), tasks),
           _ -> (slot, output) -> tally.accept(wave[slot], output));
     }
   }
 
   /** Hands over at least one result, and all of them unless the receiver falls behind. */
-  private void runWave(Superstep wave, Function<Bundles, Receiver> receivers) {
+  private void runWave(Job job, Superstep wave, Function<Bundles, Receiver> receivers) {
     job.locations().refresh();
     Arrivals arrivals = new Arrivals(maxWaitingBytes);
     SuperstepRun run = dispatcher.assign(job, wave);

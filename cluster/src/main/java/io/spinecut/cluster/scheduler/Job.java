@@ -22,6 +22,14 @@ public final class Job {
     this.startNanos = startNanos;
   }
 
+  /** The same query, with the same place in line. */
+  Job on(Locations elsewhere) {
+    Job job = new Job(queryId, elsewhere, startNanos);
+    job.setbackNanos = setbackNanos;
+    job.user = user;
+    return job;
+  }
+
   boolean hasResults() {
     return lastWorkers.length > 0;
   }

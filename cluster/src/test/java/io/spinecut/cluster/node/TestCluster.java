@@ -3,6 +3,7 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.exchange.Reducers;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.ClusterSecrets;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Real nodes in this process: a catalog node c1, a coordinator q1, and workers w1 to w4. */
@@ -33,6 +35,10 @@ final class TestCluster implements AutoCloseable {
   final Path dir;
   final String adminToken;
   volatile Fault fault = Fault.NONE;
+
+  /** Is given the shared bytes before each task of an exchange's round. */
+  volatile Consumer<byte[]> beforePartition = _ -> {};
+
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final String catalog;
 
@@ -87,6 +93,9 @@ final class TestCluster implements AutoCloseable {
   private TaskService.Engine withFault(String worker, TaskService.Engine engine) {
     return (upload, task, shared, cancelled) -> {
       fault.beforeTask(worker, cancelled);
+      if (upload.equals(Reducers.NO_UPLOAD)) {
+        beforePartition.accept(shared);
+      }
       return engine.run(upload, task, shared, cancelled);
     };
   }

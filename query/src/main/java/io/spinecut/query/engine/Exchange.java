@@ -330,7 +330,7 @@ final class Exchange implements AutoCloseable {
         Wire.writeLong(out, parted.length);
         for (int sink : parted) {
           Wire.writeLong(out, sink);
-          spreadOf(sink).writeHolders(partitions, out);
+          spreadOf(sink).writeHolders(partitions, executor().addresses(), out);
         }
         Wire.writeLong(out, whole.size());
         for (var result : whole.entrySet()) {

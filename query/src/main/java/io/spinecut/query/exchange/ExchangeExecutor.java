@@ -3,6 +3,7 @@ package io.spinecut.query.exchange;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * An executor whose workers can hold groups, and fetch them from each other. With any other, all
@@ -13,6 +14,11 @@ public interface ExchangeExecutor extends SuperstepExecutor.Streaming {
 
   /** How many partitions it takes to keep every worker busy. */
   int reducers();
+
+  /** What {@link Site.Peers} needs to reach each holder now. */
+  default UnaryOperator<String> addresses() {
+    return UnaryOperator.identity();
+  }
 
   /** As {@link #stream}, on workers other than these holders wherever a chunk has another copy. */
   void streamAvoiding(Set<String> holders, Superstep superstep, Receiver receiver);

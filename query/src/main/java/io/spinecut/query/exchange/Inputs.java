@@ -30,7 +30,7 @@ public final class Inputs {
   private static final int MOST_IN_FLIGHT = 32;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Holder(String name, byte[] lots) {}
+  private record Holder(String name, String address, byte[] lots) {}
 
   private record Reply(Holder holder, CompletableFuture<byte[]> bytes) {}
 
@@ -47,7 +47,7 @@ public final class Inputs {
     this.ticket = ticket;
     this.site = site;
     for (int left = Wire.readInt(in); left > 0; left--) {
-      holders.add(new Holder(Wire.readString(in), Wire.readBytes(in)));
+      holders.add(new Holder(Wire.readString(in), Wire.readString(in), Wire.readBytes(in)));
     }
     window = Math.clamp(BYTES_IN_FLIGHT / (Wire.readLong(in) + 1), 2, MOST_IN_FLIGHT);
   }
@@ -90,7 +90,8 @@ public final class Inputs {
       Holder holder = unasked.next();
       Reply reply =
           new Reply(
-              holder, site.peers().fetch(holder.name, request(holder, buckets), ticket.patience()));
+              holder,
+              site.peers().fetch(holder.address, request(holder, buckets), ticket.patience()));
       awaited.add(reply);
       var _ = reply.bytes.whenComplete((_, _) -> arrived.add(reply));
     }

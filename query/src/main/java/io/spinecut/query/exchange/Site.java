@@ -13,7 +13,7 @@ public record Site(String name, RunStore runs, Peers peers) {
      * What {@link RunStore#serve} gives on a holder. It fails with {@link LostInput#CODE} if that
      * is out of reach, or shows no sign of life for so long. Cancelling it ends the call.
      */
-    CompletableFuture<byte[]> fetch(String holder, byte[] request, Duration patience);
+    CompletableFuture<byte[]> fetch(String address, byte[] request, Duration patience);
   }
 
   /** The only worker, whose runs spill into the temporary folder. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +113,8 @@ public final class Spread {
   }
 
   /** What {@link Inputs} reads. */
-  public void writeHolders(int partitions, DataOutput out) throws IOException {
+  public void writeHolders(int partitions, UnaryOperator<String> addresses, DataOutput out)
+      throws IOException {
     Map<String, List<Slot>> byHolder =
         slots.values().stream()
             .collect(Collectors.groupingBy(Slot::holder, TreeMap::new, Collectors.toList()));
@@ -121,6 +123,7 @@ public final class Spread {
     Wire.writeLong(out, byHolder.size());
     for (var holder : byHolder.entrySet()) {
       Wire.writeString(out, holder.getKey());
+      Wire.writeString(out, addresses.apply(holder.getKey()));
       Wire.writeBytes(
           out,
           Fetch.encodeLots(

@@ -1,0 +1,116 @@
+package io.spinecut.cluster.exchange;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.exchange.proto.Done;
+import io.spinecut.cluster.exchange.proto.ExchangeGrpc;
+import io.spinecut.cluster.exchange.proto.Exchanges;
+import io.spinecut.cluster.exchange.proto.FetchRequest;
+import io.spinecut.cluster.exchange.proto.Peers;
+import io.spinecut.cluster.exchange.proto.Portion;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.query.exchange.RunStore;
+import io.spinecut.query.exchange.Site;
+import io.spinecut.tree.memory.Heap;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * A worker's part in exchanges: it serves its own runs, and fetches others'. Runs are merged on
+ * threads of its own, because the tasks' threads may all be waiting for other workers' runs.
+ */
+public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
+    implements RpcServer.NonBlocking, AutoCloseable {
+  /** Runs that no coordinator has asked to keep for so long are dropped. */
+  static final Duration LEASE = Duration.ofSeconds(20);
+
+  private static final int PORTION_BYTES = 512 << 10;
+
+  private final RunStore runs;
+  private final Channels channels;
+  private final Site site;
+  private final ExecutorService merging;
+  private final Chore expiry;
+
+  public ExchangeService(String worker, RunStore runs, NodeIdentity identity, int threads) {
+    this.runs = runs;
+    channels = Channels.forExchanges(identity);
+    site =
+        new Site(
+            worker,
+            runs,
+            (address, request, patience) -> SentFetch.start(channels, address, request, patience));
+    merging =
+        Executors.newFixedThreadPool(
+            threads, Thread.ofPlatform().daemon().name("runs-", 0).factory());
+    expiry = new Chore("run-leases", LEASE, LEASE.dividedBy(4), () -> runs.dropIdle(LEASE));
+  }
+
+  public Site site() {
+    return site;
+  }
+
+  @Override
+  public void fetch(FetchRequest request, StreamObserver<Portion> observer) {
+    var reply = (ServerCallStreamObserver<Portion>) observer;
+    // Without a handler, a reply to a cancelled call throws.
+    reply.setOnCancelHandler(() -> {});
+    merging.execute(() -> {
+      try {
+        byte[] table =
+            reply.isCancelled() ? new byte[0] : runs.serve(request.getRequest().toByteArray());
+        for (int from = 0; from < table.length; from += PORTION_BYTES) {
+          int length = Math.min(PORTION_BYTES, table.length - from);
+          reply.onNext(
+              Portion.newBuilder()
+                  .setBytes(UnsafeByteOperations.unsafeWrap(table, from, length))
+                  .build());
+        }
+        reply.onCompleted();
+      } catch (RuntimeException e) {
+        reply.onError(RpcErrors.toStatus(e));
+      } catch (OutOfMemoryError e) {
+        reply.onError(RpcErrors.toStatus(Heap.full()));
+      }
+    });
+  }
+
+  @Override
+  public void keep(Exchanges exchanges, StreamObserver<Done> reply) {
+    exchanges.getIdsList().forEach(runs::keep);
+    Replies.unary(reply, Done::getDefaultInstance);
+  }
+
+  @Override
+  public void drop(Exchanges exchanges, StreamObserver<Done> reply) {
+    // Freeing a large file takes a while.
+    Thread.startVirtualThread(() -> exchanges.getIdsList().forEach(runs::drop));
+    Replies.unary(reply, Done::getDefaultInstance);
+  }
+
+  @Override
+  public void meet(Peers peers, StreamObserver<Done> reply) {
+    Thread.startVirtualThread(() ->
+        peers
+            .getAddressesList()
+            .forEach(address -> {
+              var _ = SentFetch.ping(channels.get(address), LEASE);
+            }));
+    Replies.unary(reply, Done::getDefaultInstance);
+  }
+
+  @Override
+  public void close() {
+    expiry.close();
+    merging.shutdown();
+    channels.close();
+    runs.close();
+  }
+}

@@ -1,0 +1,124 @@
+package io.spinecut.cluster.exchange;
+
+import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.exchange.proto.ExchangeGrpc;
+import io.spinecut.cluster.exchange.proto.Exchanges;
+import io.spinecut.cluster.exchange.proto.Peers;
+import io.spinecut.cluster.scheduler.ClusterExecutor;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.query.exchange.ExchangeExecutor;
+import io.spinecut.query.exchange.ExchangeSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A coordinator's part in exchanges: it knows the workers, and tells them which runs to keep. Every
+ * message is only a hint. One that is lost costs some tasks again, or some space for a while.
+ */
+public final class Exchanger implements AutoCloseable {
+  private static final Duration TICK = ExchangeService.LEASE.dividedBy(10);
+
+  /** In a larger cluster, workers connect to each other only when a query needs it. */
+  private static final int MOST_INTRODUCED = 128;
+
+  private static final int TICKS_BETWEEN_INTRODUCTIONS = 30;
+
+  final ExchangeSettings settings = ExchangeSettings.fromSystemProperties();
+  private final Supplier<List<Member>> members;
+  private final Function<String, Channel> channels;
+  private final Predicate<String> isSuspect;
+
+  /** When each running exchange began. */
+  private final Map<Long, Long> running = new ConcurrentHashMap<>();
+
+  private final Chore chore;
+  private List<Member> introduced = List.of();
+  private long ticks;
+
+  /** {@code channels} gives the channel to an address. */
+  public Exchanger(
+      Supplier<List<Member>> members,
+      Function<String, Channel> channels,
+      Predicate<String> isSuspect) {
+    this.members = members;
+    this.channels = channels;
+    this.isSuspect = isSuspect;
+    chore = new Chore("exchanges", TICK, TICK, this::tick);
+  }
+
+  /** {@code awaitPin} returns once the query's ID is pinned to its version, or throws. */
+  public ExchangeExecutor around(ClusterExecutor executor, Runnable awaitPin) {
+    return new ExchangingExecutor(this, executor, awaitPin);
+  }
+
+  List<Member> workers() {
+    return members.get().stream().filter(it -> it.getRole() == Member.Role.WORKER).toList();
+  }
+
+  /** The workers that are likely to answer, or all of them if none is. */
+  List<Member> soundWorkers(Set<String> avoided) {
+    List<Member> all = workers();
+    List<Member> sound =
+        all.stream()
+            .filter(it -> it.getState() != Member.State.DEAD)
+            .filter(it -> !avoided.contains(it.getId()) && !isSuspect.test(it.getId()))
+            .toList();
+    return sound.isEmpty() ? all : sound;
+  }
+
+  void open(long exchange) {
+    running.put(exchange, System.nanoTime());
+  }
+
+  /** Attempts that lost a race hold runs too, so every worker is told. */
+  void release(long exchange, boolean used) {
+    running.remove(exchange);
+    if (used) {
+      Exchanges done = Exchanges.newBuilder().addIds(exchange).build();
+      Thread.startVirtualThread(() -> tell(workers(), stub -> stub.drop(done)));
+    }
+  }
+
+  private void tick() {
+    Exchanges.Builder old = Exchanges.newBuilder();
+    running.forEach((exchange, since) -> {
+      if (System.nanoTime() - since > TICK.toNanos()) {
+        old.addIds(exchange);
+      }
+    });
+    if (old.getIdsCount() > 0) {
+      tell(workers(), stub -> stub.keep(old.build()));
+    }
+    List<Member> sound = soundWorkers(Set.of());
+    boolean due = ++ticks % TICKS_BETWEEN_INTRODUCTIONS == 0 || !sound.equals(introduced);
+    if (due && sound.size() <= MOST_INTRODUCED) {
+      introduced = sound;
+      Peers peers =
+          Peers.newBuilder()
+              .addAllAddresses(sound.stream().map(Member::getAddress).toList())
+              .build();
+      tell(sound, stub -> stub.meet(peers));
+    }
+  }
+
+  private void tell(List<Member> workers, Function<ExchangeGrpc.ExchangeFutureStub, ?> call) {
+    for (Member worker : workers) {
+      var _ =
+          call.apply(
+              ExchangeGrpc.newFutureStub(channels.apply(worker.getAddress()))
+                  .withDeadlineAfter(ExchangeService.LEASE));
+    }
+  }
+
+  @Override
+  public void close() {
+    chore.close();
+  }
+}

@@ -1,0 +1,61 @@
+package io.spinecut.cluster.exchange;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.scheduler.Locations;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Lets the scheduler treat partitions as chunks. A partition can be merged anywhere, so each is
+ * given a few workers in turn, on different machines.
+ */
+public final class Reducers implements Locations {
+  /** In place of an upload, it marks a task as a partition's. */
+  public static final String NO_UPLOAD = "";
+
+  private static final int CHOICES = 3;
+
+  private final List<Member> workers;
+  private final int first;
+  private final Map<Integer, List<Holder>> choices = new ConcurrentHashMap<>();
+
+  Reducers(List<Member> workers) {
+    this.workers = workers;
+    first = ThreadLocalRandom.current().nextInt(workers.size());
+  }
+
+  @Override
+  public String upload() {
+    return NO_UPLOAD;
+  }
+
+  @Override
+  public int checksum(int partition) {
+    return 0;
+  }
+
+  @Override
+  public long cost(int partition) {
+    return 1;
+  }
+
+  @Override
+  public List<Holder> holders(int partition) {
+    return choices.computeIfAbsent((first + partition) % workers.size(), this::from);
+  }
+
+  private List<Holder> from(int start) {
+    Set<String> machines = new HashSet<>();
+    return IntStream.range(start, start + workers.size())
+        .mapToObj(at -> workers.get(at % workers.size()))
+        .filter(worker -> machines.add(worker.getMachine()))
+        .limit(CHOICES)
+        .map(worker -> new Holder(worker.getId(), worker.getCores()))
+        .toList();
+  }
+}

@@ -1,0 +1,119 @@
+package io.spinecut.cluster.exchange;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.spinecut.cluster.exchange.proto.Done;
+import io.spinecut.cluster.exchange.proto.ExchangeGrpc;
+import io.spinecut.cluster.exchange.proto.Exchanges;
+import io.spinecut.cluster.exchange.proto.FetchRequest;
+import io.spinecut.cluster.exchange.proto.Portion;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.query.exchange.LostInput;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A reducer's end of one fetch. A busy holder may take any time over it, so it has no deadline.
+ * Instead the holder is pinged while it lasts, and is lost once it misses two pings in a row: one
+ * alone may mean that this process stood still.
+ */
+final class SentFetch extends ClientCall.Listener<Portion> {
+  private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
+  private static final Executor AFTER_A_WHILE =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
+  private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+  private final List<ByteString> portions = new ArrayList<>();
+  private final Channel channel;
+  private final Duration patience;
+
+  private SentFetch(Channel channel, Duration patience) {
+    this.channel = channel;
+    this.patience = patience;
+  }
+
+  static CompletableFuture<byte[]> start(
+      Channels channels, String address, byte[] request, Duration patience) {
+    if (address.isEmpty()) {
+      return CompletableFuture.failedFuture(LostInput.error("it has left the cluster"));
+    }
+    SentFetch fetch = new SentFetch(channels.get(address), patience);
+    ClientCall<FetchRequest, Portion> call =
+        fetch.channel.newCall(ExchangeGrpc.getFetchMethod(), ON_EVENT_LOOP);
+    call.start(fetch, new Metadata());
+    call.request(Integer.MAX_VALUE);
+    call.sendMessage(
+        FetchRequest.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(request)).build());
+    call.halfClose();
+    var _ =
+        fetch.result.whenComplete((table, _) -> {
+          if (table == null) {
+            call.cancel("not needed", null);
+          }
+        });
+    AFTER_A_WHILE.execute(fetch::watch);
+    return fetch.result;
+  }
+
+  static ListenableFuture<Done> ping(Channel channel, Duration deadline) {
+    return ExchangeGrpc.newFutureStub(channel)
+        .withDeadlineAfter(deadline)
+        .keep(Exchanges.getDefaultInstance());
+  }
+
+  private void watch() {
+    if (result.isDone()) {
+      return;
+    }
+    if (answers() || answers()) {
+      AFTER_A_WHILE.execute(this::watch);
+    } else {
+      result.completeExceptionally(LostInput.error("silent for " + patience.toMillis() + " ms"));
+    }
+  }
+
+  private boolean answers() {
+    try {
+      var _ = ping(channel, patience.dividedBy(2)).get();
+      return true;
+    } catch (ExecutionException e) {
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
+  public void onMessage(Portion portion) {
+    portions.add(portion.getBytes());
+    if (!Heap.admits(2L * portion.getBytes().size())) {
+      result.completeExceptionally(Heap.full());
+    }
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    if (status.isOk()) {
+      result.complete(ByteString.copyFrom(portions).toByteArray());
+      return;
+    }
+    SpinecutException error = RpcErrors.fromStatus(status.asRuntimeException(trailers));
+    result.completeExceptionally(
+        error.code().equals("NODE_UNREACHABLE") ? LostInput.error(error.toString()) : error);
+  }
+}

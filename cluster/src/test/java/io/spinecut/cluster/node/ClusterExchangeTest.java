@@ -1,0 +1,144 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups that real workers exchange and spill, while one of those fails. */
+class ClusterExchangeTest {
+  private static final Map<String, String> PROPERTIES =
+      Map.of(
+          "spinecut.exchange.inlineGroups", "100",
+          "spinecut.exchange.partitionBytes", "20000",
+          "spinecut.exchange.memoryBytes", "20000");
+  private static final int POSTS = 30_000;
+
+  /** It takes two exchanges: the pairs, and then their counts by author. */
+  private static final String QUERY =
+      "sum(for $p in /f/p group by $a := $p/@by"
+          + " return count(distinct-values($p/@day)) * count($p))";
+
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private ApiUser user;
+  private long expected;
+
+  @BeforeEach
+  void start() {
+    PROPERTIES.forEach(System::setProperty);
+    try {
+      cluster = new TestCluster(dir);
+    } finally {
+      PROPERTIES.keySet().forEach(System::clearProperty);
+    }
+    Random random = new Random(1);
+    Map<Integer, List<Integer>> days = new HashMap<>();
+    StringBuilder xml = new StringBuilder("<f>");
+    for (int post = 0; post < POSTS; post++) {
+      int author = (int) (9_000 * Math.pow(random.nextDouble(), 3));
+      int day = random.nextInt(30);
+      days.computeIfAbsent(author, _ -> new ArrayList<>()).add(day);
+      xml.append("<p by='author ").append(author).append("' day='").append(day).append("'/>");
+    }
+    expected =
+        days.values().stream().mapToLong(it -> (long) it.size() * Set.copyOf(it).size()).sum();
+    user = cluster.admin("c1");
+    user.ingest("forum", xml + "</f>");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void groupsAreSpilledAndThenDropped() {
+    JsonNode reply = ask();
+    assertThat(reply.at("/stats/supersteps").asInt()).isGreaterThanOrEqualTo(6);
+    TestCluster.await(() -> metric("spilled") > 0 && metric("held") == 0);
+    for (String worker : TestCluster.WORKERS) {
+      assertThat(dir.resolve(worker).resolve("spill")).isEmptyDirectory();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aWorkerThatDiesCostsOnlyItsShare(int round) {
+    checkOneShareIsRepeated(round, () -> cluster.stop("w2"));
+  }
+
+  /** It is back under its name before anyone has missed it, with nothing in hand. */
+  @Test
+  void aWorkerThatRestartsCostsOnlyItsShare() {
+    checkOneShareIsRepeated(
+        1,
+        () -> {
+          cluster.stop("w2");
+          cluster.start("w2", Map.of());
+        });
+  }
+
+  /** The fault comes before any task of a round of the exchange has run. */
+  private void checkOneShareIsRepeated(int round, Runnable fault) {
+    Set<ByteBuffer> rounds = new HashSet<>();
+    var done = new CompletableFuture<Boolean>();
+    cluster.beforePartition =
+        shared -> {
+          synchronized (rounds) {
+            if (rounds.add(ByteBuffer.wrap(shared)) && rounds.size() == round) {
+              var _ =
+                  CompletableFuture.runAsync(fault, Thread::startVirtualThread)
+                      .thenRun(() -> done.complete(true));
+            }
+            if (rounds.size() < round) {
+              return;
+            }
+          }
+          done.join();
+        };
+    JsonNode reply = ask();
+    assertThat(done).isCompleted();
+    List<JsonNode> timeline = reply.at("/stats/timeline").valueStream().toList();
+    int chunks = timeline.getFirst().path("tasks").asInt();
+    int repeated =
+        timeline.stream()
+            .skip(1)
+            .filter(it -> it.path("superstep").asInt() == 1)
+            .mapToInt(it -> it.path("tasks").asInt())
+            .sum();
+    assertThat(repeated).as("chunks read again, in %s", timeline).isBetween(1, chunks - 1);
+  }
+
+  private JsonNode ask() {
+    ApiUser.Reply reply = user.query("q", "forum", QUERY);
+    assertThat(reply.answer()).isEqualTo(String.valueOf(expected));
+    return reply.json();
+  }
+
+  private double metric(String name) {
+    String line =
+        user.get("/metrics")
+            .body()
+            .lines()
+            .filter(it -> it.startsWith("spinecut_exchange_" + name + "_bytes"))
+            .findFirst()
+            .orElseThrow();
+    return Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1));
+  }
+}
