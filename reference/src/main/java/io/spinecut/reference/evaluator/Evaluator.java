@@ -29,6 +29,7 @@ public final class Evaluator {
   private final Map<Invocation, List<Object>> results = new HashMap<>();
   private int callNesting;
   private long workLeft;
+  private long largestJoin;
 
   private record Invocation(String name, List<List<Object>> arguments) {}
 
@@ -60,6 +61,13 @@ public final class Evaluator {
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }
+  }
+
+  /** The most characters that any one {@code string-join} of a query takes, without separators. */
+  public static long largestJoin(String query, TreeNode document) {
+    var evaluator = new Evaluator(Parser.parse(query), Long.MAX_VALUE);
+    var _ = evaluator.run(document);
+    return evaluator.largestJoin;
   }
 
   private List<Object> run(TreeNode document) {
@@ -221,7 +229,16 @@ public final class Evaluator {
         .map(function ->
             invoke(
                 new Invocation(call.name(), values(function.converted(call.arguments()), scope))))
-        .orElseGet(() -> new Functions(values(call.arguments(), scope), scope).call(call.name()));
+        .orElseGet(() -> builtIn(call.name(), values(call.arguments(), scope), scope));
+  }
+
+  private List<Object> builtIn(String name, List<List<Object>> arguments, Scope scope) {
+    if (name.equals("string-join")) {
+      List<Object> items = Values.atomize(arguments.getFirst());
+      largestJoin =
+          Math.max(largestJoin, items.stream().mapToLong(it -> Values.string(it).length()).sum());
+    }
+    return new Functions(arguments, scope).call(name);
   }
 
   private static List<Object> arithmetic(

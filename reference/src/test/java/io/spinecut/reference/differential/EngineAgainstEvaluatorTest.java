@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.reference.differential.Cases.Palette;
 import io.spinecut.reference.differential.Trial.Verdict;
+import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.reference.grammar.Derivation;
 import io.spinecut.synthetic.Notation;
 import java.util.HashMap;
@@ -42,6 +44,19 @@ class EngineAgainstEvaluatorTest {
     String document = "<r>" + "<p>1</p>".repeat(1_100) + "<p>x</p></r>";
     Trial trial = Trial.of(document, Notation.XML, IntStream.of(50, 3_000));
     assertThat(trial.judge("/r/number(.)").name()).isEqualTo(Trial.EQUAL + ", and an error");
+  }
+
+  @Test
+  void aJoinIsRefusedOnlyPastItsLimit() {
+    String document = "<r>" + ("<p>" + "x".repeat(1_000) + "</p>").repeat(4_000) + "<q>x</q></r>";
+    byte[] text = document.getBytes(UTF_8);
+    var cuts = List.of(Cut.of(text, Notation.XML, 1 << 20));
+    Trial trial = new Trial(TreeReader.read(text, Notation.XML), cuts, Cases.MAX_WORK);
+    String atLimit = "string-length(string-join(/r/p, ','))";
+    assertThat(Evaluator.largestJoin(atLimit, trial.tree())).isEqualTo(4_000_000);
+    assertThat(trial.judge(atLimit).name()).isEqualTo(Trial.ANSWERED);
+    assertThat(trial.judge("string-length(string-join(/r/*))").name())
+        .isEqualTo(Trial.REFUSED + "RESULT_TOO_LARGE");
   }
 
   private static void check(String title, int usual, LongFunction<Cases> cases) {

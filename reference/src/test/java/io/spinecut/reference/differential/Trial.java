@@ -52,6 +52,9 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
           "TOO_MANY_GROUPS",
           "MISLEADING_PATH");
 
+  /** The characters that the manual allows in the rows that are joined. */
+  private static final int MAX_JOINED = 4_000_000;
+
   private static final int MAX_SHOWN = 300;
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
 
@@ -117,7 +120,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict(SLOW, "");
     }
     if (actual instanceof Failure failure) {
-      if (LIMITS.contains(failure.code())) {
+      if (LIMITS.contains(failure.code()) || joinsTooMuch(query, failure, expected)) {
         return new Verdict(REFUSED + failure.code(), both);
       }
       if (query.text().startsWith("declare function") && isStricterInFolds(failure, expected)) {
@@ -150,6 +153,12 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return first.subList(0, shared).equals(second.subList(0, shared));
     }
     return one.equals(other);
+  }
+
+  private boolean joinsTooMuch(Query query, Failure actual, Outcome expected) {
+    return actual.code().equals(TOO_LARGE)
+        && expected instanceof Rows
+        && Evaluator.largestJoin(query.text(), tree) > MAX_JOINED;
   }
 
   private static String firstDifference(List<List<Cell>> expected, List<List<Cell>> given) {
