@@ -45,9 +45,27 @@ That doesn't help `--part`, where several beginnings are expected. Two ways were
 | the uploader that commits reads all of its file | every difference | a sequential read of the whole source, which is what parts exist to avoid: over half an hour for 4 TB at 2 GB/s |
 | **each gives a CRC of its length and 256 samples when it begins** | another dump, another day's export, a copy cut short, any edit that shifts bytes; and before anything is sent | 1 MiB of reading |
 
+Samples alone left a hole: two files of one length that differed only between them, such as a dump and its copy with a corrected digit in each half,
+were spliced into a version that neither held, and both uploaders exited 0. So now both ways are used. The samples refuse at once, and every uploader
+reads its whole file on another thread, from the start of the upload, and compares before it commits. If only the committer read, the version would
+be somebody's file, but the others would be told that theirs was stored.
+
+That is the sequential read that we had wanted to avoid. Nothing cheaper is exact: to know that two files agree, each has to be read.
+A generated source is the exception, since its settings decide every byte, so those go into the fingerprint and nothing is read.
+
+## Versions without a checksum
+
+The first release kept only the length, format and DTD, and other bytes of the same length got 201.
+
+| Way | Verdict |
+|---|---|
+| Refuse every such ID | breaks the retry of an upload that committed just before an upgrade, and any job that is run again |
+| Compute the checksum while converting the version | it is of the source's bytes, and quotes, references and white space are gone |
+| Tokenize the body on the coordinator, and walk the version beside it | a tokenizer gives drafts with unpaired runs, so this needs a local ingest, and a disk for terabytes |
+| **Store the body under an upload that never commits, and compare the checksums of both exports** | chosen: it is the ordinary path, at any size. It costs an ingest and two exports, on a path that is rare |
+
+Bytes that differ but make the same nodes, at the same length, still get 201. The version is then exactly what they would have stored.
+
 ## What is left
 
-- Uploaders of one `--part` run whose files have one length, and differ only between the samples, make a spliced version and aren't told. Running any of them again tells.
-- A client of the first release, or one's own, may commit without comparing.
-- The first release kept only the length, format and DTD. To compare more, a coordinator would have to tokenize the body and walk the
-  stored version beside it. Refusing all such IDs would break the retry of an upload that committed just before an upgrade.
+A client of the first release, or one's own, may commit ranges without comparing.

@@ -258,6 +258,25 @@ final class UploadTest {
     assertStored(source, Format.XML);
   }
 
+  /** The files differ in one byte of each part, and no sample has either. */
+  @Test
+  void uploadersWhoseFilesBarelyDifferMakeNoVersion() {
+    String half = ITEMS + "<b>%d</b>" + ITEMS.substring(0, 15 * 100_000);
+    String text = "<r>" + half + half + "</r>";
+    List<CompletableFuture<DocumentVersion>> uploaders =
+        Stream.of(0, 1)
+            .map(index -> {
+              var source = new Counted(text.formatted(index, index).getBytes(UTF_8), _ -> {});
+              return CompletableFuture.supplyAsync(
+                  () -> again(source, new Parts(index, 2, 1)), Thread::startVirtualThread);
+            })
+            .toList();
+    for (var uploader : uploaders) {
+      assertThatThrownBy(uploader::join).hasMessageContaining("other bytes were saved");
+    }
+    assertThat(rig.catalog.documents()).isEmpty();
+  }
+
   /** The pipe flows until it is seen on the coordinator that was busy when it began. */
   @Test
   @Timeout(120)

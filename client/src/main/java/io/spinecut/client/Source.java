@@ -6,6 +6,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The bytes of a document to ingest. */
@@ -20,6 +21,14 @@ public interface Source {
 
   default OptionalLong size() {
     return OptionalLong.empty();
+  }
+
+  /**
+   * For a source that is computed: a text that determines every byte, such as a generator's
+   * settings. Several uploaders then compare that, and none has to read all of the source.
+   */
+  default Optional<String> recipe() {
+    return Optional.empty();
   }
 
   /** A file, or a named pipe. */

@@ -1,5 +1,7 @@
 package io.spinecut.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -7,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
@@ -19,6 +22,7 @@ final class SourceRanges {
   private final CRC32C prefix = new CRC32C();
   private long prefixBytes;
   private volatile boolean sawEnd;
+  private volatile boolean readingAhead;
 
   SourceRanges(Source source) {
     this.source = source;
@@ -62,11 +66,9 @@ final class SourceRanges {
     if ((!sawEnd && source.size().orElse(length) != length) || prefixBytes() > length) {
       return false;
     }
-    // To open an unpacked source at its end would be to unpack it again.
-    try (InputStream in =
-        sawEnd ? InputStream.nullInputStream() : open(prefixBytes(), length + 1, _ -> {})) {
-      byte[] buffer = new byte[1 << 18];
-      while (in.read(buffer, 0, buffer.length) >= 0) {}
+    stopReadingAhead();
+    try {
+      readUpTo(length + 1, () -> true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -75,11 +77,42 @@ final class SourceRanges {
     }
   }
 
-  /** A checksum of the length and of evenly spread samples. The source must have a size. */
+  /** Starts to read what {@link #isWhole} will need, on a thread of its own. */
+  void readAhead() {
+    readingAhead = true;
+    Thread.ofPlatform()
+        .name("spinecut-checksum")
+        .daemon()
+        .start(() -> {
+          try {
+            readUpTo(Long.MAX_VALUE, () -> readingAhead);
+          } catch (IOException e) {
+            // The comparison goes on from here, and meets it again.
+          }
+        });
+  }
+
+  void stopReadingAhead() {
+    readingAhead = false;
+  }
+
+  private void readUpTo(long end, BooleanSupplier wanted) throws IOException {
+    // To open an unpacked source at its end would be to unpack it again.
+    try (InputStream in =
+        sawEnd ? InputStream.nullInputStream() : open(prefixBytes(), end, _ -> {})) {
+      byte[] buffer = new byte[1 << 18];
+      while (wanted.getAsBoolean() && in.read(buffer, 0, buffer.length) >= 0) {}
+    }
+  }
+
+  /**
+   * A checksum of the length, any recipe, and evenly spread samples. The source must have a size.
+   */
   long fingerprint() {
     long size = source.size().orElseThrow();
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, size));
+    source.recipe().ifPresent(recipe -> checksum.update(recipe.getBytes(UTF_8)));
     long step = Math.max(SAMPLE_BYTES, Math.ceilDiv(size, SAMPLES));
     for (long end = size; end > 0; end -= step) {
       long start = Math.max(0, end - SAMPLE_BYTES);

@@ -82,6 +82,22 @@ final class Uploader {
   }
 
   DocumentVersion send() {
+    try {
+      if (mayDifferFromOthers()) {
+        source.readAhead();
+      }
+      return sendAndCommit();
+    } finally {
+      source.stopReadingAhead();
+    }
+  }
+
+  /** Whether other uploaders send ranges that the fingerprint doesn't vouch for. */
+  private boolean mayDifferFromOthers() {
+    return parts.uploaders() > 1 && upload.source().recipe().isEmpty();
+  }
+
+  private DocumentVersion sendAndCommit() {
     Request begin = new Request("POST", "uploads").parameter("document", upload.document());
     if (upload.dtd() != null) {
       CRC32C checksum = new CRC32C();
@@ -92,6 +108,9 @@ final class Uploader {
       begin.parameter("fingerprint", source.fingerprint());
     }
     SavedRanges begun = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
+    if (begun.committed() && !begun.json().has("sourceCrc32c")) {
+      return sendWhole(); // The first release made the version, so only the cluster can compare.
+    }
     SavedRanges saved;
     try {
       if (begun.committed() || !begun.json().list("checks").isEmpty()) {
@@ -119,8 +138,8 @@ final class Uploader {
 
   /**
    * Refuses a version that was made from other bytes, or would be. One connection has the checksum
-   * at hand. Several would have to read the source again, which they spare if nobody else can have
-   * sent it.
+   * at hand. Several have to read all of the source, which they spare if nobody can have sent
+   * another.
    */
   private void verifyWhole(SavedRanges saved, boolean sentOwnPart) {
     JsonObject json = saved.json();
@@ -134,9 +153,8 @@ final class Uploader {
             ? OptionalLong.of(json.number("sourceCrc32c"))
             : OptionalLong.empty();
     boolean same =
-        undisturbed && !parts.equals(Parts.WHOLE)
-            ? parts.uploaders() == 1 || upload.source().size().orElse(length) == length
-            : source.isWhole(length, checksum);
+        (undisturbed && !parts.equals(Parts.WHOLE) && !mayDifferFromOthers())
+            || source.isWhole(length, checksum);
     if (!same) {
       throw sourceChanged(
           saved.committed()

@@ -17,6 +17,7 @@ import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -88,6 +89,11 @@ public final class Specimen {
           @Override
           public OptionalLong size() {
             return OptionalLong.of(text.size());
+          }
+
+          @Override
+          public Optional<String> recipe() {
+            return Optional.of(document.label());
           }
         };
     return upload(source).withParts(parts);

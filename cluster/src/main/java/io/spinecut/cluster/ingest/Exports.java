@@ -20,7 +20,10 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.PrimitiveIterator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /** Ingest in reverse: streams a version back as text, reading its chunks from the workers. */
 public final class Exports {
@@ -53,7 +56,7 @@ public final class Exports {
   public void export(Version version, Format format, OutputStream out) throws IOException {
     Manifest manifest = manifests.load(version);
     try (var _ = services.memory().admit(readerBytes(manifest))) {
-      Exporter.export(manifest, new Reader(version, manifest)::chunk, format, out);
+      Exporter.export(manifest, reader(version, manifest)::chunk, format, out);
     }
   }
 
@@ -62,8 +65,29 @@ public final class Exports {
       throws IOException {
     Manifest manifest = manifests.load(version);
     try (var _ = services.memory().admit(readerBytes(manifest))) {
-      Exporter.exportSubtrees(manifest, new Reader(version, manifest)::chunk, roots, out);
+      Exporter.exportSubtrees(manifest, reader(version, manifest)::chunk, roots, out);
     }
+  }
+
+  /** Whether a version has the same nodes as the chunks that an open upload has sealed. */
+  boolean hasSameNodes(Version version, Manifest sealed, Placement placement, OpenUpload upload)
+      throws IOException {
+    Version held = resolve(version.getDocument(), version.getNumber());
+    return checksumOfExport(reader(held, manifests.load(held)))
+        == checksumOfExport(new Reader(sealed, () -> placement, upload::renew));
+  }
+
+  private long checksumOfExport(Reader reader) throws IOException {
+    var text = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
+    try (var _ = services.memory().admit(readerBytes(reader.manifest))) {
+      Exporter.export(reader.manifest, reader::chunk, text);
+    }
+    return text.getChecksum().getValue();
+  }
+
+  private Reader reader(Version version, Manifest manifest) {
+    return new Reader(
+        manifest, () -> peers.view().placement(version), () -> peers.catalog().hold(version, HOLD));
   }
 
   private static long readerBytes(Manifest manifest) {
@@ -72,15 +96,17 @@ public final class Exports {
   }
 
   private final class Reader {
-    private final Version version;
     private final Manifest manifest;
+    private final Supplier<Placement> placements;
+    private final Runnable hold;
     private final LinkedHashMap<Integer, Pending<Chunk>> recent = new LinkedHashMap<>();
     private long renewedNanos = peers.concurrency().nanoTime();
     private int last = -1;
 
-    Reader(Version version, Manifest manifest) {
-      this.version = version;
+    Reader(Manifest manifest, Supplier<Placement> placements, Runnable hold) {
       this.manifest = manifest;
+      this.placements = placements;
+      this.hold = hold;
     }
 
     /** Reads one ahead, in the direction that the walk is going: down a chain, then back up it. */
@@ -113,7 +139,7 @@ public final class Exports {
     }
 
     private Chunk read(int chunk) {
-      Placement placement = peers.view().placement(version);
+      Placement placement = placements.get();
       FileName file = Manifests.chunkFile(manifest, chunk);
       var sources = Groups.sources(peers.view(), placement, placement.getChunkGroups(chunk));
       return Chunks.open(MemorySegment.ofArray(new Copies(peers.network()).read(file, sources)));
@@ -124,7 +150,7 @@ public final class Exports {
       if (now - renewedNanos > RENEW_NANOS) {
         renewedNanos = now;
         try {
-          peers.catalog().hold(version, HOLD);
+          hold.run();
         } catch (SpinecutException removedOrUnreachable) {
           // The last hold lasts a while yet. If the files go first, reading them fails.
         }

@@ -76,6 +76,17 @@ final class Finisher {
 
   /** Throws the source's first error if it has one. */
   Version finish() {
+    Manifest manifest = sealAll();
+    byte[] content = manifest.toBytes();
+    FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
+    add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
+    Version version = commit(VersionInfo.of(file, manifest, sourceChecksum));
+    manifests.remember(version, file, manifest);
+    return version;
+  }
+
+  /** The first step alone, after which the chunks can be read until the upload ends. */
+  Manifest sealAll() {
     formGroups();
     SpinePlan plan = chain.plan();
     List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
@@ -92,12 +103,17 @@ final class Finisher {
     for (int chunk : chunks) {
       add(chunkGroups.get(chunk), Manifests.chunkFile(manifest, chunk), sealed.get(chunk));
     }
-    byte[] content = manifest.toBytes();
-    FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
-    add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
-    Version version = commit(VersionInfo.of(file, manifest, sourceChecksum));
-    manifests.remember(version, file, manifest);
-    return version;
+    return manifest;
+  }
+
+  /** Where the sealed files are, with every copy confirmed. */
+  Placement placement() {
+    return Placement.newBuilder()
+        .setUploadId(upload.id())
+        .setChunkFormat(Backlog.CHUNK_FORMAT)
+        .addAllGroups(concurrency.map(piles, CONFIRM_WIDTH, this::confirm))
+        .addAllChunkGroups(chunkGroups)
+        .build();
   }
 
   private void formGroups() {
@@ -179,13 +195,7 @@ final class Finisher {
 
   private Version commit(VersionInfo info) {
     for (int tries = 1; ; tries++) {
-      Placement placement =
-          Placement.newBuilder()
-              .setUploadId(upload.id())
-              .setChunkFormat(Backlog.CHUNK_FORMAT)
-              .addAllGroups(concurrency.map(piles, CONFIRM_WIDTH, this::confirm))
-              .addAllChunkGroups(chunkGroups)
-              .build();
+      Placement placement = placement();
       try {
         return upload.commit(placement, info.toBytes());
       } catch (SpinecutException e) {

@@ -17,6 +17,7 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -99,14 +100,57 @@ public final class Uploads {
       RangeInput input = new RangeInput(unpacked, 0, true);
       Version version =
           record.hasVersion() ? record.getVersion() : store(request, record, dtd, input);
-      VersionInfo stored = VersionInfo.of(version);
-      input.readPast(stored.sourceBytes());
-      UploadStatus.Check sent = input.check();
-      if (sent.end() != stored.sourceBytes()
-          || sent.checksum() != stored.sourceChecksum().orElse(sent.checksum())) {
+      if (!isSource(request, dtd, input, version)) {
         throw sourceChanged("this ID made version " + version.getNumber() + " from other bytes");
       }
       return version;
+    }
+  }
+
+  private boolean isSource(
+      Request request, byte @Nullable [] dtd, RangeInput input, Version version)
+      throws IOException {
+    VersionInfo stored = VersionInfo.of(version);
+    if (stored.sourceChecksum().isEmpty()) {
+      return makesSameNodes(request, dtd, input, version);
+    }
+    input.readPast(stored.sourceBytes());
+    UploadStatus.Check sent = input.check();
+    return sent.end() == stored.sourceBytes()
+        && sent.checksum() == stored.sourceChecksum().getAsInt();
+  }
+
+  /**
+   * The first release kept no checksum of a source. So this one is stored under an upload that
+   * never commits, and compared with the version.
+   */
+  private boolean makesSameNodes(
+      Request request, byte @Nullable [] dtd, RangeInput input, Version version)
+      throws IOException {
+    long length = VersionInfo.of(version).sourceBytes();
+    var keyless =
+        new Request(
+            request.user(), request.document(), "", OptionalLong.empty(), request.format(), length);
+    Upload record = open(keyless, 0, 0);
+    OpenUpload trial = new OpenUpload(catalog, record);
+    try {
+      SavedWork work = receiveWhole(trial, record.getAttempt(), dtd, input);
+      if (input.check().end() != length) {
+        return false;
+      }
+      Finisher finisher = new Finisher(services, manifests, trial, work);
+      Manifest sealed = finisher.sealAll();
+      return exports().hasSameNodes(version, sealed, finisher.placement(), trial);
+    } catch (SpinecutException e) {
+      if (e.kind() == Kind.NOT_FOUND) {
+        throw sourceChanged("this ID's version is removed, and can't be compared with these bytes");
+      }
+      if (e.kind() != Kind.INVALID) {
+        throw e;
+      }
+      return false;
+    } finally {
+      trial.abort();
     }
   }
 

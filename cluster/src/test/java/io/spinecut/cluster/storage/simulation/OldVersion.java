@@ -7,6 +7,8 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.Dealer;
+import io.spinecut.cluster.ingest.proto.SourceDescription;
+import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Holdings;
@@ -51,10 +53,20 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
 
   /** Writes and commits it as that release did. */
   Version plant(SimulatedCluster cluster) {
+    return plant(cluster, "");
+  }
+
+  Version plant(SimulatedCluster cluster, String key) {
+    var source = SourceDescription.newBuilder().setFormat(sample.format().toString()).build();
     Catalog catalog = cluster.catalog;
     Upload upload =
         catalog.beginUpload(
-            "ada", DOCUMENT, "", OptionalLong.empty(), ByteString.EMPTY, Duration.ofHours(1));
+            "ada",
+            DOCUMENT,
+            key,
+            OptionalLong.empty(),
+            ByteString.copyFrom(Envelope.wrap(source)),
+            Duration.ofHours(1));
     Dealer dealer = new Dealer(upload.getId(), catalog.members());
     Placement.Builder placement = Placement.newBuilder();
     for (int chunk = 0; chunk < files.size() - 1; chunk++) {
