@@ -62,3 +62,18 @@ Only a summary can leave the arrays out, so kinds stay for folds that are read o
 
 NaN inside a recursion is an error. Carrying it would take a Boolean recursion beside every numeric one,
 even on clean data, since a blank value is NaN under `+`.
+
+## Errors only where the recursion goes
+
+A fold is worked out on every node, so its errors have to be limited to those that a plain recursion would visit. At first that was
+"below the call, and on the path of some recursive call", which failed on a bad value under a branch where the recursion had stopped.
+
+| Way | Verdict |
+|---|---|
+| Carry "has failed" up with the value | the error must name the earliest node, so that is a second fold beside each, on clean data too |
+| One scan down: is the nearest ancestor that no call leads to the start? | exact for one function and one step. Two functions that alternate need a state |
+| Read the calls off the terms and formulas | those are simplified and reordered, and have forgotten which operand guards which |
+| **Note each call's live rows as the body is read, and make a [walk](walking-any-path.md) of them** | chosen. A state is a function and a number of levels below its node |
+
+A Boolean result may guard a call, as in `f(left) and f(right)`, so those bodies are read once more when the results are known.
+A walk costs an object for each node, but it runs only if some node of the document would fail.

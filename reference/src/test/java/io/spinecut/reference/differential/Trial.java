@@ -38,7 +38,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final String TOO_LARGE = "RESULT_TOO_LARGE";
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
   private static final String OTHER_ERROR = "both raise an error, but not the same";
-  private static final String FOLD_ERROR = "a recursion raises an error, as docs/folds.md allows";
+  private static final String FOLD_ERROR =
+      "a recursion meets NaN, and fails as docs/folds.md allows";
 
   /**
    * Errors of a query that goes past a stated limit or is refused for this document. The evaluator
@@ -123,7 +124,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       if (LIMITS.contains(failure.code()) || joinsTooMuch(query, failure, expected)) {
         return new Verdict(REFUSED + failure.code(), both);
       }
-      if (query.text().startsWith("declare function") && isStricterInFolds(failure, expected)) {
+      if (isNanInAFold(failure, expected)) {
         return new Verdict(FOLD_ERROR, both);
       }
       return expected instanceof Failure theirs
@@ -199,11 +200,9 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     return rows;
   }
 
-  /** A recursion has no NaN, and looks for errors on nodes that it might not have reached. */
-  private static boolean isStricterInFolds(Failure actual, Outcome expected) {
+  private static boolean isNanInAFold(Failure actual, Outcome expected) {
     return expected instanceof Rows
-        && Set.of("NOT_A_NUMBER", "MORE_THAN_ONE", "DIVISION_BY_ZERO", "TYPE_ERROR")
-            .contains(actual.code());
+        && actual.message().startsWith("a recursive function can't work with NaN");
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -32,15 +33,20 @@ final class Cycle {
    *
    * @param deferred the variables whose values depend on a call, which are read again at each use
    */
-  record Site(Context context, Map<String, Deferred> deferred) {
+  record Site(Context context, Map<String, Deferred> deferred, Arrivals.Place place) {
     Site in(Context inner) {
-      return new Site(inner, deferred);
+      return new Site(inner, deferred, place);
+    }
+
+    /** On some nodes that lie a fixed number of levels below the rows in hand. */
+    Site on(Nodes nodes) {
+      return new Site(context.enter(nodes), deferred, place.below(nodes.route().moves().size()));
     }
 
     Site with(String name, Value value) {
       Map<String, Deferred> rest = new HashMap<>(deferred);
       rest.remove(name);
-      return new Site(context.with(name, value), rest);
+      return new Site(context.with(name, value), rest, place);
     }
   }
 
@@ -57,7 +63,7 @@ final class Cycle {
   private final Translation translator;
   private final List<FunctionDeclaration> functions;
   private final Map<String, Value> constants;
-  private Mask entered = Mask.NONE;
+  private final Arrivals arrivals = new Arrivals();
   private boolean forNoNode;
 
   /** The constants are the arguments after the first, which every call must pass on unchanged. */
@@ -75,9 +81,15 @@ final class Cycle {
     return functions;
   }
 
-  /** The rows at which some call read so far may arrive from above. */
-  Mask entered() {
-    return entered;
+  /** Has the calls that have been read so far. */
+  Arrivals arrivals() {
+    return arrivals;
+  }
+
+  /** Notes a call on the rows in hand, and returns what stands for its result. */
+  <T> T called(Site site, int function, IntFunction<T> result) {
+    arrivals.add(site.place, function, site.context.live());
+    return result.apply(function);
   }
 
   /** What a reader makes of a function's body, on the row's own node. */
@@ -108,7 +120,8 @@ final class Cycle {
         context = context.with(name, constant);
       }
     }
-    return new Site(context.with(parameters.getFirst(), node), Map.of());
+    return new Site(
+        context.with(parameters.getFirst(), node), Map.of(), new Arrivals.Place(function, 0));
   }
 
   /** The called function's index in the cycle, or -1. */
@@ -200,13 +213,13 @@ final class Cycle {
           "a recursive call has to be about the node's children, or nodes a fixed number of child"
               + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
     }
-    Context inner = site.context.enter(nodes);
-    T value = each.apply(site.in(inner.withItem(nodes.each(), Selection.place(route, false))));
+    Site inner = site.on(nodes);
+    T value =
+        each.apply(inner.in(inner.context.withItem(nodes.each(), Selection.place(route, false))));
     if (nowhere) {
       return gathering.where(Mask.NONE, value);
     }
     Mask kept = Mask.ALL;
-    entered = route.moves().isEmpty() ? entered : entered.or(route.forward(Mask.ALL));
     for (Link link : route.links().reversed()) {
       if (link instanceof Link.Keep(Mask rows)) {
         kept = rows.and(kept);
@@ -237,7 +250,7 @@ final class Cycle {
       case Clause.Let(_, String name, Expr value) when recurses(site, value) -> {
         Map<String, Deferred> more = new HashMap<>(site.deferred);
         more.put(name, new Deferred(site, value));
-        yield rest.apply(new Site(site.context, more));
+        yield rest.apply(new Site(site.context, more, site.place));
       }
       case Clause.Let(_, String name, Expr value) ->
           rest.apply(site.with(name, translate(site, value)));
@@ -258,10 +271,6 @@ final class Cycle {
   /** Binds a variable to each node in turn. Unlike a path, that leaves the context item alone. */
   <T> T bind(Site site, String name, Expr source, Gathering<T> gathering, Function<Site, T> body) {
     Nodes nodes = nodes(site, source);
-    return over(
-        site,
-        nodes,
-        gathering,
-        _ -> body.apply(site.in(site.context.enter(nodes)).with(name, nodes.each())));
+    return over(site, nodes, gathering, _ -> body.apply(site.on(nodes).with(name, nodes.each())));
   }
 }

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.fold;
 
-import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Mask;
@@ -25,6 +24,7 @@ public final class Folds {
   private final Cycle cycle;
   private final Compilation compilation;
   private final boolean givesBooleans;
+  private List<Mask> solved = List.of();
 
   private Folds(Cycle cycle, Compilation compilation) {
     this.cycle = cycle;
@@ -65,13 +65,7 @@ public final class Folds {
     Atom there = onEveryNode(function);
     Mask suspect = compilation.withdrawChecks(checks);
     if (!suspect.isNone()) {
-      Mask starts = suspect.and(context.enter(node).live());
-      Context reached =
-          rows(suspect.and(starts.or(cycle.entered().and(starts.scan(Axis.ANCESTOR)))));
-      var _ =
-          givesBooleans
-              ? bodies(reached, new Formulas(cycle)::body)
-              : bodies(reached, new Terms(cycle)::body);
+      checkWhereCalled(function, suspect.and(context.enter(node).live()), suspect);
     }
     if (node.route().links().isEmpty()) {
       return there;
@@ -79,16 +73,48 @@ public final class Folds {
     Context missing = context.where(node.route().exists().not());
     Atom otherwise =
         givesBooleans
-            ? truth(List.of(), new Formulas(cycle).ofNoNode(missing, function))
+            ? truth(formulas().ofNoNode(missing, function))
             : number(List.of(), new Terms(cycle).ofNoNode(missing, function));
     return new Atom.Remote(node, there, otherwise);
   }
 
   private Atom onEveryNode(int function) {
     Context rows = rows(Mask.of(Labels.NODES));
-    return givesBooleans
-        ? truth(bodies(rows, new Formulas(cycle)::body), new Formula.Call(function))
-        : number(bodies(rows, new Terms(cycle)::body), new Term.Call(function));
+    if (!givesBooleans) {
+      return number(bodies(rows, new Terms(cycle)::body), new Term.Call(function));
+    }
+    List<Formula> calls = functions().<Formula>mapToObj(Formula.Call::new).toList();
+    solved = Automaton.solve(compilation, bodies(rows, formulas()::body)::get, calls);
+    return Atom.Truth.of(solved.get(function));
+  }
+
+  /** Reads each body again, for its errors on the nodes that the recursion reaches. */
+  private void checkWhereCalled(int first, Mask starts, Mask suspect) {
+    if (givesBooleans) {
+      // A result may guard a call, and is only now known.
+      int checks = compilation.checkCount();
+      cycle.arrivals().clear();
+      functions().forEach(function -> read(Mask.of(Labels.NODES), function));
+      var _ = compilation.withdrawChecks(checks);
+    }
+    List<Mask> called =
+        functions().mapToObj(function -> cycle.arrivals().of(function, first, starts)).toList();
+    functions().forEach(function -> read(suspect.and(called.get(function)), function));
+  }
+
+  private void read(Mask live, int function) {
+    var _ =
+        givesBooleans
+            ? formulas().body(rows(live), function)
+            : new Terms(cycle).body(rows(live), function);
+  }
+
+  private Formulas formulas() {
+    return new Formulas(cycle, solved);
+  }
+
+  private IntStream functions() {
+    return IntStream.range(0, cycle.functions().size());
   }
 
   private Context rows(Mask live) {
@@ -96,13 +122,12 @@ public final class Folds {
   }
 
   private <T> List<T> bodies(Context rows, BiFunction<Context, Integer, T> reader) {
-    return IntStream.range(0, cycle.functions().size())
-        .mapToObj(index -> reader.apply(rows, index))
-        .toList();
+    return functions().mapToObj(index -> reader.apply(rows, index)).toList();
   }
 
-  private Atom truth(List<Formula> functions, Formula formula) {
-    return Atom.Truth.of(Automaton.solve(compilation, functions::get, List.of(formula)).getFirst());
+  private Atom truth(Formula formula) {
+    return Atom.Truth.of(
+        Automaton.solve(compilation, List.<Formula>of()::get, List.of(formula)).getFirst());
   }
 
   private Atom number(List<Term> functions, Term term) {

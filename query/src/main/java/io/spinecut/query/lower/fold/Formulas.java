@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.fold;
 
+import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
@@ -31,8 +32,12 @@ final class Formulas {
 
   private final Cycle cycle;
 
-  Formulas(Cycle cycle) {
+  /** The rows on which each function is true, once that is known, and until then nothing. */
+  private final List<Mask> solved;
+
+  Formulas(Cycle cycle, List<Mask> solved) {
     this.cycle = cycle;
+    this.solved = solved;
   }
 
   /** Whether an expression plainly gives a Boolean. */
@@ -147,10 +152,20 @@ final class Formulas {
             + " compare the function's result, outside it");
   }
 
-  private static Site given(Site site, Formula condition) {
-    return condition instanceof Formula.Known(Mask rows)
-        ? site.in(site.context().where(rows))
+  private Site given(Site site, Formula condition) {
+    return condition instanceof Formula.Known || !solved.isEmpty()
+        ? site.in(site.context().where(rows(condition)))
         : site;
+  }
+
+  private Mask rows(Formula formula) {
+    return switch (formula) {
+      case Formula.Known(Mask rows) -> rows;
+      case Formula.Call(int function) -> solved.get(function);
+      case Formula.Not(Formula operand) -> rows(operand).not();
+      case Formula.And(Formula left, Formula right) -> rows(left).and(rows(right));
+      case Formula.Some(Mask children, Formula body) -> children.and(rows(body)).scan(Axis.CHILD);
+    };
   }
 
   private static Formula flip(boolean negate, Formula formula) {
@@ -162,7 +177,7 @@ final class Formulas {
     Nodes node = cycle.argument(site, call);
     Mask missing = node.route().exists().not();
     return Formula.or(
-        only(site, node, _ -> new Formula.Call(function)),
+        only(site, node, inner -> cycle.called(inner, function, Formula.Call::new)),
         ANY.where(missing, ofNoNode(site.context().where(missing), function)));
   }
 

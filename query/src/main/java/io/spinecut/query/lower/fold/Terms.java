@@ -109,7 +109,7 @@ final class Terms {
     Mask exists = node.route().exists();
     return choice(
         exists,
-        only(site, node, _ -> new Term.Call(function)),
+        only(site, node, inner -> cycle.called(inner, function, Term.Call::new)),
         ofNoNode(site.context().where(exists.not()), function));
   }
 
