@@ -417,7 +417,7 @@ public final class JsonTokenizer extends Tokenizer {
   /** Reads an entry that starts with a string, which is a key if a colon follows. */
   private int entryWithString(int quote) {
     int close = JsonScalars.plainEnd(in, quote + 1);
-    if (in[close] == '"' && in[close + 1] == ':' && close - quote <= Limits.NAME_BYTES) {
+    if (in[close] == '"' && in[close + 1] == ':' && close - (quote + 1) <= Limits.NAME_BYTES) {
       require(OBJECT, quote);
       return value(in, quote + 1, close, skipSpace(close + 2));
     }
@@ -425,7 +425,7 @@ public final class JsonTokenizer extends Tokenizer {
   }
 
   private int entryWithOtherString(int quote) {
-    int limit = quote + Limits.NAME_BYTES;
+    int limit = quote + 1 + Limits.NAME_BYTES;
     int close = JsonScalars.decode(in, quote + 1, limit, pending);
     if (close <= limit && in[close] == '"') {
       int next = skipSpace(close + 1);

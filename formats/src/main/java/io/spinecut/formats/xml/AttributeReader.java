@@ -217,6 +217,8 @@ final class AttributeReader {
 
   private static Malformed tooLong(int place) {
     return new Malformed(
-        place, "TOO_LONG", "an element's attributes reach 16 MiB or number over 60,000");
+        place,
+        "TOO_LONG",
+        "an element's attributes come within 12 KiB of 16 MiB, or number over 60,000");
   }
 }

@@ -19,6 +19,15 @@ final class DtdReader extends DtdHandler {
   /** Escapes make a text up to eight times as long. */
   private static final int MOST_ESCAPED_CHARS = 1 << 20;
 
+  /** The refusal of declarations that are well-formed, but past a limit. */
+  private static final class TooLong extends SAXParseException {
+    private static final long serialVersionUID = 1;
+
+    TooLong(SAXParseException at) {
+      super(at.getMessage(), null, at.getSystemId(), at.getLineNumber(), at.getColumnNumber());
+    }
+  }
+
   private final LostSpace lostSpace;
 
   /** Turns a name or value that the parser reports into what the DTD says. */
@@ -32,6 +41,10 @@ final class DtdReader extends DtdHandler {
     super(supplied);
     this.original = original;
     this.lostSpace = new LostSpace(supplied);
+  }
+
+  static String codeOf(SAXParseException refusal) {
+    return refusal instanceof TooLong ? "TOO_LONG" : "MALFORMED_DTD";
   }
 
   /** Reads a prolog that ends with its DOCTYPE and has no XML declaration. */
@@ -128,7 +141,8 @@ final class DtdReader extends DtdHandler {
     if (fallback != null
         && defaultBytes.merge(element, name.length() + fallback.length, Integer::sum)
             > Limits.DEFAULT_ATTRIBUTE_BYTES) {
-      throw refusal("the default attributes of <" + Malformed.quote(element) + "> pass 4 KiB");
+      throw new TooLong(
+          refusal("the default attributes of <" + Malformed.quote(element) + "> pass 4 KiB"));
     }
     if (tokenized || fallback != null) {
       attributes.add(new Dtd.Attribute(element, name, tokenized, fallback));

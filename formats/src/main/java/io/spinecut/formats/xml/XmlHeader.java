@@ -77,8 +77,9 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
       if (canWait) {
         return null;
       }
-      throw locator
-          .error(start, "MALFORMED_DTD", "the DOCTYPE doesn't end within the first 16 MiB")
+      throw (more || length > limit
+              ? locator.error(start, "TOO_LONG", "the DOCTYPE doesn't end within the first 16 MiB")
+              : locator.error(start, "MALFORMED_DTD", "the DOCTYPE doesn't end"))
           .toException();
     }
     Dtd internal = readInternal(bytes, declarationEnd, end, locator);
@@ -94,6 +95,10 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     int length = Math.min(limit, DECLARATION_BYTES) - start;
     Matcher declaration = DECLARATION.matcher(new String(bytes, start, length, ISO_8859_1));
     if (!declaration.lookingAt()) {
+      if (declaration.hitEnd() && limit > DECLARATION_BYTES) {
+        String cause = "the XML declaration is longer than 1 KiB";
+        throw locator.error(start, "TOO_LONG", cause).toException();
+      }
       String cause = "the XML declaration isn't like <?xml version=\"1.0\" encoding=\"UTF-8\"?>";
       throw locator.error(start, XmlCharacters.SYNTAX, cause).toException();
     }
@@ -146,7 +151,7 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
       int index = SYSTEM_ID.equals(e.getSystemId()) ? indexOf(prolog, e) : prolog.length() - 1;
       int place = from + prolog.substring(0, index).getBytes(UTF_8).length;
       throw locator
-          .error(place, "MALFORMED_DTD", "in the DOCTYPE: " + e.getMessage())
+          .error(place, DtdReader.codeOf(e), "in the DOCTYPE: " + e.getMessage())
           .toException();
     }
   }
@@ -178,7 +183,7 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
           "BAD_ENCODING", "The DTD file isn't in the encoding that it declares, or else in UTF-8");
     } catch (SAXParseException e) {
       throw SpinecutException.invalid(
-          "MALFORMED_DTD", "Line " + e.getLineNumber() + " of the DTD file: " + e.getMessage());
+          DtdReader.codeOf(e), "Line " + e.getLineNumber() + " of the DTD file: " + e.getMessage());
     }
   }
 }

@@ -92,10 +92,11 @@ public final class Parser {
   }
 
   private static Parser of(String text, Parameters parameters) {
-    if (text.length() > MAX_LENGTH) {
+    int characters = text.codePointCount(0, text.length());
+    if (characters > MAX_LENGTH) {
       throw SpinecutException.invalid(
           "QUERY_TOO_LONG",
-          "the query has " + text.length() + " characters, and the limit is " + MAX_LENGTH);
+          "the query has " + characters + " characters, and the limit is " + MAX_LENGTH);
     }
     return new Parser(new Source(text), parameters);
   }
@@ -127,8 +128,8 @@ public final class Parser {
     if (tokens.peek().kind() != Token.Kind.END) {
       throw tokens.expected("an operator or the end of the query");
     }
-    functions.forEach(function -> checkDepth(function.body(), 1));
-    checkDepth(body, 1);
+    functions.forEach(function -> checkDepth(function.body(), 0));
+    checkDepth(body, 0);
     return new Program(List.copyOf(functions), body);
   }
 
@@ -232,7 +233,7 @@ public final class Parser {
   }
 
   private Expr single() {
-    if (++nesting > MAX_NESTING) {
+    if (nesting++ > MAX_NESTING) {
       throw tokens.error("QUERY_TOO_DEEP", "expressions nest more than " + MAX_NESTING + " deep");
     }
     Expr expr;

@@ -1,0 +1,125 @@
+package io.spinecut.formats;
+
+import static io.spinecut.formats.Format.JSON;
+import static io.spinecut.formats.Format.XML;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.tree.error.SpinecutException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The limits that the manual states for a source: each at its value, and one past it. */
+class SourceLimitsTest {
+  private static final int KIB = 1 << 10;
+  private static final int MIB = 1 << 20;
+  private static final String READ = "read";
+  private static final String TOO_LONG = "TOO_LONG";
+  private static final String EXPANSION = "ENTITY_EXPANSION";
+
+  record Limit(String what, Format format, int most, String code, IntFunction<String> source) {
+    @Override
+    public String toString() {
+      return what;
+    }
+  }
+
+  static Stream<Limit> limits() {
+    return Stream.of(
+        new Limit("name", XML, 16 * KIB, TOO_LONG, n -> "<" + "a".repeat(n) + "/>"),
+        new Limit(
+            "attribute's name", XML, 16 * KIB, TOO_LONG, n -> "<a " + "b".repeat(n) + "=''/>"),
+        new Limit(
+            "reference", XML, 16 * KIB, TOO_LONG, n -> "<a>" + pad("&#", "0", "65", n) + ";</a>"),
+        new Limit("key", JSON, 16 * KIB, TOO_LONG, n -> "{\"" + "k".repeat(n) + "\":1}"),
+        new Limit("number", JSON, 16 * KIB, TOO_LONG, n -> "[" + "1".repeat(n) + "]"),
+        new Limit(
+            "tag", XML, 16 * MIB, TOO_LONG, n -> "<r>" + pad("<a b=''", " ", "/>", n) + "</r>"),
+        new Limit(
+            "attributes' bytes",
+            XML,
+            16 * MIB - 12 * KIB,
+            TOO_LONG,
+            n -> "<a b='" + "x".repeat(n - 1) + "'/>"),
+        new Limit(
+            "instruction's start",
+            XML,
+            16 * MIB,
+            TOO_LONG,
+            n -> "<r>" + pad("<?p", " ", "", n) + "x?></r>"),
+        new Limit(
+            "prolog", XML, 16 * MIB, TOO_LONG, n -> pad("<!DOCTYPE r [", " ", "]>", n) + "<r/>"),
+        new Limit("attributes", XML, 60_000, TOO_LONG, n -> "<a" + each(n, " b%d=''") + "/>"),
+        new Limit(
+            "declaration",
+            XML,
+            KIB,
+            TOO_LONG,
+            n -> pad("<?xml version='1.0'", " ", "?>", n) + "<r/>"),
+        new Limit("space", JSON, 4 * MIB, TOO_LONG, n -> "[0," + " ".repeat(n) + "1]"),
+        new Limit(
+            "defaults",
+            XML,
+            4 * KIB,
+            TOO_LONG,
+            n -> doctype("<!ATTLIST r a CDATA '" + "x".repeat(n - 1) + "'>", "")),
+        new Limit(
+            "expansion",
+            XML,
+            8 * MIB,
+            EXPANSION,
+            n -> doctype("<!ENTITY e '" + "x".repeat(n) + "'>", "&e;")),
+        new Limit("nesting", XML, 64, EXPANSION, SourceLimitsTest::nestedEntities));
+  }
+
+  @ParameterizedTest
+  @MethodSource("limits")
+  void holdsExactlyUnderEveryCut(Limit limit) {
+    for (int chunkBytes : new int[] {7, MIB}) {
+      IngestOptions options = Outcome.whole(limit.format).withChunkBytes(chunkBytes);
+      assertThat(outcome(limit.source.apply(limit.most), options)).isEqualTo(READ);
+      assertThat(outcome(limit.source.apply(limit.most + 1), options)).isEqualTo(limit.code);
+    }
+  }
+
+  @Test
+  void aDtdFile() {
+    IntFunction<IngestOptions> withDtd =
+        n -> Outcome.whole(XML).withDtd(" ".repeat(n).getBytes(UTF_8));
+    assertThat(outcome("<r/>", withDtd.apply(16 * MIB))).isEqualTo(READ);
+    assertThat(outcome("<r/>", withDtd.apply(16 * MIB + 1))).isEqualTo(TOO_LONG);
+  }
+
+  private static String outcome(String source, IngestOptions options) {
+    try (var _ = LocalIngest.inMemory(source, options)) {
+      return READ;
+    } catch (SpinecutException e) {
+      return e.code();
+    }
+  }
+
+  private static String pad(String start, String filler, String end, int length) {
+    return start + filler.repeat(length - start.length() - end.length()) + end;
+  }
+
+  private static String each(int count, String format) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(joining());
+  }
+
+  private static String doctype(String declarations, String content) {
+    return "<!DOCTYPE r [" + declarations + "]><r>" + content + "</r>";
+  }
+
+  private static String nestedEntities(int depth) {
+    String inner =
+        IntStream.range(1, depth)
+            .mapToObj(level -> "<!ENTITY e%d '&e%d;'>".formatted(level, level + 1))
+            .collect(joining());
+    return doctype(inner + "<!ENTITY e" + depth + " 'x'>", "&e1;");
+  }
+}
