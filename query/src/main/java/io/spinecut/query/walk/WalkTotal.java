@@ -121,8 +121,22 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
     return rows;
   }
 
+  /** A walk that only looks for errors has, as a rule, nothing to carry in the whole document. */
+  @Override
+  public boolean isNever(Frame frame) {
+    return frame.isNever(input);
+  }
+
+  @Override
+  public boolean isBlank(Frame frame) {
+    return isNever(frame);
+  }
+
   @Override
   public Circuit<V> summarize(Frame frame) {
+    if (isNever(frame)) {
+      return frame.tile().hole() < 0 ? empty : hole;
+    }
     Ledger<V> ledger = combiner.ledger(frame.scratch(), frame.get(input), List.of());
     Circuit<V> tile = onBoard(ledger, board -> summarize(frame, board));
     return new Circuit<>(
@@ -152,6 +166,9 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
 
   @Override
   public Cells<V> evaluate(Frame frame) {
+    if (isNever(frame)) {
+      return Cells.none();
+    }
     Boundary<Circuit<V>> boundary = frame.boundary(this);
     List<V> visitors =
         Stream.of(boundary.outside(), boundary.inside())
