@@ -6,12 +6,10 @@ import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Value;
-import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Output;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
-import java.util.List;
 
 /** Lowers a logical plan to operators. */
 public final class Compiler {
@@ -42,20 +40,10 @@ public final class Compiler {
   private static Output inEitherView(
       Program plan, Profile profile, AnswerForm form, Arguments arguments) {
     try {
-      return withTotals(plan, profile, form, arguments, false);
+      return attempt(plan, new Compilation(arguments, profile, form, false), form);
     } catch (Compilation.ExpandedViewNeeded _) {
-      return withTotals(plan, profile, form, arguments, true);
+      return attempt(plan, new Compilation(arguments, profile, form, true), form);
     }
-  }
-
-  private static Output withTotals(
-      Program plan, Profile profile, AnswerForm form, Arguments arguments, boolean expanded) {
-    Compilation first = new Compilation(arguments, profile, form, expanded, List.of());
-    Output output = attempt(plan, first, form);
-    List<List<Grouping.Aggregate>> totals = first.requestedTotals();
-    return totals.stream().allMatch(List::isEmpty)
-        ? output
-        : attempt(plan, new Compilation(arguments, profile, form, expanded, totals), form);
   }
 
   private static Output attempt(Program plan, Compilation compilation, AnswerForm form) {

@@ -2,6 +2,7 @@ package io.spinecut.query.plan;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A column of type {@code C} as a pure, total function of the document. Two operators of one class
@@ -34,9 +35,9 @@ public abstract class Operator<C> {
   }
 
   private final String name;
-  private final List<Object> parameters;
-  private final List<Operator<?>> inputs;
-  private final Scope scope;
+  private List<Object> parameters;
+  private List<Operator<?>> inputs;
+  private Scope scope;
 
   /** The scope is the one given, unless that is constant and an input's isn't. */
   protected Operator(
@@ -44,13 +45,21 @@ public abstract class Operator<C> {
     this.name = name;
     this.parameters = List.copyOf(parameters);
     this.inputs = List.copyOf(inputs);
-    Scope widest = scope;
-    for (Operator<?> input : inputs) {
-      if (widest == Scope.CONSTANT && !(input instanceof Sink)) {
-        widest = input.scope;
-      }
+    this.scope = scope;
+    this.inputs.forEach(this::widen);
+  }
+
+  private void widen(Operator<?> input) {
+    if (scope == Scope.CONSTANT && !(input instanceof Sink)) {
+      scope = input.scope;
     }
-    this.scope = widest;
+  }
+
+  /** Gives a sink one more thing to collect, while its query is being lowered. */
+  final void append(Object parameter, Operator<?> input) {
+    parameters = Stream.concat(parameters.stream(), Stream.of(parameter)).toList();
+    inputs = Stream.concat(inputs.stream(), Stream.of(input)).toList();
+    widen(input);
   }
 
   /** An operator that works row by row. */

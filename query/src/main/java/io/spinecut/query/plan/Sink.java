@@ -15,6 +15,11 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
     super(Scope.CONSTANT, name, parameters, inputs);
   }
 
+  /** Takes one more input, which must not be computed from this sink, before a plan is made. */
+  protected final void alsoCollect(Object parameter, Operator<?> input) {
+    append(parameter, input);
+  }
+
   /** A partial result of no rows. */
   public abstract R start();
 

@@ -1,7 +1,6 @@
 package io.spinecut.query.lower.path;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.logical.Effort;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
@@ -32,7 +31,7 @@ public final class Mask {
     private boolean excludes(@Nullable Place other) {
       return other != null
           && (range.high() < other.range.low() || other.range.high() < range.low())
-          && alike(positions, other.positions, 3 * LIKENESS_DEPTH);
+          && Operators.alike(positions, other.positions, 3 * LIKENESS_DEPTH);
     }
   }
 
@@ -47,7 +46,8 @@ public final class Mask {
     }
 
     boolean isIn(List<Factor> others) {
-      return others.stream().anyMatch(other -> alike(operator, other.operator, LIKENESS_DEPTH));
+      return others.stream()
+          .anyMatch(other -> Operators.alike(operator, other.operator, LIKENESS_DEPTH));
     }
   }
 
@@ -199,26 +199,6 @@ public final class Mask {
       operator = all;
     }
     return operator;
-  }
-
-  private static boolean alike(Operator<?> left, Operator<?> right, int depth) {
-    Effort.spend(1);
-    if (left.equals(right)) {
-      return true;
-    }
-    if (depth == 0
-        || left.getClass() != right.getClass()
-        || !left.name().equals(right.name())
-        || !left.parameters().equals(right.parameters())
-        || left.inputs().size() != right.inputs().size()) {
-      return false;
-    }
-    for (int i = 0; i < left.inputs().size(); i++) {
-      if (!alike(left.inputs().get(i), right.inputs().get(i), depth - 1)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Equal masks have the same rows, but masks with the same rows need not be equal. */

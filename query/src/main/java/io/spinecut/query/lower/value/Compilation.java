@@ -11,7 +11,6 @@ import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
-import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
@@ -54,27 +53,16 @@ public final class Compilation {
   private final Profile profile;
   private final AnswerForm form;
   private final boolean expanded;
-  private final List<List<Grouping.Aggregate>> foreseen;
-  private final List<List<Grouping.Aggregate>> requested = new ArrayList<>();
   private final List<Output.Check> checks = new ArrayList<>();
   private int position;
   private int expressions;
   private int depth;
 
-  /**
-   * @param foreseen the totals that an earlier attempt asked of each grouping in turn
-   */
-  public Compilation(
-      Arguments arguments,
-      Profile profile,
-      AnswerForm form,
-      boolean expanded,
-      List<List<Grouping.Aggregate>> foreseen) {
+  public Compilation(Arguments arguments, Profile profile, AnswerForm form, boolean expanded) {
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
     this.expanded = expanded;
-    this.foreseen = foreseen;
   }
 
   /** In the expanded view an element's text always has a row of its own. */
@@ -235,15 +223,5 @@ public final class Compilation {
 
   public List<Output.Check> checks() {
     return List.copyOf(checks);
-  }
-
-  /** Starts a grouping that will add its totals to the list, and returns those foreseen for it. */
-  List<Grouping.Aggregate> startGrouping(List<Grouping.Aggregate> totals) {
-    requested.add(totals);
-    return requested.size() <= foreseen.size() ? foreseen.get(requested.size() - 1) : List.of();
-  }
-
-  public List<List<Grouping.Aggregate>> requestedTotals() {
-    return requested;
   }
 }

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Membership;
+import io.spinecut.query.lower.path.Operators;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
@@ -12,28 +13,25 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.KeyCounts;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live rows of a context, grouped by some keys.
- *
- * <p>A sink has to know its totals when it is made, before the expressions that ask for them are
- * translated. So a query with groups is translated twice, and the first attempt only finds them
- * out.
+ * The live rows of a context, grouped by some keys. Their sink takes on totals as they are asked
+ * for.
  */
 public final class Groups implements Membership {
+  private static final int LIKENESS_DEPTH = 8;
+
   private final Context members;
   private final List<Atom> keys;
   private final List<Field> fields;
-  private final List<Grouping.Aggregate> requested = new ArrayList<>();
-  private final int foreseen;
   private final Grouping sink;
 
   public Groups(Context members, List<Atom> keys) {
@@ -41,9 +39,7 @@ public final class Groups implements Membership {
     this.keys = keys.stream().map(Atom::here).toList();
     this.fields =
         this.keys.stream().map(key -> Fields.key(members, Dates.comparable(key))).toList();
-    List<Grouping.Aggregate> totals = members.compilation().startGrouping(requested);
-    this.foreseen = totals.size();
-    this.sink = new Grouping(members.wanted().operator(), fields, totals);
+    this.sink = new Grouping(members.wanted().operator(), fields, List.of());
   }
 
   Context members() {
@@ -105,12 +101,19 @@ public final class Groups implements Membership {
     if (values.valid().isNone()) {
       return values;
     }
-    var aggregate = new Grouping.Aggregate(kind, values.operator());
-    requested.add(aggregate);
-    return Amounts.of(
-        requested.size() <= foreseen
-            ? sink.total(requested.size() - 1)
-            : new Grouping(members.wanted().operator(), fields, List.of(aggregate)).total(0));
+    if (Operators.needs(values.operator(), sink)) {
+      // The members used their group's values, so the sink has run before these are known.
+      return Amounts.of(Carrying.toNumbers(carry(kind, Carrying.ofNumbers(values.operator()))));
+    }
+    List<Grouping.Aggregate> known = sink.aggregates();
+    for (int at = 0; at < known.size(); at++) {
+      if (known.get(at).kind() == kind
+          && Operators.alike(known.get(at).numbers(), values.operator(), LIKENESS_DEPTH)) {
+        return Amounts.of(sink.total(at));
+      }
+    }
+    sink.add(new Grouping.Aggregate(kind, values.operator()));
+    return Amounts.of(sink.total(known.size()));
   }
 
   /** On any rows, how many groups have first keys that some fields give. Not valid for none. */

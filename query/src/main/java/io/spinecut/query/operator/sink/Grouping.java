@@ -44,7 +44,7 @@ public final class Grouping extends Partitioned {
         inputs(mask, keys, aggregates));
     this.mask = mask;
     this.keys = keys;
-    this.aggregates = aggregates;
+    this.aggregates = new ArrayList<>(aggregates);
   }
 
   private static List<Operator<?>> inputs(
@@ -52,6 +52,16 @@ public final class Grouping extends Partitioned {
     List<Operator<?>> inputs = FieldReader.inputs(keys, mask);
     aggregates.forEach(aggregate -> inputs.add(aggregate.numbers));
     return inputs;
+  }
+
+  public List<Aggregate> aggregates() {
+    return List.copyOf(aggregates);
+  }
+
+  /** Adds a total whose numbers don't depend on these groups, before a plan is made. */
+  public void add(Aggregate aggregate) {
+    alsoCollect(aggregate.kind, aggregate.numbers);
+    aggregates.add(aggregate);
   }
 
   /** Every group. */
