@@ -73,6 +73,7 @@ public final class Narrow extends Numbers {
     Store padded = Store.deferred(scratch, this::needed, rows -> filled(rows, 0, scratch.all()));
     padded.zeroOutside(this::nonZero);
     padded.mass = store.mass;
+    padded.reacher = this::reach;
     padded.single = row -> Bits.get(valid, row) ? alone(row) : 0;
     padded.summer = rows -> where(rows).sum();
     return new Narrow(scratch, scratch.all(), scale, bound, padded);
@@ -86,8 +87,7 @@ public final class Narrow extends Numbers {
   }
 
   boolean isZeroWhereInvalid() {
-    long[] nonZero = store.nonZero();
-    return nonZero != null && scratch.isWithin(nonZero, valid);
+    return store.isZeroOutside(valid);
   }
 
   /** The same store on other rows, whose numbers the caller knows. */
@@ -107,14 +107,29 @@ public final class Narrow extends Numbers {
   /** {@code this + sign * other}, valid where this is. The caller knows that it fits. */
   Narrow plus(int sign, Narrow other) {
     long most = bound + other.bound;
-    return derived(
-        valid,
-        scale,
-        most,
-        this,
-        other,
-        rows -> values(rows).plus(sign, other.values(rows), most),
-        row -> alone(row) + sign * other.alone(row));
+    Narrow sum =
+        derived(
+            valid,
+            scale,
+            most,
+            this,
+            other,
+            rows -> values(rows).plus(sign, other.values(rows), most),
+            row -> alone(row) + sign * other.alone(row));
+    if (sign > 0 && (store.addend == other.store || other.store.addend == store)) {
+      return sum.reaching((store.addend == other.store ? store : other.store)::reach);
+    }
+    return sum.reaching(side -> addReaches(reach(side), other.reach(side * sign)));
+  }
+
+  /** Tells the numbers that {@link #derived} has made their {@link #reach}. */
+  Narrow reaching(IntToLongFunction reacher) {
+    store.reacher = reacher;
+    return this;
+  }
+
+  private static long addReaches(long left, long right) {
+    return left == LIMIT || right == LIMIT ? LIMIT : Math.clamp(left + right, -LIMIT, LIMIT);
   }
 
   /** {@code this * other}, valid where this is. The caller knows that it fits. */
@@ -293,6 +308,30 @@ public final class Narrow extends Numbers {
     return bound;
   }
 
+  /**
+   * No valid unscaled number, times a sign of 1 or -1, is greater. It follows from the tile's
+   * synopsis without computing any number, and is {@link #LIMIT} if that says nothing of use.
+   */
+  long reach(int sign) {
+    if (store.isConstant) {
+      return sign * store.constant;
+    }
+    long reach = store.reach(sign);
+    return reach < 0 && store.nonZero() instanceof long[] rows && !scratch.isWithin(valid, rows)
+        ? 0
+        : reach;
+  }
+
+  /** The stored limb that these are some numbers of, if any. */
+  @Nullable Limb limb() {
+    return store.column;
+  }
+
+  /** Notes that the reach of a store also holds with these numbers added. */
+  void allowIn(Store sums) {
+    sums.addend = store;
+  }
+
   /** The magnitudes of the valid unscaled numbers add up to no more than this. */
   long mass() {
     return Math.min(store.mass, times(bound, scratch.count(valid)));
@@ -315,8 +354,7 @@ public final class Narrow extends Numbers {
 
   @Override
   public BigDecimal getOne(int row) {
-    Selection rows = store.selectionFor(scratch.only(row));
-    return BigDecimal.valueOf(values(rows).get(rows.rank(row)), scale);
+    return BigDecimal.valueOf(alone(row), scale);
   }
 
   /** One valid row's unscaled number, for a caller that wants few others. */
@@ -421,13 +459,19 @@ public final class Narrow extends Numbers {
       return new Narrow(scratch, valid, newScale, bound, store);
     }
     return derived(
-        valid,
-        newScale,
-        most,
-        this,
-        this,
-        rows -> values(rows).affine(factor, offset, most),
-        row -> alone(row) * factor + offset);
+            valid,
+            newScale,
+            most,
+            this,
+            this,
+            rows -> values(rows).affine(factor, offset, most),
+            row -> alone(row) * factor + offset)
+        .reaching(sign -> {
+          long reach = reach(factor < 0 ? -sign : sign);
+          return reach == LIMIT || times(bound, Math.abs(factor)) == LIMIT
+              ? LIMIT
+              : addReaches(Math.clamp(reach, -bound, bound) * Math.abs(factor), sign * offset);
+        });
   }
 
   /** The valid rows whose unscaled number lies in the closed range. */
@@ -439,6 +483,12 @@ public final class Narrow extends Numbers {
       return scratch.none();
     }
     if (low <= -bound && bound <= high) {
+      return valid;
+    }
+    if (store.column == null && (low > reach(1) || high < -reach(-1))) {
+      return scratch.none();
+    }
+    if (store.column == null && low <= -reach(-1) && reach(1) <= high) {
       return valid;
     }
     long[] into;
@@ -458,6 +508,9 @@ public final class Narrow extends Numbers {
 
   /** The valid rows whose number is less than the other's, which is valid on the same rows. */
   long[] less(Narrow other) {
+    if (reach(1) < -other.reach(-1) || -reach(-1) >= other.reach(1)) {
+      return reach(1) < -other.reach(-1) ? valid : scratch.none();
+    }
     Selection rows = scratch.atLeast(scratch.or(valid, scratch.or(needed(), other.needed())));
     return rows.unpack(values(rows).less(other.values(rows)));
   }

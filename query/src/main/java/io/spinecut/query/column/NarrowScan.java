@@ -7,8 +7,11 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.SoleChildren;
+import io.spinecut.tree.Limb;
+import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sum or else a maximum over an axis whose totals fit in longs. It runs on first use, and only on
@@ -68,6 +71,10 @@ final class NarrowScan {
     }
     if (axis == Axis.ANCESTOR || axis == Axis.DESCENDANT) {
       store.single = this::sumSeenBy;
+      store.reacher = this::reach;
+      if (numbers.limb() != null) {
+        numbers.allowIn(store);
+      }
     }
     if (axis == Axis.CHILD) {
       store.summer = this::sumOfChildren;
@@ -78,8 +85,42 @@ final class NarrowScan {
 
   /** A mask and a sum cost a fraction of a scan. */
   private long sumSeenBy(int row) {
+    if (axis == Axis.ANCESTOR
+        && row == shape.hole()
+        && storedSums() instanceof TileSums sums
+        && numbers.isZeroWhereInvalid()) {
+      return sums.aboveHole() + outside;
+    }
     long within = numbers.where(shape.seeing(axis.inverse(), scratch.only(row))).sum();
     return within + (axis == Axis.ANCESTOR ? outside : Bits.get(shape.spine(), row) ? inside : 0);
+  }
+
+  private long reach(int sign) {
+    long within = reachWithin(sign);
+    long beyond = axis == Axis.ANCESTOR ? sign * outside : Math.max(0, sign * inside);
+    return within == Narrow.LIMIT ? within : Math.min(within + beyond, Narrow.LIMIT);
+  }
+
+  /** The synopsis bounds the sums of a whole column, and of any part if all have one sign. */
+  private long reachWithin(int sign) {
+    if (numbers.isConstant()) {
+      // Only on a tile with a long way above it or through it is this likely to settle anything.
+      boolean tells = outside != 0 || shape.hole() >= 0;
+      return tells
+          ? Math.max(0, numbers.reach(sign)) * scratch.count(numbers.valid())
+          : Narrow.LIMIT;
+    }
+    if (numbers.limb() instanceof Limb limb
+        && storedSums() instanceof TileSums sums
+        && (limb.minimum() >= 0 || limb.maximum() <= 0 || numbers.isZeroWhereInvalid())) {
+      TileSums.Range range = axis == Axis.ANCESTOR ? sums.above() : sums.below();
+      return sign > 0 ? range.greatest() : -range.least();
+    }
+    return Narrow.LIMIT;
+  }
+
+  private @Nullable TileSums storedSums() {
+    return numbers.limb() instanceof Limb limb ? limb.sums() : null;
   }
 
   private long sumOfChildren(long[] parents) {

@@ -204,13 +204,14 @@ public final class NumberMath {
         return a.validOn(valid);
       }
       return Narrow.derived(
-          valid,
-          a.scale(),
-          Math.max(a.bound(), b.bound()),
-          a,
-          b,
-          rows -> choose(rows.pack(first.valid), a, b, rows),
-          row -> (Bits.get(first.valid, row) ? a : b).alone(row));
+              valid,
+              a.scale(),
+              Math.max(a.bound(), b.bound()),
+              a,
+              b,
+              rows -> choose(rows.pack(first.valid), a, b, rows),
+              row -> (Bits.get(first.valid, row) ? a : b).alone(row))
+          .reaching(sign -> Math.max(a.reach(sign), b.reach(sign)));
     }
     if (Limbs.ifCheap(first) instanceof Limbs a
         && Limbs.ifCheap(second) instanceof Limbs b

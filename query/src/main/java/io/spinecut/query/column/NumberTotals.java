@@ -58,6 +58,26 @@ public final class NumberTotals {
   }
 
   /**
+   * A number that the {@link #extreme} can't pass, if the tile's synopsis gives one that is likely
+   * to be close. No row's number is computed.
+   */
+  public static @Nullable BigDecimal limit(Numbers numbers, int sign) {
+    if (numbers instanceof Wide) {
+      return null;
+    }
+    BigDecimal limit = null;
+    for (Narrow term : Limbs.of(numbers).terms()) {
+      long reach = term.reach(sign);
+      if (reach == Narrow.LIMIT && limit == null) {
+        return null;
+      }
+      BigDecimal own = BigDecimal.valueOf(sign * Math.min(reach, term.bound()), term.scale());
+      limit = limit == null ? own : plus(limit, own);
+    }
+    return limit == null ? BigDecimal.ZERO : limit;
+  }
+
+  /**
    * Each row's sum over an axis, given the sums that it may see outside the tile and in its hole.
    */
   public static Numbers sums(

@@ -5,6 +5,7 @@ import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Limb;
+import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,8 @@ final class Store {
   /** Past this many selections, every row is computed once and for all. */
   private static final int MAX_SELECTIONS = 3;
 
+  private static final long NOT_ASKED = Long.MIN_VALUE;
+
   final @Nullable Limb column;
   final boolean isConstant;
   final long constant;
@@ -37,6 +40,13 @@ final class Store {
   /** The magnitudes of the valid numbers add up to no more than this. */
   long mass = Narrow.LIMIT;
 
+  /** If not null, gives {@link Narrow#reach} on the rows that the numbers were made for. */
+  @Nullable IntToLongFunction reacher;
+
+  /** If not null, that reach also holds for each number plus its row's in this store. */
+  @Nullable Store addend;
+
+  private final long[] reaches = {NOT_ASKED, NOT_ASKED};
   private final Scratch scratch;
   private final Function<Selection, Integers> source;
   private final List<Packed> computed = new ArrayList<>(2);
@@ -85,7 +95,12 @@ final class Store {
     Store store =
         new Store(
             scratch, column, null, scratch::none, rows -> unpack(scratch, column, bound, rows));
-    store.summer = column::sum;
+    store.summer =
+        rows ->
+            column.sums() instanceof TileSums sums && store.isZeroOutside(rows)
+                ? sums.total()
+                : column.sum(rows);
+    store.reacher = sign -> sign > 0 ? column.maximum() : -column.minimum();
     store.single = column::get;
     store.zeroOutside(holders);
     return store;
@@ -114,6 +129,19 @@ final class Store {
   /** The mask given to {@link #zeroOutside}, if any. */
   long @Nullable [] nonZero() {
     return nonZero == null ? null : nonZero.get();
+  }
+
+  /** Whether the numbers are known to be 0 on every row outside a mask. */
+  boolean isZeroOutside(long[] rows) {
+    return nonZero != null && scratch.isWithin(nonZero.get(), rows);
+  }
+
+  long reach(int sign) {
+    int side = sign >>> 31;
+    if (reaches[side] == NOT_ASKED) {
+      reaches[side] = reacher == null ? Narrow.LIMIT : reacher.applyAsLong(sign);
+    }
+    return reaches[side];
   }
 
   /** The rows that are computed whichever are asked for. */

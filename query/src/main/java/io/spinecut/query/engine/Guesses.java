@@ -11,8 +11,12 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +27,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Trying every world costs little: only the operators that depend on a bit run again, and those
  * are mostly operations on masks.
+ *
+ * <p>For a shifted maximum or minimum a tile first gives only a {@link Limit}, if its synopsis has
+ * one. Once the shifts within a piece are known, its tiles are visited again from the most
+ * promising, for as long as one may win.
  */
 final class Guesses {
   static final int MAX_BITS = 3;
 
   /** The outcome of a sink that was given nothing, as most checks for errors are. */
   private static final Object NOTHING = new Object();
+
+  /** An outcome that is yet to be computed, and will be no better than this. */
+  private record Limit(Object best) {}
 
   private final Graph graph;
   private final int[] scans;
@@ -156,8 +167,8 @@ final class Guesses {
     return new Object[worlds()][scans.length + sinks.length][skeleton.size()];
   }
 
-  /** Adds a tile's outcome in every world. */
-  void add(TileFrame frame, Object[][][] outcomes, int part) {
+  /** Adds a tile's outcome in every world, with limits if the tile can be visited again. */
+  void add(TileFrame frame, Object[][][] outcomes, int part, boolean mayPutOff) {
     int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
     for (int world = 0; world < outcomes.length; world++) {
       frame.enter(world & relevant);
@@ -173,19 +184,29 @@ final class Guesses {
                   ? shifting(id).summarizeUnshifted(frame)
                   : graph.scan(id).summarize(frame);
         } else {
-          outcomes[world][at][part] =
-              frame.isAbsent(id) ? NOTHING : frame.collect(id, graph.sink(id).start());
+          outcomes[world][at][part] = frame.isAbsent(id) ? NOTHING : outcome(frame, id, mayPutOff);
         }
       }
     }
     frame.enter(0);
   }
 
-  /** Writes the outcome of a whole skeleton in every world, from those of its parts. */
-  void write(Skeleton skeleton, Object[][][] parts, DataOutput out) throws IOException {
+  private Object outcome(TileFrame frame, int sink, boolean mayPutOff) {
+    return mayPutOff && shifted.get(sink) && frame.limit(sink, extreme(sink)) instanceof Object best
+        ? new Limit(best)
+        : frame.collect(sink, graph.sink(sink).start());
+  }
+
+  /**
+   * Writes the outcome of a whole skeleton in every world, from those of its parts.
+   *
+   * @param revisit adds a part's outcome again, with no limits
+   */
+  void write(Skeleton skeleton, Object[][][] parts, IntConsumer revisit, DataOutput out)
+      throws IOException {
     for (int world = 0; world < worlds(); world++) {
       Object[][] summaries = new Object[scans.length][skeleton.size()];
-      Object[] totals = resolve(skeleton, parts, world, summaries);
+      Object[] totals = resolve(skeleton, parts, world, summaries, revisit);
       for (int at = 0; at < scans.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(scans[at]);
         scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
@@ -214,14 +235,16 @@ final class Guesses {
 
   /** Stores the sinks' results for the whole document, by operator. */
   void storeResults(Skeleton skeleton, Object[][][] parts, @Nullable Object[] results) {
-    Object[] totals = resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()]);
+    Object[] totals =
+        resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()], _ -> {});
     for (int at = 0; at < sinks.length; at++) {
       results[sinks[at]] = totals[at] == NOTHING ? graph.sink(sinks[at]).start() : totals[at];
     }
   }
 
   /** Each sink's result if the whole is in this world. It fills in the parts' true summaries. */
-  private Object[] resolve(Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries) {
+  private Object[] resolve(
+      Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries, IntConsumer revisit) {
     int size = skeleton.size();
     int[] worlds = new int[size];
     BigDecimal[] shifts = new BigDecimal[size];
@@ -244,20 +267,52 @@ final class Guesses {
     }
     Object[] totals = new Object[sinks.length];
     for (int at = 0; at < sinks.length; at++) {
-      Sink<Object> sink = graph.sink(sinks[at]);
-      Object total = NOTHING;
-      for (int part = 0; part < size; part++) {
-        Object partial = parts[worlds[part]][scans.length + at][part];
-        if (part != skeleton.hole() && partial != NOTHING) {
-          total =
-              sink.merge(
-                  total == NOTHING ? sink.start() : total,
-                  shifted.get(sinks[at]) ? sink.shift(partial, shifts[part]) : partial);
-        }
-      }
-      totals[at] = total;
+      int index = scans.length + at;
+      totals[at] =
+          total(
+              sinks[at],
+              part -> part == skeleton.hole() ? NOTHING : parts[worlds[part]][index][part],
+              shifts,
+              revisit);
     }
     return totals;
+  }
+
+  private Object total(
+      int id, IntFunction<Object> outcomes, BigDecimal[] shifts, IntConsumer revisit) {
+    record Hope(int part, Object best) {}
+    Sink<Object> sink = graph.sink(id);
+    List<Hope> hopes = new ArrayList<>();
+    Object total = NOTHING;
+    for (int part = 0; part < shifts.length; part++) {
+      Object partial = outcomes.apply(part);
+      if (partial instanceof Limit(Object best)) {
+        hopes.add(new Hope(part, sink.shift(best, shifts[part])));
+      } else if (partial != NOTHING) {
+        total =
+            sink.merge(
+                total == NOTHING ? sink.start() : total,
+                shifted.get(id) ? sink.shift(partial, shifts[part]) : partial);
+      }
+    }
+    if (hopes.isEmpty()) {
+      return total;
+    }
+    hopes.sort(Comparator.comparing(Hope::best, extreme(id).reversed()));
+    total = total == NOTHING ? sink.start() : total;
+    for (Hope hope : hopes) {
+      if (extreme(id).compare(hope.best, total) > 0) {
+        revisit.accept(hope.part);
+        total = sink.merge(total, sink.shift(outcomes.apply(hope.part), shifts[hope.part]));
+      }
+    }
+    return total;
+  }
+
+  /** Only such a sink shifts. */
+  @SuppressWarnings("unchecked")
+  private Sink.Extreme<Object> extreme(int id) {
+    return (Sink.Extreme<Object>) graph.operator(id);
   }
 
   @SuppressWarnings("unchecked")

@@ -126,7 +126,7 @@ final class PieceSweep {
           for (int at = 0; at < summarized.length; at++) {
             summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
           }
-          guesses.add(frame, outcomes, part);
+          guesses.add(frame, outcomes, part, /* mayPutOff= */ skeleton.size() > 1);
         });
     for (int at = 0; at < summarized.length; at++) {
       Homomorphism<Object, ?> scan = graph.scan(summarized[at]);
@@ -135,7 +135,15 @@ final class PieceSweep {
         kept.put(summarized[at], summaries[at]);
       }
     }
-    guesses.write(skeleton, outcomes, out);
+    guesses.write(
+        skeleton,
+        outcomes,
+        part -> {
+          Tile tile = open(part, pass.targets());
+          guesses.add(frame, outcomes, part, /* mayPutOff= */ false);
+          reading = reading.plus(Reading.ofTile(tile.bytesRead()));
+        },
+        out);
   }
 
   /** Whether a tile's roots are the piece's. */

@@ -118,6 +118,18 @@ final class TileFrame extends MemoFrame {
     return collected;
   }
 
+  /** What a sink that keeps the best can't pass on the tile's rows and fields, if that is known. */
+  @Nullable Object limit(int id, Sink.Extreme<Object> extreme) {
+    Object limit = isRuledOut(id) ? graph.sink(id).start() : extreme.limit(this);
+    for (Frame field : fields.having(id)) {
+      limit =
+          limit != null && extreme.limit(field) instanceof Object other
+              ? graph.sink(id).merge(limit, other)
+              : null;
+    }
+    return limit;
+  }
+
   void enter(int world) {
     this.world = world;
   }

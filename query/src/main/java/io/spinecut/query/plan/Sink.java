@@ -3,7 +3,9 @@ package io.spinecut.query.plan;
 import java.io.DataInput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reduction to one result {@code R} of all the rows in the scope of its inputs. Later passes and
@@ -50,6 +52,12 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
   /** The result had {@code amount} been added to an input that this sink {@link #shiftsWith}. */
   public R shift(R partial, BigDecimal amount) {
     throw new UnsupportedOperationException(name() + " shifts with no input");
+  }
+
+  /** Implemented by a sink whose merge keeps the greater of two results. */
+  public interface Extreme<R> extends Comparator<R> {
+    /** What {@link #collect} can't pass on these rows, if it is known at little cost. */
+    @Nullable R limit(Frame frame);
   }
 
   /** How many rows the result has, for a sink that operators of the groups' scope read. */

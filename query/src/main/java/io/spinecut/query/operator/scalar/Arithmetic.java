@@ -89,6 +89,11 @@ public final class Arithmetic {
         : among(frame, kept, where.numbers);
   }
 
+  /** The same numbers without the masks that {@link #where} has put on them. */
+  public static Operator<Numbers> unmasked(Operator<Numbers> numbers) {
+    return numbers instanceof Where where ? unmasked(where.numbers) : numbers;
+  }
+
   private static final class Where extends SummarizedNumbers {
     private final Operator<long[]> mask;
     private final Operator<Numbers> numbers;

@@ -81,8 +81,20 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
   /** What lies above a tile adds the same amount to the sum over every row's ancestors. */
   static final class AncestorScan extends AxisScan<Numbers, BigDecimal>
       implements Homomorphism.Shifting<AxisScan.Summary<BigDecimal>> {
-    AncestorScan(Operator<Numbers> input) {
-      super(Axis.ANCESTOR, SUM, input);
+    private final Operator<Numbers> numbers;
+
+    AncestorScan(Operator<Numbers> numbers) {
+      super(Axis.ANCESTOR, SUM, numbers);
+      this.numbers = numbers;
+    }
+
+    /** The synopsis has this sum for a whole column. A mask is best tested on the spine alone. */
+    @Override
+    BigDecimal totalSeenFromHole(Frame frame) {
+      int hole = frame.tile().hole();
+      return hole >= 0 && Arithmetic.unmasked(numbers) == numbers
+          ? SUM.scan(frame, axis, frame.get(numbers), BigDecimal.ZERO, BigDecimal.ZERO).getOne(hole)
+          : super.totalSeenFromHole(frame);
     }
 
     @Override

@@ -4,16 +4,10 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
-import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
-import io.spinecut.query.plan.Support;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 
 /**
@@ -59,20 +53,8 @@ public final class Totals {
   }
 
   private static Operator<Numbers> extreme(ExtremeMonoid monoid, Operator<Numbers> numbers) {
-    var total =
-        new Total<>(monoid, numbers) {
-          @Override
-          public boolean shiftsWith(int input) {
-            return true;
-          }
-
-          @Override
-          public Optional<BigDecimal> shift(Optional<BigDecimal> partial, BigDecimal amount) {
-            return partial.map(amount::add);
-          }
-        };
     return result(
-        total,
+        new ExtremeTotal(monoid, numbers),
         (scratch, best) ->
             best.isEmpty() ? Numbers.none(scratch) : Numbers.constant(scratch, best.get()));
   }
@@ -100,51 +82,5 @@ public final class Totals {
         List.of(),
         List.of(sink),
         frame -> column.apply(frame.scratch(), frame.get(sink)));
-  }
-
-  private static class Total<C, V> extends Sink<V> {
-    private final Monoid<C, V> monoid;
-    private final Operator<C> input;
-
-    Total(Monoid<C, V> monoid, Operator<C> input) {
-      super(monoid.name(), List.of(), List.of(input));
-      this.monoid = monoid;
-      this.input = input;
-    }
-
-    @Override
-    public Support support() {
-      return Support.within(0);
-    }
-
-    @Override
-    public V start() {
-      return monoid.identity();
-    }
-
-    @Override
-    public V collect(V partial, Frame frame) {
-      return monoid.combine(partial, monoid.reduce(frame, input, frame.real()));
-    }
-
-    @Override
-    public V merge(V partial, V other) {
-      return monoid.combine(partial, other);
-    }
-
-    @Override
-    public boolean isSmall() {
-      return true;
-    }
-
-    @Override
-    public void write(V value, DataOutput out) throws IOException {
-      monoid.write(value, out);
-    }
-
-    @Override
-    public V read(DataInput in) throws IOException {
-      return monoid.read(in);
-    }
   }
 }
