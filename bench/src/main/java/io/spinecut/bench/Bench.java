@@ -9,6 +9,7 @@ import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FloodCommand;
 import io.spinecut.bench.load.FormsCommand;
+import io.spinecut.bench.load.KeysCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
 import io.spinecut.bench.scale.CallsCommand;
@@ -36,6 +37,7 @@ public final class Bench {
             .addSubcommand("catalog", new CatalogCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("forms", new FormsCommand(terminal))
+            .addSubcommand("keys", new KeysCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
             .addSubcommand("hunt", new HuntCommand(terminal))
             .addSubcommand("numbers", new NumbersCommand(terminal))

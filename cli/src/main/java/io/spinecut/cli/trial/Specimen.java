@@ -130,7 +130,8 @@ public final class Specimen {
     return new Reply(result, millis);
   }
 
-  private static String text(Answer answer) {
+  /** A line for each row, with tabs between its values. */
+  public static String text(Answer answer) {
     return switch (answer) {
       case Answer.Scalar scalar -> scalar.text();
       case Answer.Table table ->
