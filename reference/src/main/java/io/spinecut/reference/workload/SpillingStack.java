@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,10 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** A stack of longs that keeps two pages in memory, and the rest in a temporary file as varints. */
 final class SpillingStack implements AutoCloseable {
   static final int PAGE = 1 << 16;
-  private static final int MAX_VARINT_BYTES = 10;
 
   private final long[] values = new long[2 * PAGE];
-  private final ByteBuffer encoded = ByteBuffer.allocate(PAGE * MAX_VARINT_BYTES);
+  private final ByteWriter page = new ByteWriter();
   private final Deque<Integer> spilledLengths = new ArrayDeque<>();
   private @Nullable FileChannel file;
   private long fileEnd;
@@ -41,15 +42,12 @@ final class SpillingStack implements AutoCloseable {
   }
 
   private void spill() {
-    encoded.clear();
+    page.clear();
     for (int i = 0; i < PAGE; i++) {
-      long rest = values[i] << 1 ^ values[i] >> 63;
-      for (; rest >>> 7 != 0; rest >>>= 7) {
-        encoded.put((byte) (rest | 0x80));
-      }
-      encoded.put((byte) rest);
+      page.writeVarint(values[i] << 1 ^ values[i] >> 63);
     }
-    spilledLengths.push(encoded.flip().remaining());
+    spilledLengths.push(page.size());
+    ByteBuffer encoded = ByteBuffer.wrap(page.array(), 0, page.size());
     try {
       while (encoded.hasRemaining()) {
         fileEnd += file().write(encoded, fileEnd);
@@ -62,7 +60,8 @@ final class SpillingStack implements AutoCloseable {
   }
 
   private void reload() {
-    encoded.clear().limit(spilledLengths.pop());
+    // The array once held this page, and never shrinks.
+    ByteBuffer encoded = ByteBuffer.wrap(page.array(), 0, spilledLengths.pop());
     fileEnd -= encoded.limit();
     try {
       while (encoded.hasRemaining()) {
@@ -73,13 +72,8 @@ final class SpillingStack implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("can't reload the evaluator's stack", e);
     }
-    for (encoded.flip(); size < PAGE; size++) {
-      long zigzag = 0;
-      byte next = -1;
-      for (int shift = 0; next < 0; shift += 7) {
-        next = encoded.get();
-        zigzag |= (next & 0x7fL) << shift;
-      }
+    for (var in = new ByteReader(page.array(), 0); size < PAGE; size++) {
+      long zigzag = in.readVarint();
       values[size] = zigzag >>> 1 ^ -(zigzag & 1);
     }
   }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import io.spinecut.synthetic.SplitMix;
 import java.util.List;
 
 /**
@@ -361,9 +362,7 @@ final class GateState {
   }
 
   private static long mix(long value) {
-    long mixed = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
-    mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
-    return mixed ^ mixed >>> 31;
+    return SplitMix.at(value, 0);
   }
 
   /**
