@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -217,6 +218,31 @@ class ClusterAccessTest {
         assertThat(content.contains(eve.token())).as(file.toString()).isFalse();
       }
     }
+  }
+
+  @Test
+  void eachLimitOfARequestHoldsAtItsValue() {
+    String query = "{\"document\": \"doc\", \"query\": \"1\"%s}";
+    IntFunction<String> padded = n -> query.formatted(" ".repeat(n - query.length() + 2));
+    String withParameters = "{\"document\": \"doc\", \"query\": \"1\", \"parameters\": {}%s}";
+    IntFunction<String> withMore =
+        n -> withParameters.formatted(" ".repeat(n - withParameters.length() + 2));
+    assertLimit(128, "BAD_NAME", n -> admin.query("i".repeat(n), "doc", "1"));
+    assertLimit(256 << 10, "REQUEST_TOO_LARGE", n -> ask("body", padded.apply(n)));
+    assertLimit(8 << 20, "REQUEST_TOO_LARGE", n -> ask("more", withMore.apply(n)));
+    assertLimit(10_000, "BAD_REQUEST", n -> ask("rows", query.formatted(", \"limit\": " + n)));
+    assertLimit(
+        86_400_000, "BAD_REQUEST", n -> ask("day", query.formatted(", \"timeoutMillis\": " + n)));
+    assertLimit(60_000, "BAD_REQUEST", n -> ask("minute?wait=" + n, query.formatted("")));
+  }
+
+  private ApiUser.Reply ask(String id, String body) {
+    return admin.send("PUT", "/v1/queries/" + id, body);
+  }
+
+  private static void assertLimit(int most, String code, IntFunction<ApiUser.Reply> request) {
+    assertThat(request.apply(most + 1).refusal(400)).isEqualTo(code);
+    assertThat(request.apply(most).status()).as("at %d", most).isIn(200, 202);
   }
 
   @Test
