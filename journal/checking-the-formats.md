@@ -48,3 +48,20 @@ Three cases gave a document that differs from what a validating reader would see
 | A DTD given with `--dtd` includes a module by name | Now refused, naming the module. The user asked for that DTD, and got part of its defaults |
 | The document names a DTD or a module that wasn't given | Still read. XML allows it, PubMed and JATS files all do it, and nothing in the file says whether the DTD has defaults. An entity that it would have declared is refused. A count of an attribute that only the DTD supplies is a count of those written |
 | Half a surrogate pair in JSON | Still U+FFFD, the mark for a lost character. Text that was cut inside an emoji has them, and refusing would lose a dump over one. Two strings that differ only in such halves become equal |
+
+The last two were weighed again, against the rule that a query gives what its author meant or an error. Both stay.
+
+**A DTD that isn't given.** XML lets a processor that doesn't validate leave the external subset unread, and the expected answers for the real PubMed
+and JATS files are those of the attributes as written. To refuse the file would refuse those. To refuse only the queries that a default could change would refuse
+every test of an attribute that some element lacks, since any of them might have one. So the answer is true of the file as it was given, and
+differs from a validating reader's only by attributes that stand in another file. `--dtd` gives those.
+
+**Half a pair.** XPath 3.1's `parse-json` and `json-to-xml` give U+FFFD for it, and `HalfSurrogatesTest` holds the engine to Saxon there, equal strings included. (Saxon drops a half that stands just before a whole pair; we mark that one too.)
+
+| Other way | Against it |
+|---|---|
+| Refuse the document | a dump is lost over one text that was cut inside an emoji |
+| Store the half as three bytes, as WTF-8 does | stored text would no longer be UTF-8. Whatever makes a Java string of it would merge halves that kernels on bytes tell apart, so an answer could depend on the plan |
+| Map halves to private-use characters | those are legal in JSON too, so two real strings would become equal instead |
+
+The price is that an export has U+FFFD where the half was: the ten bits that said which thousand characters the lost one was among are gone.

@@ -91,3 +91,6 @@ A coordinator can't tell that from `kill -9`, and the task of a killed worker mu
 
 So a crash of the JVM itself can cost two workers, and not the last copy. It isn't guarded if every chunk has the fault, since
 all workers then get it first-hand, nor if the task was hedged to all copies before the first died.
+
+We looked again for a way to spare the second worker, and found none short of running every task outside the worker's process. A dying JVM falls silent before
+its sockets close, so the task is hedged as for a pause, before any last word could arrive. To guard that hedge is to guard every hedge.
