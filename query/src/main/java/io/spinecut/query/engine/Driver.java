@@ -133,13 +133,18 @@ public final class Driver implements AutoCloseable {
   }
 
   /**
-   * A pass that only summarizes goes to the pieces whose summaries some node may see, and one whose
-   * sinks earlier results have left without rows goes to none.
+   * A pass that only summarizes goes to the pieces whose summaries some node may see. One whose
+   * sinks earlier results have left without rows goes to none, and one that only reads the root, as
+   * most folds end, to the pieces at the top.
    */
   private IntPredicate piecesFor(Pass pass) {
-    if (pass.collected().length == pass.targets().length
-        && IntStream.of(pass.collected()).allMatch(id -> constants.isNever(graph.sink(id)))) {
-      return _ -> false;
+    if (pass.summarized().length == 0 && pass.guesses().sinks().allMatch(this::isNever)) {
+      if (IntStream.of(pass.collected()).allMatch(this::isNever)) {
+        return _ -> false;
+      }
+      if (IntStream.of(pass.collected()).allMatch(constants::isOnlyAtTop)) {
+        return places::isAtTop;
+      }
     }
     if (pass.summarized().length < pass.targets().length) {
       return EVERY_PIECE;
@@ -159,6 +164,10 @@ public final class Driver implements AutoCloseable {
     }
     boolean holes = seenFromBelow;
     return piece -> seenFromAbove[crown.lineageOf(piece)] || holes && skeleton.hasChildren(piece);
+  }
+
+  private boolean isNever(int sink) {
+    return constants.isNever(graph.sink(sink));
   }
 
   private List<Superstep.Task> tasks(Pass pass, IntPredicate wanted) {
@@ -259,7 +268,11 @@ public final class Driver implements AutoCloseable {
         int id = pass.summarized()[at];
         boundaries.put(id, Solver.solve(skeleton, scan, summaries[at], graph.alone(id)));
       }
-      pass.guesses().storeResults(skeleton, outcomes, results);
+      if (wanted == EVERY_PIECE) {
+        pass.guesses().storeResults(skeleton, outcomes, results);
+      } else {
+        pass.guesses().sinks().forEach(id -> results[id] = graph.sink(id).start());
+      }
     }
   }
 }

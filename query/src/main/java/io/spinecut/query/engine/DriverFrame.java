@@ -2,12 +2,15 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Sink;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /** A frame whose rows are groups, all of a sink's or one partition's, or a constant's one row. */
 final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
   private final long firstGroup;
+  private final Map<Integer, Boolean> onlyAtTop = new HashMap<>();
 
   private DriverFrame(Graph graph, IntFunction<Object> results, int rows, long firstGroup) {
     super(graph, rows);
@@ -42,5 +45,19 @@ final class DriverFrame extends TilelessFrame {
   @Override
   public long firstGroup() {
     return firstGroup;
+  }
+
+  /** Whether an operator is empty on every row but the document node and its children. */
+  boolean isOnlyAtTop(int id) {
+    Boolean known = onlyAtTop.get(id);
+    if (known == null) {
+      Operator<?> operator = graph.operator(id);
+      known =
+          operator.isOnlyAtTop()
+              || isNever(operator)
+              || followsFromInputs(id, input -> !graph.isSink(input) && isOnlyAtTop(input));
+      onlyAtTop.put(id, known);
+    }
+    return known;
   }
 }

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +142,11 @@ final class Guesses {
 
   boolean isEmpty() {
     return covered.isEmpty();
+  }
+
+  /** The sinks that depend on a guess. */
+  IntStream sinks() {
+    return IntStream.of(sinks);
   }
 
   int worlds() {

@@ -141,7 +141,7 @@ abstract class MemoFrame implements Frame {
   }
 
   /** Whether an operator's support shows it to be empty, given which inputs are. */
-  private boolean followsFromInputs(int id, IntPredicate isEmpty) {
+  final boolean followsFromInputs(int id, IntPredicate isEmpty) {
     int[] inputs = relevance.guards(id);
     Support support = relevance.support(id);
     if (support instanceof Support.Choice) {

@@ -9,6 +9,7 @@ import io.spinecut.tree.Layout;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -26,6 +27,7 @@ final class Places {
 
   private final int[] firstOfChunk;
   private final int[] pieces;
+  private final BitSet atTop = new BitSet();
   private final int[] offsets;
   private final byte[] encoded;
   private final List<Superstep.Task> plainTasks;
@@ -51,6 +53,9 @@ final class Places {
       pieces[next[layout.chunkOf(piece)]++] = piece;
     }
     Origin[] origins = Solver.origins(layout.skeleton(), new Origin(0, 0, 0));
+    for (int piece = 0; piece < size; piece++) {
+      atTop.set(piece, origins[piece].depth() <= 1);
+    }
     offsets = new int[size + 1];
     encoded =
         Messages.encode(out -> {
@@ -75,6 +80,11 @@ final class Places {
 
   int piece(int place) {
     return pieces[place];
+  }
+
+  /** Whether a piece may have the document node or a child of it. */
+  boolean isAtTop(int piece) {
+    return atTop.get(piece);
   }
 
   /** The tasks of any pass that needs no boundaries, as every first pass does. */

@@ -165,6 +165,11 @@ public abstract class Operator<C> {
     return false;
   }
 
+  /** Whether it is empty on every row but the document node and its children. */
+  public boolean isOnlyAtTop() {
+    return false;
+  }
+
   /** A mask so cheap that it is worth evaluating just to see whether it is empty. */
   public static Operator<long[]> cheap(
       Scope scope,

@@ -11,6 +11,9 @@ import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
+import io.spinecut.query.model.SuperstepExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +71,30 @@ class RegularDataTest {
 
     assertThat(text(result)).isEqualTo(answer);
     assertThat(result.supersteps()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          count(/*) ~ 1 ~ false
+          /*/sum(.//size) - 1 ~ 115999 ~ false
+          count(//item[exists(/items)]) ~ 60000 ~ true
+          count(/* | //size) ~ 58001 ~ true
+          """)
+  void aPassThatOnlyReadsTheRootGoesToFewChunks(String query, String answer, boolean toAll) {
+    SerialExecutor serial = new SerialExecutor(CLEAN.chunks());
+    List<Integer> tasks = new ArrayList<>();
+    SuperstepExecutor counting =
+        superstep -> {
+          tasks.add(superstep.tasks().size());
+          return serial.run(superstep);
+        };
+
+    assertThat(text(Query.parse(query).run(CLEAN.manifest(), Page.FIRST, counting)))
+        .isEqualTo(answer);
+    assertThat(tasks.getLast() > 2).isEqualTo(toAll);
   }
 
   /** A whole string that may have children is first checked for overlap, by the synopses. */

@@ -71,6 +71,11 @@ public final class Nodes {
     }
 
     @Override
+    public boolean isOnlyAtTop() {
+      return equals(DOCUMENT);
+    }
+
+    @Override
     public boolean goesByLineage() {
       return true;
     }
@@ -110,6 +115,11 @@ public final class Nodes {
     @Override
     public boolean isRuledOut(Frame frame) {
       return frame.origin().depth() > 1;
+    }
+
+    @Override
+    public boolean isOnlyAtTop() {
+      return true;
     }
 
     @Override
