@@ -168,17 +168,23 @@ public final class TaskRunner {
   private byte[] attempt(
       byte[] shared, int number, Chunk chunk, byte[] input, BooleanSupplier cancelled) {
     Prepared prepared = prepared(shared);
-    // However long this pass takes, the next must find its summaries.
-    var _ = plans.get(prepared.planned.recipe, prepared::planned);
+
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
-    Sweep.TileSummaries kept = summaries.computeIfAbsent(chunk, _ -> new Sweep.TileSummaries());
+    Sweep.TileSummaries kept;
+    if (prepared.sweep.isOnly()) {
+      kept = new Sweep.TileSummaries();
+    } else {
+      // However long this pass takes, the next must find its summaries.
+      var _ = plans.get(prepared.planned.recipe, prepared::planned);
+      kept = summaries.computeIfAbsent(chunk, _ -> new Sweep.TileSummaries());
+    }
     Scratch idle = idleScratch.pollFirst();
     Scratch scratch = idle == null ? new Scratch() : idle;
     try {
       return Messages.encode(out ->
           prepared.sweep.run(number, chunk, kept, scratch, cancelled, Messages.reader(input), out));
     } finally {
-      if (prepared.sweep.isLast()) {
+      if (prepared.sweep.isLast() && !prepared.sweep.isOnly()) {
         summaries.remove(chunk);
       }
       if (scratch.footprint() <= MAX_KEPT_SCRATCH_BYTES) {

@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import io.spinecut.tree.bits.Bits;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,11 @@ public interface Tile {
 
   /** The values of one attribute, on the rows of its elements, or null if no row here has it. */
   @Nullable ValueColumn attribute(String name);
+
+  /** The same by a test for that attribute, which has its name's hash ready. */
+  default @Nullable ValueColumn attribute(LabelTest named) {
+    return attribute(Objects.requireNonNull(named.name()));
+  }
 
   /**
    * The own values of the rows that pass, and perhaps of others, or null if none has one. A row

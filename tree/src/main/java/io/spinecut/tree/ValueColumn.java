@@ -57,6 +57,11 @@ public interface ValueColumn {
   /** False only if no value lies in the range. It reads the synopsis, and a filter at most. */
   boolean mayHave(TextRange range);
 
+  /** False only if no value has more than so many bytes. It reads no section. */
+  default boolean mayBeLongerThan(int bytes) {
+    return true;
+  }
+
   /** Copies the value of each given row that has one, so that it ends where the next row starts. */
   void copy(long[] rows, int[] starts, byte[] into);
 

@@ -25,6 +25,11 @@ public final class StoredTexts extends Texts {
     this.column = column;
   }
 
+  /** Null if no row has a value. */
+  public @Nullable ValueColumn column() {
+    return column;
+  }
+
   /** The rows that have a value. */
   public long[] present() {
     if (column == null) {

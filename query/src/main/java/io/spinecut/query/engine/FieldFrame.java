@@ -14,11 +14,15 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Tile;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One field of a tile, each on the row of its parent. Columns pass to and fro as they are. */
 final class FieldFrame extends MemoFrame {
   private static final LabelTest ANY_FIELD = LabelTest.of(NodeKind.ELEMENT);
+
+  /** A list of just this frame. */
+  final List<Frame> alone = List.of(this);
 
   private final TileFrame owner;
   private @Nullable Tile field;
@@ -29,7 +33,7 @@ final class FieldFrame extends MemoFrame {
   private long @Nullable [] byRank;
 
   FieldFrame(TileFrame owner, Guesses guesses) {
-    super(owner.graph, guesses, owner.scratch());
+    super(owner.graph, guesses, owner.scratch(), owner.never);
     this.owner = owner;
   }
 

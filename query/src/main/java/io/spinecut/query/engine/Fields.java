@@ -7,7 +7,6 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,30 +65,36 @@ final class Fields {
   /** The fields on which an operator isn't ruled out. */
   List<Frame> having(int id) {
     long classes = relevance.present(id);
-    if (!anyIn(classes)) {
-      return List.of();
-    }
     boolean others = (classes & Relevance.OTHER_FIELDS) != 0;
-    List<Frame> having = new ArrayList<>(2);
-    for (int names = namesIn(others ? -1 : classes); names != 0; names &= names - 1) {
+    List<Frame> having = List.of();
+    for (int names = count == 0 ? 0 : namesIn(others ? -1 : classes);
+        names != 0;
+        names &= names - 1) {
       int name = Integer.numberOfTrailingZeros(names);
       if (find(name) >= 0) {
-        addUnlessRuledOut(frame(find(name), Relevance.fieldsNamed(name)), id, having);
+        having = withUnlessRuledOut(frame(find(name), Relevance.fieldsNamed(name)), id, having);
       }
     }
     for (int field = 0; others && field < count; field++) {
       FieldFrame frame = frame(field, Relevance.OTHER_FIELDS);
       if (frame.classes() == Relevance.OTHER_FIELDS) {
-        addUnlessRuledOut(frame, id, having);
+        having = withUnlessRuledOut(frame, id, having);
       }
     }
-    return Collections.unmodifiableList(having);
+    return having;
   }
 
-  private static void addUnlessRuledOut(FieldFrame frame, int id, List<Frame> having) {
-    if (!frame.isRuledOut(id)) {
-      having.add(frame);
+  /** It may change a list of several frames. */
+  private static List<Frame> withUnlessRuledOut(FieldFrame frame, int id, List<Frame> having) {
+    if (frame.isRuledOut(id)) {
+      return having;
     }
+    if (having.isEmpty()) {
+      return frame.alone;
+    }
+    List<Frame> more = having.size() == 1 ? new ArrayList<>(having) : having;
+    more.add(frame);
+    return more;
   }
 
   private int namesIn(long classes) {

@@ -38,7 +38,9 @@ final class Graph {
   private final List<Integer> heights;
 
   private final Operator<?>[] byId;
+  private final OperatorIds index;
   private final Relevance relevance;
+  private final Guards guards;
   private final List<@Nullable Boundary<Object>> alone;
   private final AtomicReferenceArray<int @Nullable []> farSighted;
 
@@ -58,7 +60,9 @@ final class Graph {
       alone.add(isScan(id) ? new Boundary<>(scan(id).hole(), scan(id).empty()) : null);
     }
     farSighted = new AtomicReferenceArray<>(size());
+    index = new OperatorIds(ids);
     relevance = new Relevance(this);
+    guards = new Guards(this);
   }
 
   /** The same operators, for one query's arguments. */
@@ -71,7 +75,9 @@ final class Graph {
     alone = unbound.alone;
     byId = new Operator<?>[unbound.size()];
     Arrays.setAll(byId, id -> unbound.byId[id].boundTo(arguments));
+    index = unbound.index;
     relevance = unbound.relevance;
+    guards = unbound.guards;
     farSighted = unbound.farSighted;
     this.arguments = arguments;
   }
@@ -124,8 +130,8 @@ final class Graph {
   }
 
   int id(Operator<?> operator) {
-    Integer id = ids.get(operator);
-    return id != null ? id : idOfBound(operator);
+    int id = index.of(operator);
+    return id >= 0 ? id : idOfBound(operator);
   }
 
   private int idOfBound(Operator<?> operator) {
@@ -159,6 +165,10 @@ final class Graph {
 
   Relevance relevance() {
     return relevance;
+  }
+
+  Guards guards() {
+    return guards;
   }
 
   /** A scan's boundary for a part that has nothing around it or in it. */

@@ -4,9 +4,11 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
+import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Parts;
 import io.spinecut.query.plan.Support;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -23,19 +25,25 @@ abstract class MemoFrame implements Frame {
 
   final Graph graph;
   final Relevance relevance;
+  private final Guards guards;
   private final Guesses guesses;
+  private final boolean hasWorlds;
   private final Scratch scratch;
-  private final @Nullable Object[] columns;
-  private final @Nullable Answered[] answered;
+  private @Nullable Object[] columns;
+  private @Nullable Answered[] answered;
   private final byte[] ruledOut;
-  private final byte[] never;
-  private final IntPredicate isRuledOut = this::isRuledOut;
-  private final IntPredicate isNever = this::isNever;
+
+  /** The same on all rows, so the frames of a pass share it. Threads write the same values. */
+  final byte[] never;
 
   /** Whether any column or answer is remembered. A tile that is skipped leaves none. */
   private boolean evaluated;
 
   MemoFrame(Graph graph, Guesses guesses, Scratch scratch) {
+    this(graph, guesses, scratch, new byte[graph.size()]);
+  }
+
+  MemoFrame(Graph graph, Guesses guesses, Scratch scratch, byte[] never) {
     this.graph = graph;
     this.relevance = graph.relevance();
     this.guesses = guesses;
@@ -43,7 +51,9 @@ abstract class MemoFrame implements Frame {
     this.columns = new Object[graph.size() * guesses.worlds()];
     this.answered = new Answered[columns.length];
     this.ruledOut = new byte[columns.length];
-    this.never = new byte[graph.size()];
+    this.never = never;
+    this.guards = graph.guards();
+    this.hasWorlds = guesses.worlds() > 1;
   }
 
   /** The values that the guessed bits have. */
@@ -55,8 +65,8 @@ abstract class MemoFrame implements Frame {
   /** Forgets all that depends on the rows. */
   final void forget() {
     if (evaluated) {
-      Arrays.fill(columns, null);
-      Arrays.fill(answered, null);
+      columns = new Object[columns.length];
+      answered = new Answered[columns.length];
       evaluated = false;
     }
     Arrays.fill(ruledOut, UNKNOWN);
@@ -73,14 +83,16 @@ abstract class MemoFrame implements Frame {
   }
 
   private int slot(int id) {
-    int dependence = guesses.dependence(id);
-    return dependence == 0 ? id : id + graph.size() * (world() & dependence);
+    return hasWorlds ? id + never.length * (world() & guesses.dependence(id)) : id;
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public final <C> C get(Operator<C> operator) {
-    int id = graph.id(operator);
+    return (C) get(graph.id(operator));
+  }
+
+  private Object get(int id) {
     int slot = slot(id);
     Object column = columns[slot];
     if (column == null) {
@@ -88,7 +100,7 @@ abstract class MemoFrame implements Frame {
       columns[slot] = column;
       evaluated = true;
     }
-    return (C) column;
+    return column;
   }
 
   final <C> void remember(Operator<C> operator, C column) {
@@ -117,10 +129,27 @@ abstract class MemoFrame implements Frame {
     int slot = slot(id);
     if (ruledOut[slot] == UNKNOWN) {
       boolean empty =
-          isNever(id) || followsFromInputs(id, isRuledOut) || rulesItselfOut(graph.operator(id));
+          isNever(id)
+              || followsFromGuards(id)
+              || (guards.asks[id] && rulesItselfOut(graph.operator(id)));
       ruledOut[slot] = empty ? EMPTY : POSSIBLE;
     }
     return ruledOut[slot] == EMPTY;
+  }
+
+  private boolean followsFromGuards(int id) {
+    int[] inputs = guards.guards[id];
+    Guards.Rule rule = guards.rules[id];
+    if (rule == Guards.Rule.AS_CHOICE) {
+      return followsFromInputs(id, this::isRuledOut);
+    }
+    boolean needsAll = rule == Guards.Rule.IF_ALL;
+    for (int input : inputs) {
+      if (isRuledOut(input) != needsAll) {
+        return !needsAll;
+      }
+    }
+    return needsAll;
   }
 
   boolean rulesItselfOut(Operator<?> operator) {
@@ -134,7 +163,7 @@ abstract class MemoFrame implements Frame {
 
   private boolean isNever(int id) {
     if (never[id] == UNKNOWN) {
-      boolean empty = followsFromInputs(id, isNever) || graph.operator(id).isNever(this);
+      boolean empty = followsFromInputs(id, this::isNever) || graph.operator(id).isNever(this);
       never[id] = empty ? EMPTY : POSSIBLE;
     }
     return never[id] == EMPTY;
@@ -147,7 +176,7 @@ abstract class MemoFrame implements Frame {
     if (support instanceof Support.Choice) {
       return isEmpty.test(inputs[2]) && (isEmpty.test(inputs[0]) || isEmpty.test(inputs[1]));
     }
-    // The later operand of "and" tends to be the more selective.
+
     boolean needsAll = support instanceof Support.Either;
     for (int at = inputs.length - 1; at >= 0; at--) {
       if (isEmpty.test(inputs[at]) != needsAll) {
@@ -159,22 +188,38 @@ abstract class MemoFrame implements Frame {
 
   @Override
   public final void retain(Operator<long[]> mask, long[] rows) {
+    retain(graph.id(mask), rows);
+  }
+
+  private void retain(int id, long[] rows) {
     if (scratch.isEmpty(rows)) {
       return;
     }
-    int id = graph.id(mask);
     if (isRuledOut(id)) {
       Bits.clearAll(rows, scratch.rows());
-      return;
+    } else if (!(graph.operator(id) instanceof Filter filter)) {
+      if (!(relevance.support(id) instanceof Support.Labelled(LabelTest test)
+          && areKnownToPass(test, rows))) {
+        Bits.and(rows, (long[]) get(id), rows, scratch.rows());
+      }
+    } else if (guards.isAskedOnce[id] && !hasWorlds) {
+      apply(id, filter, rows);
+    } else {
+      answer(id, filter, rows);
     }
-    if (!(graph.operator(id) instanceof Filter filter)) {
-      Bits.and(rows, get(mask), rows, scratch.rows());
-      return;
-    }
+  }
+
+  /** Whether some rows are known to pass a test on labels without a look at theirs. */
+  boolean areKnownToPass(LabelTest test, long[] rows) {
+    return false;
+  }
+
+  /** Applies a filter to those of the rows that it hasn't been asked about. */
+  private void answer(int id, Filter filter, long[] rows) {
     Answered before = answered[slot(id)];
     if (before == null) {
       long[] asked = scratch.copy(rows);
-      filter.retain(this, rows);
+      apply(id, filter, rows);
       answered[slot(id)] = new Answered(asked, scratch.copy(rows));
       evaluated = true;
       return;
@@ -182,9 +227,51 @@ abstract class MemoFrame implements Frame {
     long[] fresh = scratch.andNot(rows, before.asked);
     if (!scratch.isEmpty(fresh)) {
       Bits.or(before.asked, fresh, before.asked, scratch.rows());
-      filter.retain(this, fresh);
+      apply(id, filter, fresh);
       Bits.or(before.passed, fresh, before.passed, scratch.rows());
     }
     Bits.and(rows, before.passed, rows, scratch.rows());
+  }
+
+  private void apply(int id, Filter filter, long[] rows) {
+    if (guards.conjuncts[id] instanceof int[] conjuncts) {
+      retainAll(conjuncts, rows);
+    } else if (guards.alternatives[id] instanceof int[] alternatives) {
+      retainEither(alternatives[0], alternatives[1], rows);
+    } else {
+      filter.retain(this, rows);
+    }
+  }
+
+  /** What a boundary alone decides goes first: it costs little, and may leave only the roots. */
+  private void retainAll(int[] conjuncts, long[] rows) {
+    for (int id : conjuncts) {
+      if (comesFromBoundary(id)) {
+        retain(id, rows);
+      }
+    }
+    for (int id : conjuncts) {
+      if (!comesFromBoundary(id)) {
+        retain(id, rows);
+      }
+    }
+  }
+
+  private boolean comesFromBoundary(int id) {
+    return guards.alternatives[id] instanceof int[] alternatives
+        && graph.operator(alternatives[0]) instanceof Homomorphism.TwoValued
+        && isRuledOut(alternatives[1]);
+  }
+
+  private void retainEither(int left, int right, long[] rows) {
+    if (isRuledOut(left) || isRuledOut(right)) {
+      retain(isRuledOut(left) ? right : left, rows);
+      return;
+    }
+    long[] first = scratch.copy(rows);
+    retain(left, first);
+    Bits.andNot(rows, first, rows, scratch.rows());
+    retain(right, rows);
+    Bits.or(rows, first, rows, scratch.rows());
   }
 }

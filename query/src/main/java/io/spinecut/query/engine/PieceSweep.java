@@ -62,7 +62,8 @@ final class PieceSweep {
     this.kept = kept;
     this.cancelled = cancelled;
     Origin hole = skeleton.hole() < 0 ? origin : origins[skeleton.hole()];
-    frame.begin(origin.start(), hole.start() + (skeleton.hole() < 0 ? 0 : origin.skipped()));
+    frame.begin(
+        piece.rim(), origin.start(), hole.start() + (skeleton.hole() < 0 ? 0 : origin.skipped()));
   }
 
   /** Turns the piece's boundary for a scan into one for each tile. Inputs must come first. */
@@ -154,7 +155,7 @@ final class PieceSweep {
   /** Does some work, for those targets, on the tiles that want it, and settles the relays. */
   private void forEachTile(int[] targets, IntPredicate wanted, IntConsumer work) {
     boolean rising = !relays.isEmpty() && relays.getFirst().rises();
-    int[] relayed = relays.stream().mapToInt(Relay::id).toArray();
+    int[] relayed = relays.isEmpty() ? NO_TARGETS : relays.stream().mapToInt(Relay::id).toArray();
     int[] both = Arrays.copyOf(relayed, relayed.length + targets.length);
     System.arraycopy(targets, 0, both, relayed.length, targets.length);
     for (int done = 0; done < skeleton.size(); done++) {

@@ -14,6 +14,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,7 @@ public final class Sweep {
   private final Plan plan;
   private final Graph graph;
   private final Pass pass;
+  private final byte[] never;
   private final Outboxes outboxes;
   private final @Nullable Object[] results;
 
@@ -48,6 +50,7 @@ public final class Sweep {
     this.pass = plan.passes().get(pass);
     this.outboxes = new Outboxes(Ticket.read(shared), site);
     this.results = new Object[graph.size()];
+    this.never = new byte[graph.size()];
     for (int id : this.pass.results()) {
       results[id] = graph.sink(id).read(shared);
     }
@@ -55,7 +58,12 @@ public final class Sweep {
 
   /** Whether no later pass will want this one's tile summaries. */
   public boolean isLast() {
-    return pass.equals(plan.passes().getLast());
+    return pass == plan.passes().getLast();
+  }
+
+  /** Whether no other pass leaves or wants any. */
+  public boolean isOnly() {
+    return plan.passes().size() == 1;
   }
 
   /** Runs one task. */
@@ -73,7 +81,7 @@ public final class Sweep {
     DataOutput counted =
         outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
     Reading reading = Reading.NONE;
-    TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch);
+    TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch, never);
     for (int left = Wire.readInt(in); left > 0; left--) {
       int slot = Wire.readInt(in);
       int lineage = Wire.readInt(in);
@@ -84,7 +92,7 @@ public final class Sweep {
               chunk.piece(slot),
               Messages.readOrigin(in),
               frame,
-              kept.of(slot),
+              isOnly() ? new HashMap<>() : kept.of(slot),
               cancelled);
       for (int id : pass.known()) {
         sweep.learn(

@@ -11,7 +11,9 @@ import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Origin;
 import io.spinecut.query.plan.Sink;
 import io.spinecut.tree.Extent;
+import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Rim;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,13 +33,19 @@ final class TileFrame extends MemoFrame {
   private int world;
   private int part;
   private long[] runStarts = {};
+  private @Nullable List<Label> rootLabels;
   private Origin origin = new Origin(0, 0, 0);
   private Extent extent = new Extent(0, 0, 0);
   private @Nullable Tile tile;
   private @Nullable Shape shape;
 
   TileFrame(Graph graph, Guesses guesses, @Nullable Object[] results, Scratch scratch) {
-    super(graph, guesses, scratch);
+    this(graph, guesses, results, scratch, new byte[graph.size()]);
+  }
+
+  TileFrame(
+      Graph graph, Guesses guesses, @Nullable Object[] results, Scratch scratch, byte[] never) {
+    super(graph, guesses, scratch, never);
     this.guesses = guesses;
     this.results = results;
     this.boundaries = new ArrayList<>(Collections.nCopies(graph.size(), null));
@@ -45,7 +53,8 @@ final class TileFrame extends MemoFrame {
   }
 
   /** Moves on to a piece. */
-  void begin(long... starts) {
+  void begin(Rim rim, long... starts) {
+    rootLabels = rim.roots().listed();
     runStarts = starts;
   }
 
@@ -97,7 +106,7 @@ final class TileFrame extends MemoFrame {
     if (isSink ? isAbsent(target) : graph.scan(target).isBlank(this)) {
       return true;
     }
-    if (isSink ? fields.mayBeOnFoldedText(target) : !graph.scan(target).summarizesFolded(this)) {
+    if (isSink && fields.mayBeOnFoldedText(target)) {
       return false;
     }
     for (int id : graph.farSightedBelow(target)) {
@@ -105,7 +114,7 @@ final class TileFrame extends MemoFrame {
         return false;
       }
     }
-    return true;
+    return isSink || graph.scan(target).summarizesFolded(this);
   }
 
   /** Adds to a sink's partial result what the tile's rows and fields have for it. */
@@ -142,6 +151,20 @@ final class TileFrame extends MemoFrame {
   @Override
   long classes() {
     return Relevance.ROWS;
+  }
+
+  /** The rim lists the labels of the roots, which are one plane where labels are several. */
+  @Override
+  boolean areKnownToPass(LabelTest test, long[] rows) {
+    if (rootLabels == null || !shape().hasFoundRoots() || tile().hole() >= 0) {
+      return false;
+    }
+    for (Label label : rootLabels) {
+      if (!test.matches(label)) {
+        return false;
+      }
+    }
+    return scratch().isWithin(rows, shape().roots());
   }
 
   @Override

@@ -24,8 +24,7 @@ public final class Scratch {
   private final Shelf<char[]> chars = new Shelf<>(char[]::new);
   private final Shelf<byte[]> bytes = new Shelf<>(byte[]::new);
   private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 32]);
-  private final List<Shelf<?>> shelves =
-      List.of(masks, longs, doubles, ints, chars, bytes, parentheses);
+  private final Shelf<?>[] shelves = {masks, longs, doubles, ints, chars, bytes, parentheses};
   private final List<Selection> selections = new ArrayList<>();
   private long[] stack = {};
   private int[] intStack = {};

@@ -159,6 +159,11 @@ public final class Shape {
     return roots;
   }
 
+  /** Whether {@link #roots} costs nothing more. */
+  public boolean hasFoundRoots() {
+    return roots != null;
+  }
+
   /** The hole's ancestors. */
   public long[] spine() {
     if (spine == null) {

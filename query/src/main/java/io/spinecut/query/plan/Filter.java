@@ -19,7 +19,12 @@ public abstract class Filter extends Operator<long[]> {
   /** A filter that works row by row. */
   public static Filter of(
       String name, List<?> parameters, List<? extends Operator<?>> inputs, Body body) {
-    return of(name, parameters, inputs, Support.ANYWHERE, _ -> false, body);
+    return new Filter(Scope.CONSTANT, name, parameters, inputs) {
+      @Override
+      public void retain(Frame frame, long[] rows) {
+        body.retain(frame, rows);
+      }
+    };
   }
 
   /** The same, for one that can tell where it is empty, and when it {@link #isRuledOut}. */
@@ -46,6 +51,14 @@ public abstract class Filter extends Operator<long[]> {
         body.retain(frame, rows);
       }
     };
+  }
+
+  /**
+   * Whether it is the "and" or the "or" of its inputs, as its {@link #support} says. The frame then
+   * combines them itself.
+   */
+  public boolean isItsSupport() {
+    return false;
   }
 
   /** Clears from the mask the rows that fail. Call {@link Frame#retain}. */

@@ -91,6 +91,9 @@ public final class Bits {
 
   public static boolean isEmpty(long[] mask, int rows) {
     int words = words(rows);
+    if (words > 0 && (mask[0] | mask[words >>> 1]) != 0) {
+      return false;
+    }
     for (int from = 0; from < words; from += ZEROS.length) {
       int length = Math.min(ZEROS.length, words - from);
       if (!Arrays.equals(mask, from, from + length, ZEROS, 0, length)) {

@@ -39,6 +39,17 @@ public final class Arithmetic {
 
   private Arithmetic() {}
 
+  /** Implemented by counts that a tile's synopsis can bound. */
+  public interface Count {
+    /** No row's count is greater, or -1 if that isn't known. */
+    int most(Frame frame);
+  }
+
+  /** Whether each valid number is known to be 1. */
+  public static boolean areOnes(Operator<Numbers> numbers) {
+    return Constant.of(BigDecimal.ONE).equals(literal(numbers));
+  }
+
   public static Operator<Numbers> constant(BigDecimal value) {
     return constant(Constant.of(value));
   }

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.scalar;
 
-import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
@@ -23,6 +22,8 @@ public final class Logic {
           Support.WHERE_ANY_INPUT_IS,
           frame -> frame.scratch().none());
 
+  private static final Support BOTH = Support.within(0, 1);
+
   private Logic() {}
 
   public static Operator<long[]> constant(boolean value) {
@@ -33,7 +34,7 @@ public final class Logic {
     if (left == FALSE || right == TRUE || left == right) {
       return left;
     }
-    return right == FALSE || left == TRUE ? right : new And(left, right);
+    return right == FALSE || left == TRUE ? right : new Junction("and", BOTH, left, right);
   }
 
   @SafeVarargs
@@ -49,7 +50,9 @@ public final class Logic {
     if (left == TRUE || right == FALSE || left == right) {
       return left;
     }
-    return right == TRUE || left == FALSE ? right : new Or(left, right);
+    return right == TRUE || left == FALSE
+        ? right
+        : new Junction("or", Support.WHERE_ANY_INPUT_IS, left, right);
   }
 
   public static Operator<long[]> not(Operator<long[]> mask) {
@@ -72,56 +75,28 @@ public final class Logic {
     }
   }
 
-  private static final class And extends Connective {
-    private static final Support BOTH = Support.within(0, 1);
+  /** An "and" or an "or". */
+  private static final class Junction extends Connective {
+    private final Support support;
 
-    private final Operator<long[]> left;
-    private final Operator<long[]> right;
-
-    And(Operator<long[]> left, Operator<long[]> right) {
-      super("and", List.of(left, right));
-      this.left = left;
-      this.right = right;
+    Junction(String name, Support support, Operator<long[]> left, Operator<long[]> right) {
+      super(name, List.of(left, right));
+      this.support = support;
     }
 
     @Override
     public Support support() {
-      return BOTH;
+      return support;
+    }
+
+    @Override
+    public boolean isItsSupport() {
+      return true;
     }
 
     @Override
     public void retain(Frame frame, long[] rows) {
-      frame.retain(left, rows);
-      frame.retain(right, rows);
-    }
-  }
-
-  private static final class Or extends Connective {
-    private final Operator<long[]> left;
-    private final Operator<long[]> right;
-
-    Or(Operator<long[]> left, Operator<long[]> right) {
-      super("or", List.of(left, right));
-      this.left = left;
-      this.right = right;
-    }
-
-    @Override
-    public Support support() {
-      return Support.WHERE_ANY_INPUT_IS;
-    }
-
-    @Override
-    public void retain(Frame frame, long[] rows) {
-      if (frame.isRuledOut(left) || frame.isRuledOut(right)) {
-        frame.retain(frame.isRuledOut(left) ? right : left, rows);
-        return;
-      }
-      Scratch scratch = frame.scratch();
-      long[] first = frame.among(rows, left);
-      Bits.andNot(rows, first, rows, scratch.rows());
-      frame.retain(right, rows);
-      Bits.or(rows, first, rows, scratch.rows());
+      frame.retain(this, rows);
     }
   }
 

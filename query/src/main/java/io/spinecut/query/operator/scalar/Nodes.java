@@ -178,7 +178,8 @@ public final class Nodes {
 
   /** The value of an attribute on its element's row, and "" on other rows. */
   public static Operator<Texts> attribute(String name) {
-    return SummarizedTexts.stored("attribute", List.of(name), tile -> tile.attribute(name));
+    LabelTest named = LabelTest.named(NodeKind.ATTRIBUTE, name);
+    return SummarizedTexts.stored("attribute", List.of(name), tile -> tile.attribute(named));
   }
 
   public static Operator<long[]> hasAttribute(String name) {
@@ -191,7 +192,7 @@ public final class Nodes {
 
       @Override
       public boolean isRuledOut(Frame frame) {
-        return frame.tile().attribute(name) == null;
+        return ((StoredTexts) frame.get(values)).column() == null;
       }
     };
   }

@@ -8,6 +8,7 @@ import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Constant;
+import io.spinecut.query.plan.Filter;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.query.plan.Support;
@@ -110,6 +111,17 @@ public final class Strings {
         (a, b) -> new Needle(b).test(a),
         Needle::new,
         /* opposite= */ false);
+  }
+
+  /** The strings of more than so many bytes. */
+  public static Operator<long[]> longerThan(int bytes, Operator<Texts> text) {
+    return Filter.of(
+        "longer than " + bytes,
+        List.of("test"),
+        List.of(text),
+        Support.ANYWHERE,
+        frame -> !SummarizedTexts.mayHave(frame, text, column -> column.mayBeLongerThan(bytes)),
+        (frame, rows) -> frame.get(text).retain(it -> it.length() > bytes, rows));
   }
 
   /** Any pure, thread-safe test, such as a regular expression. The name tells tests apart. */

@@ -19,8 +19,11 @@ abstract class SummarizedNumbers extends Operator<Numbers> {
   /** The same for any numbers. */
   static boolean mayCompare(
       Frame frame, Operator<Numbers> numbers, Relation relation, BigDecimal mark) {
-    return !(numbers instanceof SummarizedNumbers summarized)
-        || summarized.mayCompare(frame, relation, mark);
+    if (numbers instanceof SummarizedNumbers summarized) {
+      return summarized.mayCompare(frame, relation, mark);
+    }
+    int most = numbers instanceof Arithmetic.Count count ? count.most(frame) : -1;
+    return most < 0 || mayCompare(BigDecimal.ZERO, BigDecimal.valueOf(most), relation, mark);
   }
 
   /** Whether some number of a closed range stands in the relation to the mark. */

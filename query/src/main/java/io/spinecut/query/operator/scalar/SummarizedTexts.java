@@ -44,7 +44,7 @@ abstract class SummarizedTexts extends Operator<Texts> {
 
       @Override
       boolean mayHave(Frame frame, Predicate<ValueColumn> test) {
-        ValueColumn column = find.apply(frame.tile());
+        ValueColumn column = ((StoredTexts) frame.get(this)).column();
         return column != null && test.test(column);
       }
     };

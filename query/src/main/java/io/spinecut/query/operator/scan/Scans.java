@@ -39,6 +39,9 @@ public final class Scans {
     if (numbers == Arithmetic.NONE) {
       return Arithmetic.ZERO;
     }
+    if (axis == Axis.CHILD && Arithmetic.areOnes(numbers)) {
+      return new SumMonoid.ChildCount(numbers);
+    }
     return axis == Axis.ANCESTOR
         ? new SumMonoid.AncestorScan(numbers)
         : new AxisScan<>(axis, SumMonoid.SUM, numbers);

@@ -78,6 +78,26 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
     return Wire.readNumber(in);
   }
 
+  /** A row has one field of a name at most, so the check for a repeated one reads no row. */
+  static final class ChildCount extends AxisScan<Numbers, BigDecimal> implements Arithmetic.Count {
+    private final Operator<Numbers> ones;
+
+    ChildCount(Operator<Numbers> ones) {
+      super(Axis.CHILD, SUM, ones);
+      this.ones = ones;
+    }
+
+    @Override
+    public int most(Frame frame) {
+      Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
+      return rows.isRuledOut(ones)
+              && !rows.mayBeOnFoldedText(ones)
+              && rows.boundary(this).inside().outward().signum() == 0
+          ? rows.fieldsWith(ones).size()
+          : -1;
+    }
+  }
+
   /** What lies above a tile adds the same amount to the sum over every row's ancestors. */
   static final class AncestorScan extends AxisScan<Numbers, BigDecimal>
       implements Homomorphism.Shifting<AxisScan.Summary<BigDecimal>> {

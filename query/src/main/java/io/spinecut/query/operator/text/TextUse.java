@@ -71,9 +71,7 @@ public final class TextUse<R> {
         () -> new Abridgement.Head(bytes + 1),
         null,
         text -> {
-          Operator<long[]> tooLong =
-              Logic.or(
-                  refused, Strings.test("longer than " + bytes, text, it -> it.length() > bytes));
+          Operator<long[]> tooLong = Logic.or(refused, Strings.longerThan(bytes, text));
           return new Bounded(Strings.choose(tooLong, Strings.EMPTY, text), tooLong);
         });
   }

@@ -1,12 +1,14 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Limb;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.text.StringList;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
@@ -131,6 +133,15 @@ final class StoredColumn implements ValueColumn {
   @Override
   public boolean mayHave(TextRange range) {
     return header.texts() > 0 ? ColumnStrings.mayHave(sections, header, range) : maySpell(range);
+  }
+
+  /** A number, an entry of a dictionary and a string of a grid are all within a number's limit. */
+  @Override
+  public boolean mayBeLongerThan(int bytes) {
+    return bytes < Numeral.MAX_BYTES
+        || (header.texts() > 0
+            && !header.dictionary()
+            && TextHeader.read(sections.header()).form() != StringList.Form.GRID);
   }
 
   /** The same for a column that has no text. */

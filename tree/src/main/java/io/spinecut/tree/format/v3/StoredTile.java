@@ -174,7 +174,12 @@ final class StoredTile implements Tile {
 
   @Override
   public @Nullable ValueColumn attribute(String name) {
-    int code = findAttribute(name);
+    return attribute(LabelTest.named(NodeKind.ATTRIBUTE, name));
+  }
+
+  @Override
+  public @Nullable ValueColumn attribute(LabelTest named) {
+    int code = findAttribute(named);
     if (code < 0) {
       return null;
     }
@@ -272,10 +277,10 @@ final class StoredTile implements Tile {
   }
 
   /** The code of an attribute, or -1. */
-  int findAttribute(String name) {
+  int findAttribute(LabelTest named) {
     return header.get(Count.ROW_COLUMNS) == header.get(Count.VALUE_COLUMNS)
         ? -1
-        : labels.findAttribute(name);
+        : labels.next(named, labels.endOfFields);
   }
 
   /** The set of the columns, of which there are at most 64, with own values of rows that pass. */

@@ -119,11 +119,6 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
     return code;
   }
 
-  /** The code of an attribute, or -1. */
-  int findAttribute(String name) {
-    return next(LabelTest.named(NodeKind.ATTRIBUTE, name), endOfFields);
-  }
-
   /** A mask, from the pool, of the stored codes that pass. */
   long[] passing(LabelTest test, Scratch.Pool pool) {
     long[] passing = pool.mask(stored);

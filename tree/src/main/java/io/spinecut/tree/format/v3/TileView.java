@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
@@ -159,7 +160,7 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
 
   @Override
   public final @Nullable ValueColumn attribute(String name) {
-    int code = stored.findAttribute(name);
+    int code = stored.findAttribute(LabelTest.named(NodeKind.ATTRIBUTE, name));
     if (code < 0) {
       return null;
     }
