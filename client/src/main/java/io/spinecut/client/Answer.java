@@ -67,7 +67,11 @@ public sealed interface Answer {
     if (reply.get("answer") instanceof String text) {
       return new Scalar(type(reply.text("type")), text);
     }
-    JsonObject table = reply.object("answer");
+    return table(reply.object("answer"));
+  }
+
+  /** Reads a page of a table. */
+  static Table table(JsonObject table) {
     List<String> columnTypes = table.texts("types");
     List<List<Cell>> rows = new ArrayList<>();
     for (Object row : table.list("rows")) {

@@ -24,6 +24,7 @@ public final class Request {
   @Nullable Body stream;
   boolean repeatable = true;
   boolean takesInvitation;
+  @Nullable String finalCode;
 
   /** Who answered it last, and so is asked first if it is sent again. */
   @Nullable Endpoint answeredBy;
@@ -79,6 +80,12 @@ public final class Request {
   /** Gives up, where others would retry, once a coordinator has accepted the connection. */
   public Request once() {
     repeatable = false;
+    return this;
+  }
+
+  /** Gives up at once on a retryable error with this code. */
+  Request unless(String code) {
+    finalCode = code;
     return this;
   }
 

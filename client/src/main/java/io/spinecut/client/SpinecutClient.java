@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class SpinecutClient {
+  /** The code of the error when fewer than three machines can take a large result. */
+  public static final String NO_ROOM_FOR_RESULT = "NO_ROOM_FOR_RESULT";
+
   private static final int WAIT_MILLIS = 1_000;
 
   private final Transport transport;
@@ -44,11 +47,21 @@ public final class SpinecutClient {
 
   /** Waits for the answer, and reports progress about once a second. */
   public QueryResult query(QueryRequest query, Consumer<Progress> progress) {
+    return submit(query, new Request("PUT", "queries", query.id()).whereInvited(), progress);
+  }
+
+  /** The same for a caller that will want all {@link #rows}. One run then gives both. */
+  public QueryResult queryAll(QueryRequest query, Consumer<Progress> progress) {
+    return submit(
+        query, new Request("PUT", "queries", query.id()).parameter("store", true), progress);
+  }
+
+  private QueryResult submit(QueryRequest query, Request request, Consumer<Progress> progress) {
     Map<String, Object> body = body(query);
     if (query.limit() != null) {
       body.put("limit", query.limit());
     }
-    return await(new Request("PUT", "queries", query.id()).json(body).whereInvited(), progress);
+    return await(request.json(body), progress);
   }
 
   private static Map<String, Object> body(QueryRequest query) {
@@ -62,6 +75,30 @@ public final class SpinecutClient {
       body.put("parameters", query.parameters());
     }
     return body;
+  }
+
+  /** Runs a query that gives a table, and has every row stored with whole values. */
+  public StoredRows rows(QueryRequest query) {
+    return rows(queryAll(query, _ -> {}).id(), true, _ -> {});
+  }
+
+  /**
+   * Has every row of a query's table stored, unless they are. It doesn't wait for machines to come
+   * back after {@link #NO_ROOM_FOR_RESULT}, since {@link #page} needs none.
+   *
+   * @param whole whether nodes have all of their attributes' values, and a leaf all of its text
+   */
+  public StoredRows rows(String id, boolean whole, Consumer<Progress> progress) {
+    Request request =
+        new Request("GET", "queries", id, "result")
+            .parameter("whole", whole)
+            .unless(NO_ROOM_FOR_RESULT);
+    return new StoredRows(transport, await(request, progress).json(), whole);
+  }
+
+  /** Frees the disks that a query's rows take, which otherwise happens an hour after their use. */
+  public void release(String id) {
+    var _ = transport.call(new Request("DELETE", "queries", id, "result"));
   }
 
   /** Another page of a finished query's table, from the same version. */

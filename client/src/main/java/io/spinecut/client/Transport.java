@@ -70,6 +70,18 @@ final class Transport {
     return new Call<>(request, new HashMap<>(), body -> body).run();
   }
 
+  /** The whole of a reply. One that breaks off is asked for again, like any other. */
+  CompletableFuture<byte[]> startFetching(Request request) {
+    var call = new Call<>(request, new HashMap<>(), Transport::bytes);
+    return CompletableFuture.supplyAsync(call::run, threads);
+  }
+
+  private static byte[] bytes(InputStream body) throws IOException {
+    try (body) {
+      return body.readAllBytes();
+    }
+  }
+
   /** Asks every coordinator once, and gives the replies that have come when the wait is over. */
   Map<Endpoint, JsonObject> askAll(Request request, Duration wait) {
     Map<Endpoint, JsonObject> replies = new ConcurrentHashMap<>();
@@ -108,10 +120,8 @@ final class Transport {
   }
 
   private static JsonObject json(InputStream body) throws IOException {
-    try (body) {
-      byte[] json = body.readAllBytes();
-      return json.length == 0 ? JsonObject.EMPTY : JsonObject.parse(json);
-    }
+    byte[] json = bytes(body);
+    return json.length == 0 ? JsonObject.EMPTY : JsonObject.parse(json);
   }
 
   private record Outcome<T>(Attempt attempt, Supplier<T> result) {}
@@ -194,6 +204,7 @@ final class Transport {
     /** Notes a failure, and throws it unless the request may be tried again. */
     private void fail(Attempt attempt, ApiException cause) {
       if (!cause.retryable()
+          || cause.code().equals(request.finalCode)
           || (!request.repeatable && attempt.connected())
           || outlastsPatience(cause)) {
         throw cause;

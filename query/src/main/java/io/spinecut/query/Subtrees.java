@@ -2,51 +2,68 @@ package io.spinecut.query;
 
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.function.BiFunction;
 
 /** The positions of the elements that a query selects for export, in document order. */
 public final class Subtrees implements PrimitiveIterator.OfLong {
-  private final Query listing;
-  private final BiFunction<Query, Page, Answer> runner;
-  private long[] page = {};
+  private final Iterator<long[]> batches;
+  private long[] batch = {};
   private int taken;
-  private long fetched;
-  private long total;
 
-  private Subtrees(Query listing, BiFunction<Query, Page, Answer> runner) {
-    this.listing = listing;
-    this.runner = runner;
+  private Subtrees(StoredTable nodes, Shelf shelf) {
+    batches =
+        nodes.read(
+            shelf,
+            0,
+            nodes.rows(),
+            rows ->
+                StoredCells.rows(rows).stream().mapToLong(it -> position(it.getFirst())).toArray());
+    if (batches.hasNext()) {
+      batch = batches.next();
+    }
   }
 
   /**
    * Throws unless the query gives elements of which none is inside another.
    *
-   * @param runner answers a query, always on the same version. It is called again for later pages
+   * @param shelf holds the positions for as long as they are read
+   * @param runner answers a query, always on the same version
    */
   public static Subtrees select(
-      String text, Parameters parameters, BiFunction<Query, Page, Answer> runner) {
+      String text,
+      Parameters parameters,
+      Shelf shelf,
+      BiFunction<Query, Page, Query.Result> runner) {
     if (Query.parse(text, parameters).givesScalar()) {
       throw notElements("a value");
     }
     int body = Parser.bodyStart(text, parameters);
     String prolog = text.substring(0, body);
     String nodes = "(" + text.substring(body) + ")";
-    var subtrees = new Subtrees(Query.parse(prolog + nodes + "/.", parameters), runner);
-    subtrees.fetch();
-    if (subtrees.total > 1) {
+    Query listing = Query.parse(prolog + nodes + "/.", parameters);
+    if (!(runner.apply(listing, new Page(0, 0).storingOn(shelf)).table()
+        instanceof StoredTable table)) {
+      throw notElements("a value");
+    }
+    var subtrees = new Subtrees(table, shelf);
+    if (table.rows() > 1) {
       var outermost = Query.parse(prolog + "count(outermost(" + nodes + "))", parameters);
-      var count = (Answer.Scalar) runner.apply(outermost, Page.FIRST);
-      long nested = subtrees.total - Long.parseLong(count.value().text());
+      var count = (Answer.Scalar) runner.apply(outermost, Page.FIRST).answer();
+      long nested = table.rows() - Long.parseLong(count.value().text());
       if (nested > 0) {
         throw SpinecutException.invalid(
             "NESTED_SUBTREES",
             "%d of these %d nodes are inside others, and writing each whole is quadratic: use outermost(...)"
-                .formatted(nested, subtrees.total));
+                .formatted(nested, table.rows()));
       }
     }
     return subtrees;
@@ -54,7 +71,7 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
 
   @Override
   public boolean hasNext() {
-    return taken < page.length || fetched < total;
+    return taken < batch.length || batches.hasNext();
   }
 
   @Override
@@ -62,20 +79,11 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    if (taken == page.length) {
-      fetch();
+    if (taken == batch.length) {
+      batch = batches.next();
+      taken = 0;
     }
-    return page[taken++];
-  }
-
-  private void fetch() {
-    if (!(runner.apply(listing, new Page(fetched, Page.MAX_LIMIT)) instanceof Answer.Table table)) {
-      throw notElements("a value");
-    }
-    page = table.rows().stream().mapToLong(row -> position(row.getFirst())).toArray();
-    taken = 0;
-    fetched += page.length;
-    total = table.total();
+    return batch[taken++];
   }
 
   private static long position(Answer.Cell cell) {

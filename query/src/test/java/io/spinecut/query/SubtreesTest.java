@@ -13,9 +13,11 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
+import io.spinecut.results.store.FolderShelf;
 import io.spinecut.tree.TileLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,9 +27,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SubtreesTest {
   private final Set<Integer> chunksRead = new HashSet<>();
+
+  private final Path folder;
+
+  SubtreesTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
 
   private String export(LocalDocument document, String path) throws IOException {
     var executor = new LocalExecutor(document.chunks());
@@ -36,7 +45,8 @@ class SubtreesTest {
     Subtrees.select(
             path,
             Parameters.NONE,
-            (query, page) -> query.run(document.manifest(), page, executor).answer())
+            new FolderShelf(folder),
+            (query, page) -> query.run(document.manifest(), page, executor))
         .forEachRemaining(roots);
     var out = new ByteArrayOutputStream();
     Exporter.exportSubtrees(

@@ -30,6 +30,7 @@ public final class Rig implements AutoCloseable {
       List.of(
           "--add-modules=jdk.incubator.vector",
           "--sun-misc-unsafe-memory-access=allow",
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
           "-Xmx320m",
           "-XX:ActiveProcessorCount=2",
           "-XX:TieredStopAtLevel=1",

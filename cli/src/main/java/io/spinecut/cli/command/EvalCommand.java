@@ -9,7 +9,6 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
-import io.spinecut.query.model.Page;
 import io.spinecut.tree.TileLimits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,8 +59,7 @@ final class EvalCommand extends BaseCommand {
     if (text.equals("-") && file.toString().equals("-")) {
       throw new UsageException("only one of FILE and QUERY can be standard input");
     }
-    int pageRows = rows.firstPageRows();
-    boolean whole = rows.needsWholeValues();
+    var _ = rows.firstPageRows();
     Query query =
         Query.parse(
             QueryText.resolve(text, terminal),
@@ -79,17 +77,8 @@ final class EvalCommand extends BaseCommand {
         return;
       }
       var executor = new LocalExecutor(document.chunks());
-      Query.Result first =
-          query.run(document.manifest(), new Page(rows.offset, pageRows, whole), executor);
-      first.hints().forEach(terminal::hint);
-      rows.print(
-          terminal,
-          LocalAnswers.convert(first.answer()),
-          (offset, limit) ->
-              LocalAnswers.convert(
-                  query
-                      .run(document.manifest(), new Page(offset, limit, whole), executor)
-                      .answer()));
+      new LocalAnswer(terminal, rows, page -> query.run(document.manifest(), page, executor))
+          .print(query.givesScalar());
     }
   }
 }

@@ -14,6 +14,8 @@ import io.spinecut.client.SpinecutClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,50 +62,71 @@ final class QueryCommand extends ClientCommand {
             id != null ? id : Ids.next(), document, text, version, pageRows, parameters.values());
     ClientSettings settings = settings();
     SpinecutClient client = new SpinecutClient(settings);
-    QueryResult result = await(client, request, settings);
-    // An ID that was used before keeps the first page that it was given then.
-    if (result.answer() instanceof Answer.Table table
-        && (rows.offset > 0 || table.rows().size() > pageRows || lacksValues(table))) {
-      result = page(client, request.id(), rows.offset, pageRows);
-    }
+    boolean storing = rows.needsEveryRow() && !json;
+    QueryResult result =
+        await(
+            progress ->
+                storing ? client.queryAll(request, progress) : client.query(request, progress),
+            () -> cancel(settings, request.id()));
     result.hints().forEach(terminal::hint);
+    Answer answer = result.answer();
+    var rest = new RemoteRows(terminal, rows, client, request.id());
     if (json) {
-      terminal.println(result.json().toString());
+      boolean fits = !(answer instanceof Answer.Table table) || rest.canStartWith(table);
+      terminal.println((fits ? result : rest.page(rows.offset, pageRows)).json().toString());
+    } else if (answer instanceof Answer.Table table) {
+      print(table, rest, client, request.id(), () -> release(settings, request.id()));
     } else {
-      rows.print(
-          terminal,
-          result.answer(),
-          (offset, limit) -> page(client, request.id(), offset, limit).answer());
+      new AnswerPrinter(terminal, rows.format).print(answer);
     }
   }
 
-  /** The page that comes with an answer has only the starts of its nodes' values. */
-  private boolean lacksValues(Answer.Table table) {
-    return rows.needsWholeValues() && !AnswerPrinter.hasAllValues(table);
+  private void print(
+      Answer.Table first, RemoteRows rest, SpinecutClient client, String queryId, Runnable release)
+      throws IOException {
+    AtomicBoolean stored = new AtomicBoolean();
+    try {
+      rest.print(
+          first,
+          () -> {
+            stored.set(true);
+            return await(
+                progress -> client.rows(queryId, rows.needsWholeValues(), progress), release);
+          });
+    } finally {
+      // Nobody can ask again under an ID that the user didn't choose.
+      if (stored.get() && id == null) {
+        release.run();
+      }
+    }
+    rows.remarkOn(first.total(), terminal);
   }
 
-  private QueryResult page(SpinecutClient client, String queryId, long offset, int limit) {
-    return rows.needsWholeValues()
-        ? client.wholePage(queryId, offset, limit)
-        : client.page(queryId, offset, limit);
-  }
-
-  private QueryResult await(SpinecutClient client, QueryRequest request, ClientSettings settings) {
+  /** Shows the progress of some work, and calls it off if the process is told to end meanwhile. */
+  private <T> T await(Function<Consumer<Progress>, T> work, Runnable callOff) {
     AtomicBoolean waiting = new AtomicBoolean(true);
     Meter meter = Meter.ofTasks(terminal);
     Runnable onExit =
         () -> {
           if (waiting.get()) {
             meter.close();
-            cancel(settings, request.id());
+            callOff.run();
           }
         };
     Thread hook = new Thread(onExit, "cancel");
     Runtime.getRuntime().addShutdownHook(hook);
     try (meter) {
-      return client.query(request, progress -> show(meter, progress));
+      return work.apply(progress -> show(meter, progress));
     } finally {
       waiting.set(false);
+    }
+  }
+
+  private static void release(ClientSettings settings, String queryId) {
+    try {
+      new SpinecutClient(settings.withPatience(Duration.ZERO)).release(queryId);
+    } catch (ApiException e) {
+      // The rows are deleted in an hour all the same.
     }
   }
 

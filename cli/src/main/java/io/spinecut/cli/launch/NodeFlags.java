@@ -16,6 +16,7 @@ public final class NodeFlags {
           "--add-modules=jdk.incubator.vector",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
           // A vector that crosses a call is allocated, and the JIT won't always inline by itself.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=inline,*Vectors::*",

@@ -4,5 +4,6 @@ package io.spinecut.cli.output;
 public enum OutputFormat {
   TABLE,
   CSV,
-  JSONL
+  JSONL,
+  ARROW
 }

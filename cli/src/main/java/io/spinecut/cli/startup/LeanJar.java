@@ -3,6 +3,8 @@ package io.spinecut.cli.startup;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.jr.ob.JSON;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.formats.table.TableFormat;
+import io.spinecut.results.rows.Batch;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -35,6 +37,8 @@ public final class LeanJar {
           LeanJar.class,
           SpinecutClient.class,
           SpinecutException.class,
+          Batch.class,
+          TableFormat.class,
           CommandLine.class,
           JSON.class,
           JsonFactory.class,

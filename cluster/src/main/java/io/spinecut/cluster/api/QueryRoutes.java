@@ -14,6 +14,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
+import io.spinecut.cluster.queries.ResultService;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
@@ -40,16 +41,22 @@ public final class QueryRoutes {
 
   private final BooleanSupplier besideLeader;
   private final QueryService queries;
+  private final ResultService results;
   private final Catalog catalog;
   private final Manifests manifests;
   private final PastErrors pastErrors;
 
   /** {@code besideLeader} tells whether the catalog's leader is in this process. */
   public QueryRoutes(
-      QueryService queries, Catalog catalog, Manifests manifests, BooleanSupplier besideLeader) {
+      QueryService queries,
+      ResultService results,
+      Catalog catalog,
+      Manifests manifests,
+      BooleanSupplier besideLeader) {
     this.besideLeader = besideLeader;
     this.manifests = manifests;
     this.queries = queries;
+    this.results = results;
     this.catalog = catalog;
     this.pastErrors = new PastErrors(catalog);
   }
@@ -75,7 +82,10 @@ public final class QueryRoutes {
             (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
             Duration.ofMillis(
                 Requests.number(body, "timeoutMillis", 1, MAX_TIMEOUT_MILLIS)
-                    .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())));
+                    .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())),
+            Requests.flag(context, "store")
+                ? results.storing(ResultRoutes.isWhole(context))
+                : null);
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
     QueryState state = queries.submit(caller.user(), id(context), request, waitOf(context));
@@ -102,7 +112,7 @@ public final class QueryRoutes {
         context,
         offset.isEmpty() && limit.isEmpty() && !whole
             ? queries.get(caller.user(), id(context), waitOf(context))
-            : queries.page(caller.user(), id(context), page, waitOf(context)));
+            : results.page(caller.user(), id(context), page, waitOf(context)));
   }
 
   private void cancel(Context context, Caller caller) {
@@ -157,11 +167,11 @@ public final class QueryRoutes {
     return text;
   }
 
-  private static String id(Context context) {
+  static String id(Context context) {
     return Requests.name("a query's ID", context.pathParam("id"));
   }
 
-  private static Duration waitOf(Context context) {
+  static Duration waitOf(Context context) {
     return Duration.ofMillis(
         Requests.number(context, "wait", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS));
   }

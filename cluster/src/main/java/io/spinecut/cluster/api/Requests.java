@@ -105,7 +105,11 @@ final class Requests {
 
   /** A query parameter that is "true" or "false", and false if it isn't there. */
   static boolean flag(Context context, String parameter) {
-    String value = parameter(context, parameter).orElse("false");
+    return flag(context, parameter, false);
+  }
+
+  static boolean flag(Context context, String parameter, boolean absent) {
+    String value = parameter(context, parameter).orElse(Boolean.toString(absent));
     if (!value.equals("true") && !value.equals("false")) {
       throw bad("'" + parameter + "' is true or false");
     }

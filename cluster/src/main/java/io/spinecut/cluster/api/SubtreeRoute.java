@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.VersionInfo;
@@ -17,8 +18,10 @@ import java.io.IOException;
 public final class SubtreeRoute {
   private final Exports exports;
   private final QueryService queries;
+  private final StoredResults results;
 
-  public SubtreeRoute(Exports exports, QueryService queries) {
+  public SubtreeRoute(Exports exports, QueryService queries, StoredResults results) {
+    this.results = results;
     this.exports = exports;
     this.queries = queries;
   }
@@ -35,13 +38,16 @@ public final class SubtreeRoute {
     Guard.audit(context, "query", text);
     long number = Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Conventions.LATEST);
     Version version = exports.resolve(document, number);
-    Subtrees roots =
-        Subtrees.select(
-            text,
-            Requests.queryParameters(body),
-            (query, page) -> queries.answerUnrecorded(caller.user(), version, query, page));
     boolean xml = Format.parse(VersionInfo.of(version).format()) == Format.XML;
-    exports.export(
-        version, roots, ExportRoute.download(context, version, xml ? Format.XML : Format.JSONL));
+    try (StoredResults.Temporary positions = results.temporary(caller.user())) {
+      Subtrees roots =
+          Subtrees.select(
+              text,
+              Requests.queryParameters(body),
+              positions.shelf(),
+              (query, page) -> queries.answerUnrecorded(caller.user(), version, query, page));
+      exports.export(
+          version, roots, ExportRoute.download(context, version, xml ? Format.XML : Format.JSONL));
+    }
   }
 }

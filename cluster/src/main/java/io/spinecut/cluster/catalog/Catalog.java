@@ -68,6 +68,12 @@ public interface Catalog extends AutoCloseable {
       ByteString source,
       Duration lease);
 
+  /**
+   * Opens an upload that owns the files of a result, and will never commit. If the ID is known,
+   * this returns that upload in whatever state. Its one attempt is 1.
+   */
+  Upload beginResult(String uploadId, String user, Duration lease);
+
   /** Renews the lease. Refuses with {@code UPLOAD_CLOSED} or {@code UPLOAD_SUPERSEDED}. */
   Upload renewUpload(String uploadId, int attempt);
 

@@ -13,6 +13,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Limits;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
@@ -91,6 +92,18 @@ final class CatalogClient implements Catalog {
     ifMatch.ifPresent(upload::setIfMatch);
     var begin = Command.BeginUpload.newBuilder().setUpload(upload).setKey(key);
     return send(once().setBeginUpload(begin)).getUpload();
+  }
+
+  @Override
+  public Upload beginResult(String uploadId, String user, Duration lease) {
+    var upload =
+        Upload.newBuilder()
+            .setId(uploadId)
+            .setUser(user)
+            .setDocument(Conventions.RESULTS)
+            .setLeaseMillis(lease.toMillis());
+    return send(command().setBeginUpload(Command.BeginUpload.newBuilder().setUpload(upload)))
+        .getUpload();
   }
 
   @Override

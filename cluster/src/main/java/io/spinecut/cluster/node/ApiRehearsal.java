@@ -16,6 +16,8 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.queries.ResultService;
+import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
@@ -55,20 +57,22 @@ final class ApiRehearsal implements AutoCloseable {
     AuditLog audit = parts.add(new AuditLog(scratch, InstantSource.system()));
     var queries =
         parts.add(new QueryService(catalog, evaluator, parts.add(new Metrics(audit)), 4, 4));
-    var manifests =
-        new Manifests(
-            new CatalogView(catalog),
-            _ -> {
-              throw new IllegalStateException("a rehearsal has no storage");
-            },
-            Concurrency.system());
+    var view = new CatalogView(catalog);
+    var manifests = new Manifests(view, ApiRehearsal::noStorage, Concurrency.system());
+    var results =
+        new ResultService(queries, new StoredResults(catalog, view, ApiRehearsal::noStorage));
     Routes routes = new Routes();
-    new QueryRoutes(queries, catalog, manifests, () -> true).addTo(routes);
+    new QueryRoutes(queries, results, catalog, manifests, () -> true).addTo(routes);
     var caller = Optional.of(new Caller(QueryService.REHEARSING_USER, Role.READ));
     var guard = new Guard(secret -> caller.filter(_ -> secret.equals(token)), audit);
     server =
         parts.add(
             new ApiServer(new ApiServer.Listener("127.0.0.1", 0, null), guard, routes, () -> true));
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns.
+  private static <T> T noStorage(String address) {
+    throw new IllegalStateException("a rehearsal has no storage at " + address);
   }
 
   private static Catalog catalogOf(int documents) {

@@ -6,6 +6,7 @@ import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
 import io.spinecut.cluster.api.QueryRoutes;
+import io.spinecut.cluster.api.ResultRoutes;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.StatusRoutes;
 import io.spinecut.cluster.api.SubtreeRoute;
@@ -19,6 +20,8 @@ import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.ResultGuard;
+import io.spinecut.cluster.queries.ResultService;
+import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.Dispatcher;
@@ -101,12 +104,15 @@ final class Coordinator {
             catalog, this::open, metrics, config.runningQueries(), config.waitingQueries());
     CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
     Routes routes = new Routes();
-    new QueryRoutes(queries, catalog, storage.manifests(), leads).addTo(routes);
+    StoredResults stored = new StoredResults(catalog, view, transfers::get);
+    ResultService results = new ResultService(queries, stored);
+    new ResultRoutes(results, catalog).addTo(routes);
+    new QueryRoutes(queries, results, catalog, storage.manifests(), leads).addTo(routes);
     new DocumentRoutes(catalog, storage.manifests()).addTo(routes);
     new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
     new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);
     storage.addRoutes(routes);
-    new SubtreeRoute(storage.exports(), queries).addTo(routes);
+    new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 
     ApiServer api;
     try {

@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.exchange.ExchangeService;
 import io.spinecut.cluster.exchange.Reducers;
+import io.spinecut.cluster.results.ResultWorker;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.RightOfWay;
@@ -71,8 +72,10 @@ final class Worker {
                     .setSpilledBytes(runs.usage().spilledBytes())
                     .setCorruptCopies(store.corruptCopies())
                     .build());
-    TaskRunner runner = new TaskRunner(NoShelf.OPENER, exchange.site());
+    ResultWorker results = parts.add(new ResultWorker(store, transfers, config.workerThreads()));
+    TaskRunner runner = new TaskRunner(results.shelves(), exchange.site());
     List<BindableService> services = new ArrayList<>(storage.services());
+    services.add(results);
     services.add(presence);
     services.add(witness);
     services.add(exchange);

@@ -47,7 +47,7 @@ final class AnswerJson {
     return json;
   }
 
-  private static ByteString write(Answer answer) {
+  static ByteString write(Answer answer) {
     ByteString.Output bytes = ByteString.newOutput();
     try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
       switch (answer) {

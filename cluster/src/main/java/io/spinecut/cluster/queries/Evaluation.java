@@ -6,6 +6,7 @@ import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
@@ -19,6 +20,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one page of one query on one version. It knows nothing of the ledger. */
@@ -30,13 +33,22 @@ final class Evaluation {
   private final Query query;
   private final Page page;
   private final Version version;
+  private final Method method;
   private final AtomicBoolean started = new AtomicBoolean();
   private final CompletableFuture<QueryOutcome> outcome = new CompletableFuture<>();
   private final CompletableFuture<Boolean> needsPin = new CompletableFuture<>();
   private final CompletableFuture<Boolean> pinned = new CompletableFuture<>();
   private volatile @Nullable ClusterExecutor executor;
 
-  Evaluation(Execution.Key key, Query query, Page page, Version version) {
+  /** Gets a page, given a way to run the query and to learn that it is no longer wanted. */
+  interface Method {
+    Method DIRECT = (page, run, _) -> run.apply(page);
+
+    Query.Result get(Page page, Function<Page, Query.Result> run, BooleanSupplier stopped);
+  }
+
+  Evaluation(Execution.Key key, Query query, Page page, Version version, Method method) {
+    this.method = method;
     this.key = key;
     this.query = query;
     this.page = page;
@@ -129,10 +141,11 @@ final class Evaluation {
   private QueryOutcome evaluate(Evaluator.Opened opened) {
     QueryOutcome.Builder built = QueryOutcome.newBuilder();
     try {
-      Query.Result result = opened.run(query, page, this::awaitPin);
+      Query.Result result = method.get(page, each -> opened.run(query, each, this::awaitPin), outcome::isDone);
       built
           .setAnswer(AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))
+          .setRows(result.answer() instanceof Answer.Table table ? table.total() : 0)
           .addAllHints(result.hints())
           .setSupersteps(result.supersteps())
           .setTiles(result.reading().tiles())

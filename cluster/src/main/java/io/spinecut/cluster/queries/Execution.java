@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One coordinator's attempt at a query, or at a later page of its answer. */
 final class Execution {
-  /** A query's ID, and the page if it is not the one that the ledger records. */
-  record Key(String user, String id, @Nullable Page laterPage) {
+  /**
+   * A query's ID, the page if it is not the one that the ledger records, and whether that page is
+   * only a by-product of storing every row.
+   */
+  record Key(String user, String id, @Nullable Page laterPage, @Nullable Storing storing) {
+    Key(String user, String id, @Nullable Page laterPage) {
+      this(user, id, laterPage, null);
+    }
+
     /** How logs name the query. */
     String label() {
       return user + "/" + id;

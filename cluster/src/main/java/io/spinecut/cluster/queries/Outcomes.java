@@ -26,6 +26,10 @@ final class Outcomes {
         .toByteString();
   }
 
+  static boolean isTable(QueryOutcome outcome) {
+    return outcome.getType().equals("table");
+  }
+
   static Page firstPage(QueryEntry entry) {
     return new Page(0, optionsOf(entry).getLimit());
   }

@@ -8,7 +8,6 @@ import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.query.Query;
-import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
@@ -31,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryService implements AutoCloseable {
   /**
-   * {@code version} may be {@link Conventions#LATEST}; {@code limit} is the size of the first page.
+   * @param version may be {@link Conventions#LATEST}
+   * @param limit the size of the first page
+   * @param storing has a table that takes long stored by the run that gives its first page
    */
   public record Request(
       String document,
@@ -39,7 +40,8 @@ public final class QueryService implements AutoCloseable {
       String text,
       Parameters parameters,
       int limit,
-      Duration timeout) {}
+      Duration timeout,
+      @Nullable Storing storing) {}
 
   /** Hears how each of this coordinator's attempts ended. */
   public interface Observer {
@@ -91,7 +93,7 @@ public final class QueryService implements AutoCloseable {
     Execution known = executions.get(key);
     return known != null && asksTheSame(known.entry, asked)
         ? executions.await(known, wait)
-        : begin(key, asked, request.timeout(), wait);
+        : begin(key, asked, request, wait);
   }
 
   /** The query's state, adopting it if it is not running here. */
@@ -101,36 +103,47 @@ public final class QueryService implements AutoCloseable {
     if (known != null) {
       return executions.await(known, wait);
     }
-    QueryEntry entry =
-        catalog
-            .query(user, id)
-            .orElseThrow(() ->
-                new SpinecutException(
-                    Kind.NOT_FOUND, "NO_SUCH_QUERY", "you have no query '" + id + "'"));
+    QueryEntry entry = catalog.query(user, id).orElseThrow(() -> noSuchQuery(id));
     return entry.getState() == QueryEntry.State.RUNNING
         ? adopt(key, entry, () -> catalog.pin(entry, Leases.LEASE), wait)
         : Outcomes.shown(entry);
   }
 
-  /** A page of a table. It is a function of the pinned version and text, so it is not recorded. */
-  public QueryState page(String user, String id, Page page, Duration wait) {
-    Key key = new Key(user, id, page);
-    Execution known = executions.get(key);
+  /** Computes a later page of a finished table. It is a function of the entry, so not recorded. */
+  QueryState page(QueryEntry entry, Page page, Duration wait) {
+    return join(new Key(entry.getUser(), entry.getId(), page), entry, wait);
+  }
+
+  /** Stores every row of a finished table. */
+  QueryState store(QueryEntry entry, Storing storing, Duration wait) {
+    return join(keyOf(entry, storing), entry, wait);
+  }
+
+  void stopStoring(QueryEntry entry, Storing storing) {
+    Execution known = executions.get(keyOf(entry, storing));
     if (known != null) {
-      return executions.await(known, wait);
+      executions.fail(
+          known, new SpinecutException(Kind.CANCELLED, "QUERY_CANCELLED", "its rows were deleted"));
     }
-    QueryState state = get(user, id, wait);
-    QueryEntry entry = state.entry();
-    if (!(state instanceof QueryState.Done done)
-        || !done.outcome().getType().equals("table")
-        || page.equals(Outcomes.firstPage(entry))) {
-      return state;
-    }
-    return adopt(key, entry, () -> leases.hold(entry), wait);
+  }
+
+  private static Key keyOf(QueryEntry entry, Storing storing) {
+    return new Key(entry.getUser(), entry.getId(), new Page(0, 0), storing);
+  }
+
+  private QueryState join(Key key, QueryEntry entry, Duration wait) {
+    Execution known = executions.get(key);
+    return known != null
+        ? executions.await(known, wait)
+        : adopt(key, entry, () -> leases.hold(entry), wait);
+  }
+
+  public static SpinecutException noSuchQuery(String id) {
+    return new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_QUERY", "you have no query '" + id + "'");
   }
 
   /** Waits its turn like any query, but has no ID. The caller holds the version. */
-  public Answer answerUnrecorded(String user, Version version, Query query, Page page) {
+  public Query.Result answerUnrecorded(String user, Version version, Query query, Page page) {
     Admission.Ticket ticket = admission.enter(user);
     try {
       return ticket
@@ -139,7 +152,7 @@ public final class QueryService implements AutoCloseable {
           .thenApplyAsync(
               opened -> {
                 opened.executor().chargeTo(user);
-                return opened.run(query, page, () -> {}).answer();
+                return opened.run(query, page, () -> {});
               },
               drivers)
           .join();
@@ -169,7 +182,8 @@ public final class QueryService implements AutoCloseable {
   }
 
   /** A query that this coordinator has not seen, which may be new. */
-  private QueryState begin(Key key, QueryEntry asked, Duration timeout, Duration wait) {
+  private QueryState begin(Key key, QueryEntry asked, Request request, Duration wait) {
+    Duration timeout = request.timeout();
     try (Start start = new Start(key, asked)) {
       Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
       Speculation.Early early =
@@ -181,14 +195,14 @@ public final class QueryService implements AutoCloseable {
       Speculation.Pinned pinned = speculation.pin(asked, early);
       return early != null && pinned.recorded()
           ? executions.answered(key, pinned.entry(), early.outcome(), start.nanos)
-          : start.run(pinned.entry(), timeout, wait);
+          : start.run(pinned.entry(), request.storing(), timeout, wait);
     }
   }
 
   /** A query that is pinned already, or a later page. {@code hold} keeps its version. */
   private QueryState adopt(Key key, QueryEntry entry, Supplier<QueryEntry> hold, Duration wait) {
     try (Start start = new Start(key, entry)) {
-      return start.run(hold.get(), DEFAULT_TIMEOUT, wait);
+      return start.run(hold.get(), key.storing(), DEFAULT_TIMEOUT, wait);
     }
   }
 
@@ -228,17 +242,31 @@ public final class QueryService implements AutoCloseable {
     private Evaluation evaluate(Version version) {
       if (evaluation == null || !evaluation.reads(version)) {
         stop(evaluation);
-        evaluation = new Evaluation(key, query, page, version);
+        evaluation = new Evaluation(key, query, page, version, Evaluation.Method.DIRECT);
       }
       return evaluation;
     }
 
-    QueryState run(QueryEntry entry, Duration timeout, Duration wait) {
+    /** No row is stored before the pin, so the work so far is of no use. */
+    private Evaluation evaluate(QueryEntry pinned, Storing storing) {
+      stop(evaluation);
+      Evaluation.Method method =
+          key.laterPage() == null
+              ? (first, run, stopped) -> storing.firstPage(pinned, first, run, stopped)
+              : (_, run, stopped) -> storing.store(pinned, 0, run, stopped);
+      evaluation = new Evaluation(key, query, page, pinned.getVersion(), method);
+      return evaluation;
+    }
+
+    QueryState run(QueryEntry entry, @Nullable Storing storing, Duration timeout, Duration wait) {
       if (key.laterPage() == null && entry.getState() != QueryEntry.State.RUNNING) {
         return Outcomes.shown(entry);
       }
-      Execution fresh =
-          new Execution(key, entry, evaluate(entry.getVersion()), ticket, timeout, nanos);
+      Evaluation work =
+          storing == null || query.givesScalar()
+              ? evaluate(entry.getVersion())
+              : evaluate(entry, storing);
+      Execution fresh = new Execution(key, entry, work, ticket, timeout, nanos);
       Execution rival = executions.add(fresh);
       if (rival != null) {
         close();

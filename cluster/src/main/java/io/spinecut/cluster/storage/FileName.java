@@ -12,19 +12,21 @@ import java.util.regex.Pattern;
  * The name of a stored file, such as {@code chunk-12-183422-89abcdef}. It carries the file's length
  * and CRC-32C, so whoever knows the name can check a copy without understanding its content.
  *
- * @param number a chunk's index; for a draft or a checkpoint, an offset in the source
+ * @param number a chunk's index; for a draft or a checkpoint, an offset in the source; for rows of
+ *     a result, drawn at random
  */
 public record FileName(Kind kind, long number, long length, int checksum) {
   private static final Pattern FORM =
       Pattern.compile(
-          "(chunk|manifest|draft|checkpoint)-([0-9]{1,18})-([0-9]{1,18})-([0-9a-f]{8})");
+          "(chunk|manifest|draft|checkpoint|rows)-([0-9]{1,18})-([0-9]{1,18})-([0-9a-f]{8})");
 
   /** What a file holds. */
   public enum Kind {
     CHUNK,
     MANIFEST,
     DRAFT,
-    CHECKPOINT;
+    CHECKPOINT,
+    ROWS;
 
     /** Whether such a file is still needed after the commit. */
     public boolean isPermanent() {

@@ -30,6 +30,11 @@ public record Column(String name, Type type, int digits, int places, boolean has
     MIXED
   }
 
+  /** Columns of which only a page is known, and whether that has nodes in its first. */
+  public static List<Column> unknown(List<String> names, boolean hasNodes) {
+    return names.stream().map(name -> new Column(name, Type.MIXED, 0, 0, hasNodes)).toList();
+  }
+
   public static List<String> names(List<Column> columns) {
     return columns.stream().map(Column::name).toList();
   }

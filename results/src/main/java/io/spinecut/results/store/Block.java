@@ -57,7 +57,11 @@ public record Block(
   }
 
   Batch read(Shelf shelf) {
-    return new Batch(isCarried() ? content : shelf.read(this), 0, length, rows);
+    return read(shelf, 0);
+  }
+
+  Batch read(Shelf shelf, long firstRow) {
+    return new Batch(isCarried() ? content : shelf.read(this), 0, length, rows, firstRow);
   }
 
   /** Neighbours mostly share a file, whose name is then written once. */

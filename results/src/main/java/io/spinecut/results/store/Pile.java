@@ -3,6 +3,7 @@ package io.spinecut.results.store;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.results.rows.ColumnSurvey;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and puts the rest on a shelf. Piles are written, and added to one another in any order.
  */
 public final class Pile {
+  /** A block holds whole rows, and a merge has several blocks in memory. */
+  private static final int MOST_ROW_BYTES = 4 << 20;
+
   /** The rows that are sorted at once. */
   private static final int RUN_BYTES = 7 << 20;
 
@@ -54,6 +58,11 @@ public final class Pile {
 
   /** Adds a row. No key starts with the byte 255, or is the start of a longer one. */
   public void add(Buffer key, Buffer row) {
+    if (row.size() > MOST_ROW_BYTES || key.size() > MOST_ROW_BYTES) {
+      throw SpinecutException.invalid(
+          "ANSWER_TOO_LARGE",
+          "one row, and its sort keys, have at most " + MOST_ROW_BYTES + " bytes");
+    }
     cells.open(row);
     for (ColumnSurvey column : columns) {
       column.add(cells.next());

@@ -1,9 +1,11 @@
 package io.spinecut.results.store;
 
+import io.spinecut.results.rows.Buffer;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Blocks whose rows are in order from the first to the last. */
@@ -11,6 +13,24 @@ public record Run(List<Block> blocks) {
   /** The blocks of runs that follow one another. */
   static Run joining(List<Run> runs) {
     return new Run(runs.stream().flatMap(run -> run.blocks.stream()).toList());
+  }
+
+  /** Stores bytes that are not rows. */
+  public static Run holding(byte[] content, Shelf shelf) {
+    Packer packer = new Packer(shelf, true);
+    for (int at = 0; at < content.length; at += RunWriter.BLOCK_BYTES) {
+      int end = Math.min(content.length, at + RunWriter.BLOCK_BYTES);
+      packer.add(
+          Block.carrying(Arrays.copyOfRange(content, at, end), 0, Block.NOTHING, Block.NOTHING));
+    }
+    return new Run(packer.finish(0));
+  }
+
+  /** Reads back what {@link #holding} stored. */
+  public byte[] content(Shelf shelf) {
+    Buffer content = new Buffer(0);
+    blocks.forEach(block -> content.put(block.read(shelf).bytes()));
+    return content.toArray();
   }
 
   byte[] low() {

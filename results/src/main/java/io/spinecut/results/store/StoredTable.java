@@ -7,7 +7,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -76,13 +75,6 @@ public final class StoredTable {
     return new MergePlan(shelf).combine(runsOf(piles), piles.stream().allMatch(Pile::isLasting));
   }
 
-  /** A table of a few rows that are in hand, with no keys. */
-  public static StoredTable of(List<Column> columns, Batch rows) {
-    byte[] content = Arrays.copyOfRange(rows.bytes(), rows.start(), rows.end());
-    Block block = Block.carrying(content, rows.count(), Block.NOTHING, Block.NOTHING);
-    return new StoredTable(columns, rows.count() == 0 ? List.of() : List.of(block));
-  }
-
   public List<Column> columns() {
     return columns;
   }
@@ -124,13 +116,7 @@ public final class StoredTable {
     return new Ahead<>(
         IntStream.range(first, past).iterator(),
         BLOCKS_AHEAD,
-        at -> {
-          Batch batch = blocks.get(at).read(shelf);
-          return convert.apply(
-              batch.slice(
-                  Math.clamp(offset - firstRows[at], 0, batch.count()),
-                  Math.clamp(end - firstRows[at], 0, batch.count())));
-        });
+        at -> convert.apply(blocks.get(at).read(shelf, firstRows[at]).within(offset, end)));
   }
 
   public void write(DataOutput out) throws IOException {

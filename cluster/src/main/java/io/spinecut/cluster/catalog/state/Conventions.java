@@ -15,6 +15,9 @@ public final class Conventions {
   /** Ends the ID of a conversion to version 3 of chunks. No other ID is as long. */
   public static final String CONVERTED = "c3";
 
+  /** The document of the uploads that own the files of results. No user can give this name. */
+  public static final String RESULTS = "(results)";
+
   private Conventions() {}
 
   /** The upload ID under which an upload's files are stored once they are converted. */

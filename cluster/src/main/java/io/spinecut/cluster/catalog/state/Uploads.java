@@ -141,6 +141,9 @@ final class Uploads {
 
   /** After a restore, an open upload may in truth have committed, so it must never be aborted. */
   void orphanOpenUploads() {
+    // That of a result never commits.
+    open.values(Conventions.RESULTS)
+        .forEach(id -> close(existing(id.getValue()), Upload.State.ABORTED));
     open.values().forEach(id -> close(existing(id.getValue()), Upload.State.ORPHANED));
   }
 

@@ -1,0 +1,119 @@
+package io.spinecut.cli.command;
+
+import io.spinecut.cli.output.AnswerPrinter;
+import io.spinecut.cli.output.OutputFormat;
+import io.spinecut.cli.output.Terminal;
+import io.spinecut.client.Answer;
+import io.spinecut.client.ApiException;
+import io.spinecut.client.QueryResult;
+import io.spinecut.client.RowFormat;
+import io.spinecut.client.SpinecutClient;
+import io.spinecut.client.StoredRows;
+import io.spinecut.query.model.Page;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+
+/** Prints the rows of a finished query: those that came with it, pages, or its stored result. */
+final class RemoteRows {
+  /** For a smaller share of a table, computing pages costs less than storing every row. */
+  private static final int LEAST_STORED_SHARE = 100;
+
+  private final Terminal terminal;
+  private final RowOptions options;
+  private final SpinecutClient client;
+  private final String id;
+  private final AnswerPrinter printer;
+  private long printed;
+
+  RemoteRows(Terminal terminal, RowOptions options, SpinecutClient client, String id) {
+    this.terminal = terminal;
+    this.options = options;
+    this.client = client;
+    this.id = id;
+    this.printer = new AnswerPrinter(terminal, options.format);
+  }
+
+  /** Whether the page that came with the answer starts the rows that are wanted. */
+  boolean canStartWith(Answer.Table first) {
+    // An ID that was used before keeps the first page that it was given then.
+    return options.offset == 0
+        && first.rows().size() <= options.limit
+        && (!options.needsWholeValues() || AnswerPrinter.hasAllValues(first));
+  }
+
+  /** {@code store} has every row stored, and waits for that. */
+  void print(Answer.Table first, Supplier<StoredRows> store) throws IOException {
+    long wanted = options.wanted(first.total());
+    boolean many = wanted > Page.MAX_LIMIT && wanted >= first.total() / LEAST_STORED_SHARE;
+    if (options.format == OutputFormat.ARROW) {
+      download(store.get());
+      return;
+    }
+    if (canStartWith(first) && !(many && options.needsWholeValues())) {
+      print(first);
+    }
+    if (!(many && printStored(store, wanted))) {
+      printPages(wanted);
+    }
+  }
+
+  private void print(Answer.Table page) throws IOException {
+    printer.print(page);
+    printed += page.rows().size();
+  }
+
+  /** Returns false if the cluster has too few machines left to store a result. */
+  private boolean printStored(Supplier<StoredRows> store, long wanted) throws IOException {
+    StoredRows stored;
+    try {
+      stored = store.get();
+    } catch (ApiException e) {
+      if (e.code().equals(SpinecutClient.NO_ROOM_FOR_RESULT)) {
+        return false;
+      }
+      throw e;
+    }
+    if (options.needsWholeValues()) {
+      download(stored);
+      return true;
+    }
+    try {
+      stored.forEachPage(
+          options.offset + printed,
+          wanted - printed,
+          page -> {
+            try {
+              print(page);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    return true;
+  }
+
+  private void download(StoredRows stored) throws IOException {
+    RowFormat format = RowFormat.valueOf(options.format.name());
+    stored.download(format, options.offset, options.limit, terminal.out());
+  }
+
+  private void printPages(long wanted) throws IOException {
+    while (printed < wanted) {
+      int rows = (int) Math.min(wanted - printed, Page.MAX_LIMIT);
+      if (!(page(options.offset + printed, rows).answer() instanceof Answer.Table page)
+          || page.rows().isEmpty()) {
+        throw new IllegalStateException("no rows from " + printed + " of " + wanted);
+      }
+      print(page);
+    }
+  }
+
+  QueryResult page(long offset, int limit) {
+    return options.needsWholeValues()
+        ? client.wholePage(id, offset, limit)
+        : client.page(id, offset, limit);
+  }
+}

@@ -1,0 +1,9 @@
+package io.spinecut.client;
+
+/** The kinds of file that a table's rows can be downloaded as. */
+public enum RowFormat {
+  CSV,
+  JSONL,
+  /** Apache Arrow's streaming format. */
+  ARROW
+}

@@ -1,0 +1,136 @@
+package io.spinecut.cluster.queries;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.results.ResultName;
+import io.spinecut.cluster.results.StoredResult;
+import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.query.model.Page;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the rows of a finished query beyond the page that the ledger holds. They are stored when
+ * they are first wanted, on whichever coordinator that is.
+ */
+public final class ResultService {
+  /** Computing one page costs about as much as storing this many rows. */
+  private static final long ROWS_PER_COMPUTED_PAGE = 1_000_000;
+
+  /** The errors of a page that only a stored result has. */
+  private static final Set<String> OUT_OF_REACH = Set.of("PAGE_TOO_FAR", "RESULT_TOO_LARGE");
+
+  /** A query's state, and its rows if that is done. */
+  public record Rows(QueryState state, @Nullable StoredResult result) {}
+
+  /** The later pages that a query has been asked for here. */
+  private static final class Paging {
+    final Set<Long> offsets = ConcurrentHashMap.newKeySet();
+    volatile boolean cannotStore;
+  }
+
+  private final QueryService queries;
+  private final StoredResults results;
+  private final Cache<ResultName, Paging> pagings =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
+
+  public ResultService(QueryService queries, StoredResults results) {
+    this.queries = queries;
+    this.results = results;
+  }
+
+  public Storing storing(boolean whole) {
+    return new Storing(results, whole);
+  }
+
+  /** Waits up to {@code wait} for the query, and as long again for its rows to be stored. */
+  public Rows rows(String user, String id, boolean whole, Duration wait) {
+    QueryState state = queries.get(user, id, wait);
+    if (!(state instanceof QueryState.Done done)) {
+      return new Rows(state, null);
+    }
+    if (!Outcomes.isTable(done.outcome())) {
+      throw SpinecutException.invalid("NOT_A_TABLE", "the answer is one value, which has no rows");
+    }
+    return rows(done.entry(), done, whole, wait);
+  }
+
+  private Rows rows(QueryEntry entry, QueryState.Done done, boolean whole, Duration wait) {
+    ResultName name = ResultName.of(entry, whole);
+    StoredResult found = results.find(name).orElse(null);
+    if (found != null) {
+      return new Rows(done, found);
+    }
+    QueryState state = queries.store(entry, storing(whole), wait);
+    return state instanceof QueryState.Done
+        ? new Rows(state, results.find(name).orElseThrow(StoredResults::deletedMeanwhile))
+        : new Rows(state, null);
+  }
+
+  /**
+   * A page of a table. It is computed by itself only until storing every row would have cost less,
+   * so a glance into a billion rows stays cheap and paging through them is not quadratic.
+   */
+  public QueryState page(String user, String id, Page page, Duration wait) {
+    QueryState state = queries.get(user, id, wait);
+    QueryEntry entry = state.entry();
+    if (!(state instanceof QueryState.Done done)
+        || !Outcomes.isTable(done.outcome())
+        || page.equals(Outcomes.firstPage(entry))) {
+      return state;
+    }
+    ResultName name = ResultName.of(entry, page.whole());
+    Paging paging = pagings.get(name, _ -> new Paging());
+    long total = done.outcome().getRows();
+    if (paging.offsets.size() * ROWS_PER_COMPUTED_PAGE < total) {
+      paging.offsets.add(page.offset());
+    }
+    boolean pays =
+        paging.offsets.size() * ROWS_PER_COMPUTED_PAGE >= total
+            && page.offset() < total - page.limit();
+    if (!paging.cannotStore && (pays || results.find(name).isPresent())) {
+      try {
+        return storedPage(done, page, wait);
+      } catch (SpinecutException e) {
+        paging.cannotStore = true;
+      }
+    }
+    try {
+      return queries.page(entry, page, wait);
+    } catch (SpinecutException e) {
+      if (!OUT_OF_REACH.contains(e.code())) {
+        throw e;
+      }
+      paging.cannotStore = false;
+      return storedPage(done, page, wait);
+    }
+  }
+
+  private QueryState storedPage(QueryState.Done done, Page page, Duration wait) {
+    Rows rows = rows(done.entry(), done, page.whole(), wait);
+    if (rows.result == null) {
+      return rows.state;
+    }
+    QueryOutcome outcome = done.outcome();
+    return new QueryState.Done(
+        done.entry(),
+        QueryOutcome.newBuilder()
+            .setType(outcome.getType())
+            .addAllHints(outcome.getHintsList())
+            .setAnswer(AnswerJson.encode(rows.result.page(page.offset(), page.limit())))
+            .build());
+  }
+
+  /** Stops the storing of a query's rows here, and has those that are stored deleted. */
+  public void release(QueryEntry entry) {
+    for (boolean whole : new boolean[] {false, true}) {
+      queries.stopStoring(entry, storing(whole));
+      results.release(ResultName.of(entry, whole));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.spinecut.cluster.queries;
+
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.results.ResultName;
+import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.query.Query;
+import io.spinecut.query.model.Page;
+import io.spinecut.results.rows.Column;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** The wish to have every row of a query's table stored, with whole values or cut ones. */
+public record Storing(StoredResults results, boolean whole) {
+  /** Stores the table of a pinned query, and reads its first rows back. */
+  Query.Result store(
+      QueryEntry entry, int limit, Function<Page, Query.Result> run, BooleanSupplier stopped) {
+    return results.store(
+        ResultName.of(entry, whole),
+        stopped,
+        shelf -> run.apply(new Page(0, limit, whole).storingOn(shelf)));
+  }
+
+  /** The page that the ledger is to record. It doesn't depend on whether the rest can be stored. */
+  Query.Result firstPage(
+      QueryEntry entry, Page page, Function<Page, Query.Result> run, BooleanSupplier stopped) {
+    try {
+      Query.Result stored = store(entry, page.limit(), run, stopped);
+      boolean hasNodes =
+          Objects.requireNonNull(stored.table()).columns().stream().anyMatch(Column::hasNodes);
+      if (!(whole && hasNodes)) {
+        return stored;
+      }
+    } catch (SpinecutException e) {
+      if (e.kind() == SpinecutException.Kind.INTERNAL) {
+        throw e;
+      }
+    }
+    return run.apply(page);
+  }
+}

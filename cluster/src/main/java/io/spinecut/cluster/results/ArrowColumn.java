@@ -1,0 +1,143 @@
+package io.spinecut.cluster.results;
+
+import io.spinecut.formats.table.JsonCells;
+import io.spinecut.results.rows.Buffer;
+import io.spinecut.results.rows.CellKind;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.Column;
+import io.spinecut.results.rows.NodeCell;
+import io.spinecut.tree.Numeral;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.Decimal256Vector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.TimeStampMicroTZVector;
+import org.apache.arrow.vector.TimeStampMicroVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.types.DateUnit;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.jspecify.annotations.Nullable;
+
+/** A column as the Arrow type that loses nothing of it, or else as JSON. */
+record ArrowColumn(Field field, boolean isJson) {
+  private static final int DOUBLE_DIGITS = 15;
+  private static final int DECIMAL_128_DIGITS = 38;
+  private static final int DECIMAL_256_DIGITS = 76;
+  private static final Map<String, String> JSON = Map.of("spinecut.encoding", "json");
+
+  /** Sets one row of a vector to the cell that a reader stands on. */
+  interface Filler {
+    void set(int row, Cells cell);
+  }
+
+  static ArrowColumn of(Column column) {
+    ArrowType type = typeOf(column);
+    FieldType nullable =
+        type != null
+            ? FieldType.nullable(type)
+            : new FieldType(true, ArrowType.Utf8.INSTANCE, null, JSON);
+    return new ArrowColumn(new Field(column.name(), nullable, List.of()), type == null);
+  }
+
+  private static @Nullable ArrowType typeOf(Column column) {
+    int digits = column.digits() + column.places();
+    return switch (column.type()) {
+      case EMPTY, STRING -> ArrowType.Utf8.INSTANCE;
+      case BOOLEAN -> ArrowType.Bool.INSTANCE;
+      case INTEGER -> new ArrowType.Int(Long.SIZE, true);
+      case DECIMAL ->
+          digits <= DECIMAL_128_DIGITS
+              ? new ArrowType.Decimal(DECIMAL_128_DIGITS, column.places(), 128)
+              : digits <= DECIMAL_256_DIGITS
+                  ? new ArrowType.Decimal(DECIMAL_256_DIGITS, column.places(), 256)
+                  : null;
+      case NUMBER ->
+          digits <= DOUBLE_DIGITS
+              ? new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)
+              : null;
+      case DATE -> new ArrowType.Date(DateUnit.DAY);
+      case DATE_TIME -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, null);
+      case INSTANT -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
+      case NODE, MIXED -> null;
+    };
+  }
+
+  /** The vector has room for every row. An empty cell leaves its row null. */
+  Filler filler(FieldVector vector) {
+    Filler present = isJson ? json((VarCharVector) vector) : values(vector);
+    return (row, cell) -> {
+      if (cell.kind() == CellKind.NODE && !isJson) {
+        NodeCell.Value value = NodeCell.valueOf(cell);
+        if (value.kind() != CellKind.EMPTY) {
+          present.set(row, value.text());
+        }
+      } else if (cell.kind() != CellKind.EMPTY) {
+        present.set(row, cell);
+      }
+    };
+  }
+
+  private static Filler json(VarCharVector vector) {
+    Buffer text = new Buffer(256);
+    return (row, cell) -> {
+      text.clear();
+      JsonCells.write(text, cell);
+      vector.setSafe(row, text.bytes(), 0, text.size());
+    };
+  }
+
+  private static Filler values(FieldVector vector) {
+    Numeral numeral = new Numeral();
+    return switch (vector) {
+      case VarCharVector it ->
+          (row, cell) -> it.setSafe(row, cell.bytes(), cell.start(), cell.end() - cell.start());
+      case BitVector it -> (row, cell) -> it.set(row, cell.isTrue() ? 1 : 0);
+      case BigIntVector it ->
+          (row, cell) ->
+              it.set(
+                  row,
+                  scan(numeral, cell) == Numeral.Form.NARROW && numeral.scale() == 0
+                      ? numeral.unscaled()
+                      : numeral.value().longValueExact());
+      case DecimalVector it -> (row, cell) -> it.set(row, decimal(numeral, cell, it.getScale()));
+      case Decimal256Vector it -> (row, cell) -> it.set(row, decimal(numeral, cell, it.getScale()));
+      case Float8Vector it -> (row, cell) -> it.set(row, Double.parseDouble(cell.text()));
+      case DateDayVector it ->
+          (row, cell) -> it.set(row, (int) LocalDate.parse(cell.text()).toEpochDay());
+      case TimeStampMicroVector it ->
+          (row, cell) ->
+              it.set(row, micros(LocalDateTime.parse(cell.text()).toInstant(ZoneOffset.UTC)));
+      case TimeStampMicroTZVector it ->
+          (row, cell) -> it.set(row, micros(OffsetDateTime.parse(cell.text()).toInstant()));
+      default -> throw new IllegalArgumentException(vector.getField().toString());
+    };
+  }
+
+  private static Numeral.Form scan(Numeral numeral, Cells cell) {
+    return numeral.scan(cell.bytes(), cell.start(), cell.end());
+  }
+
+  private static BigDecimal decimal(Numeral numeral, Cells cell, int places) {
+    var _ = scan(numeral, cell);
+    return numeral.value().setScale(places);
+  }
+
+  private static long micros(Instant time) {
+    return time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000;
+  }
+}

@@ -1,0 +1,67 @@
+package io.spinecut.cluster.results;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Opens the upload that owns some files of a result, and keeps it open until it is closed. */
+final class Lease implements AutoCloseable {
+  private static final Duration RENEW = Duration.ofMinutes(1);
+
+  private final Catalog catalog;
+  private final String upload;
+  private final Chore renewal;
+
+  /** Other coordinators may have the same upload open. */
+  Lease(Catalog catalog, String upload, String user, Duration kept) {
+    this.catalog = catalog;
+    this.upload = upload;
+    if (catalog.beginResult(upload, user, kept).getState() != Upload.State.OPEN) {
+      throw StoredResults.deletedMeanwhile();
+    }
+    renewal = new Chore("result-lease", RENEW, RENEW, () -> catalog.renewUpload(upload, 1));
+  }
+
+  String upload() {
+    return upload;
+  }
+
+  void save(String part, ByteString record) {
+    try {
+      catalog.saveProgress(upload, 1, part, record);
+    } catch (SpinecutException e) {
+      throw e.code().equals("UPLOAD_CLOSED") ? StoredResults.deletedMeanwhile() : e;
+    }
+  }
+
+  /** Has the files deleted, without waiting. If that fails, they go when the lease runs out. */
+  void end() {
+    endUnless(() -> false);
+  }
+
+  /** The same, unless some part has been saved. */
+  void endUnlessSaved() {
+    endUnless(() -> !catalog.progress(upload).isEmpty());
+  }
+
+  private void endUnless(BooleanSupplier needed) {
+    close();
+    Thread.ofVirtual()
+        .name("result-end")
+        .uncaughtExceptionHandler((_, _) -> {})
+        .start(() -> {
+          if (!needed.getAsBoolean()) {
+            catalog.abortUpload(upload, 1, ByteString.EMPTY);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    renewal.close();
+  }
+}

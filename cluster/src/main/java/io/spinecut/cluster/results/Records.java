@@ -1,0 +1,44 @@
+package io.spinecut.cluster.results;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.results.proto.ResultRecord;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.query.engine.Messages;
+import io.spinecut.results.store.Run;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.results.store.StoredTable;
+import java.util.Optional;
+
+/** A table's index as the catalog keeps it. */
+final class Records {
+  private static final int FORMAT = 1;
+
+  /** A larger index goes on the shelf. This one holds about 4 GB of rows. */
+  private static final int MOST_INDEX_BYTES = 768 << 10;
+
+  private Records() {}
+
+  static ByteString write(StoredTable table, Shelf shelf) {
+    byte[] index = Messages.encode(table::write);
+    var record = ResultRecord.newBuilder().setFormat(FORMAT);
+    if (index.length <= MOST_INDEX_BYTES) {
+      record.setIndex(ByteString.copyFrom(index));
+    } else {
+      record.setIndexBlocks(ByteString.copyFrom(Messages.encode(Run.holding(index, shelf)::write)));
+    }
+    return ByteString.copyFrom(Envelope.wrap(record.build()));
+  }
+
+  /** Empty if another release wrote it in another way. */
+  static Optional<StoredTable> read(ByteString bytes, Shelf shelf) {
+    ResultRecord record = Envelope.unwrap(bytes.toByteArray(), ResultRecord.parser());
+    if (record.getFormat() != FORMAT) {
+      return Optional.empty();
+    }
+    byte[] index =
+        record.getIndexBlocks().isEmpty()
+            ? record.getIndex().toByteArray()
+            : Messages.decode(record.getIndexBlocks().toByteArray(), Run::read).content(shelf);
+    return Optional.of(Messages.decode(index, StoredTable::read));
+  }
+}

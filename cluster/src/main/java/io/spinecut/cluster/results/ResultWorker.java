@@ -1,0 +1,115 @@
+package io.spinecut.cluster.results;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.BindableService;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.results.proto.Bytes;
+import io.spinecut.cluster.results.proto.GetRequest;
+import io.spinecut.cluster.results.proto.MergeRequest;
+import io.spinecut.cluster.results.proto.PutRequest;
+import io.spinecut.cluster.results.proto.ResultsGrpc;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.query.engine.Messages;
+import io.spinecut.results.store.Merge;
+import io.spinecut.results.store.Run;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.memory.Heap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A worker's part in results: it keeps their files, and merges their runs. */
+public final class ResultWorker implements Keeping, BindableService, AutoCloseable {
+  /** A merge takes about a third of this. */
+  private static final long HEAP_BYTES_PER_MERGE = 96 << 20;
+
+  private final WorkerStore store;
+  private final Shelves shelves;
+  private final ExecutorService mergers;
+
+  /** The channels must not give way to queries: tasks wait for what goes through them. */
+  public ResultWorker(WorkerStore store, Channels channels, int threads) {
+    this.store = store;
+    shelves = new Shelves(channels::get, store.diskId(), this);
+    mergers =
+        Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MERGE, 1, threads),
+            Thread.ofPlatform().daemon().name("merge-", 0).factory());
+  }
+
+  public Shelf.Opener shelves() {
+    return shelves;
+  }
+
+  @Override
+  public void put(PutRequest request) {
+    store.write(
+        Holdings.target(request.getDisk(), Holdings.drafts(request.getUpload())),
+        FileName.parse(request.getFile()),
+        request.getContent()::writeTo);
+  }
+
+  @Override
+  public byte[] get(GetRequest request) {
+    return store.read(
+        Holdings.drafts(request.getUpload()),
+        FileName.parse(request.getFile()),
+        request.getOffset(),
+        request.getLength());
+  }
+
+  @Override
+  public byte[] merge(MergeRequest request) {
+    Shelf shelf = shelves.open(request.getShelf().toByteArray());
+    Merge merge = Messages.decode(request.getMerge().toByteArray(), Merge::read);
+    try {
+      Run run =
+          CompletableFuture.supplyAsync(() -> Heap.within(() -> merge.run(shelf)), mergers).join();
+      return Messages.encode(run::write);
+    } catch (CompletionException e) {
+      throw RpcErrors.fromStatus(e);
+    }
+  }
+
+  @Override
+  public ServerServiceDefinition bindService() {
+    return ResultsGrpc.bindService(
+        new ResultsGrpc.AsyncService() {
+          @Override
+          public void put(PutRequest request, StreamObserver<Bytes> reply) {
+            Replies.unary(
+                reply,
+                () -> {
+                  ResultWorker.this.put(request);
+                  return Bytes.getDefaultInstance();
+                });
+          }
+
+          @Override
+          public void get(GetRequest request, StreamObserver<Bytes> reply) {
+            Replies.unary(reply, () -> wrap(ResultWorker.this.get(request)));
+          }
+
+          @Override
+          public void merge(MergeRequest request, StreamObserver<Bytes> reply) {
+            Replies.unary(reply, () -> wrap(ResultWorker.this.merge(request)));
+          }
+        });
+  }
+
+  private static Bytes wrap(byte[] data) {
+    return Bytes.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();
+  }
+
+  @Override
+  public void close() {
+    mergers.shutdownNow();
+  }
+}

@@ -1,0 +1,131 @@
+package io.spinecut.cluster.results;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Channel;
+import io.spinecut.cluster.results.proto.ShelfAddress;
+import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one node reaches the workers that keep results, without waiting for any that is in trouble.
+ */
+final class Shelves implements Shelf.Opener {
+  /** How one call ended. */
+  record Reply<T>(Keeper keeper, @Nullable T value, @Nullable SpinecutException failure) {}
+
+  private final Function<String, Channel> channels;
+  private final long ownDisk;
+  private final @Nullable Keeping own;
+
+  /** The disks of workers that lately failed a call or were late. They are asked last. */
+  private final Cache<Long, Boolean> doubted =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(Duration.ofSeconds(10))
+          .build();
+
+  /** For a coordinator. */
+  Shelves(Function<String, Channel> channels) {
+    this(channels, 0, null);
+  }
+
+  Shelves(Function<String, Channel> channels, long ownDisk, @Nullable Keeping own) {
+    this.channels = channels;
+    this.ownDisk = ownDisk;
+    this.own = own;
+  }
+
+  @Override
+  public Shelf open(byte[] address) {
+    try {
+      return new WorkerShelf(this, ShelfAddress.parseFrom(address), () -> false);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("unreadable address of a shelf", e);
+    }
+  }
+
+  /** The same workers: this one first, and those in doubt last. */
+  List<Keeper> bestFirst(List<Keeper> keepers) {
+    Set<Long> late = Set.copyOf(doubted.asMap().keySet());
+    return keepers.stream()
+        .sorted(
+            Comparator.comparing((Keeper it) -> late.contains(it.getDisk()))
+                .thenComparing(it -> it.getDisk() != ownDisk))
+        .toList();
+  }
+
+  /**
+   * Calls workers in turn until so many have succeeded, or all have replied. One more is called
+   * whenever one fails, and whenever none has replied for the time given.
+   *
+   * @return the replies so far, failures included
+   */
+  <T> List<Reply<T>> race(
+      List<Keeper> keepers, int wanted, Duration patience, BiFunction<Keeper, Keeping, T> call) {
+    BlockingQueue<Reply<T>> arrivals = new LinkedBlockingQueue<>();
+    List<Reply<T>> replies = new ArrayList<>();
+    Set<Keeper> running = new LinkedHashSet<>();
+    Iterator<Keeper> next = keepers.iterator();
+    int due = wanted;
+    for (int missing = wanted; missing > 0; ) {
+      for (; due > 0 && next.hasNext(); due--) {
+        Keeper keeper = next.next();
+        running.add(keeper);
+        Thread.ofVirtual().name("result").start(() -> arrivals.add(attempt(keeper, call)));
+      }
+      if (running.isEmpty()) {
+        break;
+      }
+      Reply<T> reply = poll(arrivals, patience);
+      if (reply == null) {
+        running.forEach(keeper -> doubted.put(keeper.getDisk(), true));
+        due++;
+        continue;
+      }
+      running.remove(reply.keeper);
+      replies.add(reply);
+      missing -= reply.failure == null ? 1 : 0;
+      due += reply.failure == null ? 0 : 1;
+    }
+    return replies;
+  }
+
+  private <T> Reply<T> attempt(Keeper keeper, BiFunction<Keeper, Keeping, T> call) {
+    try {
+      Keeping worker =
+          own != null && keeper.getDisk() == ownDisk
+              ? own
+              : new RemoteKeeping(channels.apply(keeper.getAddress()));
+      return new Reply<>(keeper, call.apply(keeper, worker), null);
+    } catch (RuntimeException | Error e) {
+      doubted.put(keeper.getDisk(), true);
+      return new Reply<>(keeper, null, RpcErrors.fromStatus(e));
+    }
+  }
+
+  private static <T> @Nullable T poll(BlockingQueue<T> queue, Duration patience) {
+    try {
+      return queue.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    }
+  }
+}

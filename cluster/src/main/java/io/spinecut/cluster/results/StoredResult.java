@@ -1,0 +1,61 @@
+package io.spinecut.cluster.results;
+
+import io.spinecut.formats.table.TableFormat;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.StoredCells;
+import io.spinecut.results.rows.Buffer;
+import io.spinecut.results.store.StoredTable;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Iterator;
+
+/** All the rows of a query, recorded in the catalog. Reading them throws only retryable errors. */
+public final class StoredResult {
+  private static final long RENEW_NANOS = Duration.ofMinutes(5).toNanos();
+
+  private final StoredResults results;
+  private final ResultName name;
+  private final String upload;
+  private final StoredTable table;
+
+  StoredResult(StoredResults results, ResultName name, String upload, StoredTable table) {
+    this.results = results;
+    this.name = name;
+    this.upload = upload;
+    this.table = table;
+  }
+
+  public StoredTable table() {
+    return table;
+  }
+
+  public Answer.Table page(long offset, int limit) {
+    return results.guard(
+        name, upload, () -> StoredCells.page(table, results.shelfOf(upload), offset, limit));
+  }
+
+  /** Writes some rows. If this throws, the caller must not pass off what it wrote as whole. */
+  public void write(TableFormat format, long offset, long limit, OutputStream out)
+      throws IOException {
+    Iterator<Buffer> texts = table.read(results.shelfOf(upload), offset, limit, format::rows);
+    long renewedNanos = System.nanoTime();
+    while (texts.hasNext()) {
+      Buffer text = results.guard(name, upload, texts::next);
+      out.write(text.bytes(), 0, text.size());
+      if (System.nanoTime() - renewedNanos > RENEW_NANOS) {
+        renewedNanos = System.nanoTime();
+        renew();
+      }
+    }
+  }
+
+  private void renew() {
+    try {
+      var _ = results.renew(upload);
+    } catch (SpinecutException catalogOutOfReach) {
+      // The lease lasts a while yet. If the files go first, reading them fails.
+    }
+  }
+}

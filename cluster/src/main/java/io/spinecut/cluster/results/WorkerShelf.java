@@ -1,0 +1,220 @@
+package io.spinecut.cluster.results;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.results.Shelves.Reply;
+import io.spinecut.cluster.results.proto.GetRequest;
+import io.spinecut.cluster.results.proto.MergeRequest;
+import io.spinecut.cluster.results.proto.PutRequest;
+import io.spinecut.cluster.results.proto.ShelfAddress;
+import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.query.engine.Messages;
+import io.spinecut.results.store.Ahead;
+import io.spinecut.results.store.Block;
+import io.spinecut.results.store.Merge;
+import io.spinecut.results.store.Run;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The files of one result on the workers. Each is on three machines before it has a name, and
+ * belongs to an open upload, so the healer deletes it when that has ended.
+ */
+final class WorkerShelf implements Shelf {
+  /** The code of the error when no worker that is left has a good copy of some rows. */
+  static final String LOST = "RESULT_LOST";
+
+  private static final Duration READ_PATIENCE = Duration.ofMillis(250);
+  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration MERGE_PATIENCE = Duration.ofSeconds(5);
+  private static final long SLOWEST_MERGED_BYTES_PER_SECOND = 4 << 20;
+  private static final int MOST_MERGES_PER_WORKER = 4;
+  private static final int MOST_MERGE_ATTEMPTS = 4;
+
+  private final Shelves shelves;
+  private final ShelfAddress address;
+  private final BooleanSupplier stopped;
+
+  WorkerShelf(Shelves shelves, ShelfAddress address, BooleanSupplier stopped) {
+    this.shelves = shelves;
+    this.address = address;
+    this.stopped = stopped;
+  }
+
+  @Override
+  public byte[] address() {
+    return address.toByteArray();
+  }
+
+  private String upload(boolean lasting) {
+    return lasting ? address.getLastingUpload() : address.getScratchUpload();
+  }
+
+  /** Rows that nobody will be shown make do with fewer copies, if there is no room for three. */
+  @Override
+  public String put(byte[] content, boolean lasting) {
+    long number = ThreadLocalRandom.current().nextLong(1L << 56);
+    String name = FileName.of(FileName.Kind.ROWS, number, content).toString();
+    PutRequest request =
+        PutRequest.newBuilder()
+            .setUpload(upload(lasting))
+            .setFile(name)
+            .setContent(UnsafeByteOperations.unsafeWrap(content))
+            .build();
+    Set<String> machines = new HashSet<>();
+    List<Keeper> keepers =
+        shelves.bestFirst(shuffled(address.getKeepersList())).stream()
+            .filter(keeper -> keeper.getTakesFiles() && machines.add(keeper.getMachine()))
+            .toList();
+    List<Reply<Long>> replies =
+        shelves.race(
+            keepers,
+            Conventions.COPIES,
+            WRITE_PATIENCE,
+            (keeper, worker) -> {
+              worker.put(request.toBuilder().setDisk(keeper.getDisk()).build());
+              return keeper.getDisk();
+            });
+    List<Long> disks = values(replies);
+    boolean shown = !upload(lasting).equals(address.getScratchUpload());
+    if (disks.size() < (shown ? Conventions.COPIES : 1)) {
+      throw noRoom(disks.size(), causes(replies));
+    }
+    return new ShelvedFile(lasting, name, disks).toString();
+  }
+
+  static SpinecutException noRoom(long machines, String causes) {
+    return SpinecutException.unavailable(
+        "NO_ROOM_FOR_RESULT",
+        "a large result is kept on %d machines, and only %d can take it%s"
+            .formatted(Conventions.COPIES, machines, causes));
+  }
+
+  @Override
+  public byte[] read(Block block) {
+    Heap.expect(block.length());
+    ShelvedFile file = ShelvedFile.parse(block.file());
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setUpload(upload(file.lasting()))
+            .setFile(file.name())
+            .setOffset(block.offset())
+            .setLength(block.length())
+            .build();
+    List<Keeper> holders =
+        address.getKeepersList().stream()
+            .filter(keeper -> file.disks().contains(keeper.getDisk()))
+            .toList();
+    List<Reply<byte[]>> replies =
+        shelves.race(
+            shelves.bestFirst(shuffled(holders)),
+            1,
+            READ_PATIENCE,
+            (_, worker) -> checked(block, worker.get(request)));
+    return values(replies).stream().findFirst().orElseThrow(() -> unreadable(replies));
+  }
+
+  private static byte[] checked(Block block, byte[] bytes) {
+    if (!block.matches(bytes)) {
+      throw new SpinecutException(
+          SpinecutException.Kind.CORRUPT, "CORRUPT_COPY", "the rows failed their checksum");
+    }
+    return bytes;
+  }
+
+  private static SpinecutException unreadable(List<Reply<byte[]>> replies) {
+    boolean forGood =
+        replies.stream()
+            .map(reply -> Objects.requireNonNull(reply.failure()).code())
+            .allMatch(Set.of("NO_COPY", "CORRUPT_COPY")::contains);
+    return SpinecutException.unavailable(
+        forGood ? LOST : "RESULT_UNAVAILABLE",
+        "no copy of a part of the result can be read" + causes(replies));
+  }
+
+  /** Each worker has as many at a time as it has cores, up to a few. */
+  @Override
+  public List<Run> merge(List<Merge> merges) {
+    List<Keeper> workers = shuffled(address.getKeepersList());
+    List<Keeper> seats = new ArrayList<>();
+    for (int seat = 0; seat < MOST_MERGES_PER_WORKER; seat++) {
+      for (Keeper worker : workers) {
+        if (seat < Math.max(1, worker.getCores())) {
+          seats.add(worker);
+        }
+      }
+    }
+    if (seats.isEmpty() && !merges.isEmpty()) {
+      throw SpinecutException.unavailable("RESULT_UNAVAILABLE", "no worker is up");
+    }
+    List<Run> runs = new ArrayList<>();
+    new Ahead<>(
+            IntStream.range(0, merges.size()).iterator(),
+            seats.size(),
+            at -> merge(merges.get(at), seats.get(at % seats.size())))
+        .forEachRemaining(runs::add);
+    return runs;
+  }
+
+  private Run merge(Merge merge, Keeper firstChoice) {
+    if (stopped.getAsBoolean()) {
+      throw SpinecutException.unavailable("QUERY_STOPPED", "this attempt at the query has ended");
+    }
+    MergeRequest request =
+        MergeRequest.newBuilder()
+            .setShelf(address.toByteString())
+            .setMerge(UnsafeByteOperations.unsafeWrap(Messages.encode(merge::write)))
+            .build();
+    List<Keeper> candidates = new ArrayList<>(List.of(firstChoice));
+    candidates.addAll(shuffled(address.getKeepersList()));
+    List<Reply<byte[]>> replies =
+        shelves.race(
+            shelves.bestFirst(candidates).stream().distinct().limit(MOST_MERGE_ATTEMPTS).toList(),
+            1,
+            MERGE_PATIENCE.plusSeconds(merge.bytes() / SLOWEST_MERGED_BYTES_PER_SECOND),
+            (_, worker) -> worker.merge(request));
+    return values(replies).stream()
+        .map(run -> Messages.decode(run, Run::read))
+        .findFirst()
+        .orElseThrow(() ->
+            SpinecutException.unavailable(
+                "RESULT_UNAVAILABLE", "no worker could sort the result" + causes(replies)));
+  }
+
+  private static List<Keeper> shuffled(List<Keeper> keepers) {
+    List<Keeper> copy = new ArrayList<>(keepers);
+    Collections.shuffle(copy, ThreadLocalRandom.current());
+    return copy;
+  }
+
+  private static <T> List<T> values(List<Reply<T>> replies) {
+    return replies.stream()
+        .filter(reply -> reply.failure() == null)
+        .map(reply -> Objects.requireNonNull(reply.value()))
+        .toList();
+  }
+
+  private static <T> String causes(List<Reply<T>> replies) {
+    return replies.stream()
+        .map(reply ->
+            reply.failure() instanceof SpinecutException failure
+                ? "; " + reply.keeper().getAddress() + ": " + failure.getMessage()
+                : "")
+        .filter(cause -> !cause.isEmpty())
+        .limit(Conventions.COPIES)
+        .collect(Collectors.joining());
+  }
+}

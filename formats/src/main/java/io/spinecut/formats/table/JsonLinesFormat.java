@@ -1,0 +1,47 @@
+package io.spinecut.formats.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.results.rows.Batch;
+import io.spinecut.results.rows.Buffer;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.Column;
+import io.spinecut.results.rows.Rows;
+import java.util.List;
+
+/** A line for each row: an object, or the bare value if there is one column. */
+public final class JsonLinesFormat implements TableFormat {
+  /** What comes before each cell, and last what ends the line. */
+  private final byte[][] marks;
+
+  public JsonLinesFormat(List<Column> columns) {
+    boolean bare = columns.size() == 1;
+    marks = new byte[columns.size() + 1][];
+    for (int at = 0; at < columns.size(); at++) {
+      String key = (at == 0 ? "{" : ",") + JsonCells.quoted(columns.get(at).name()) + ":";
+      marks[at] = (bare ? "" : key).getBytes(UTF_8);
+    }
+    marks[columns.size()] = (bare ? "\n" : "}\n").getBytes(UTF_8);
+  }
+
+  @Override
+  public String mediaType() {
+    return "application/jsonl";
+  }
+
+  @Override
+  public Buffer rows(Batch batch) {
+    Buffer out = new Buffer(2 * (batch.end() - batch.start()));
+    Cells cells = new Cells();
+    for (Rows rows = batch.rows(); rows.hasNext(); ) {
+      rows.next().cells(cells);
+      for (byte[] mark : marks) {
+        out.put(mark);
+        if (cells.hasNext()) {
+          JsonCells.write(out, cells.next());
+        }
+      }
+    }
+    return out;
+  }
+}

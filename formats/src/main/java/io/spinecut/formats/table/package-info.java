@@ -1,0 +1,2 @@
+/** The rows of a result as text. */
+package io.spinecut.formats.table;
