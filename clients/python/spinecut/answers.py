@@ -101,11 +101,17 @@ def _table(page: Json) -> Table:
 
 
 def _cell(cell: Json | str | None, kind: str) -> Cell:
-    if isinstance(cell, dict):
-        keys = ("position", "depth", "kind", "name", "attributes", "text")
-        same = {key: cell[key] for key in keys}
-        return Node(**same, json_type=cell.get("jsonType", ""), cut=cell.get("cut", False))
-    return _scalar(cell, kind)
+    return read_node(cell) if isinstance(cell, dict) else _scalar(cell, kind)
+
+
+def read_node(cell: Json) -> Node:
+    return Node(
+        int(cell["position"]),
+        int(cell["depth"]),
+        **{key: cell[key] for key in ("kind", "name", "attributes", "text")},
+        json_type=cell.get("jsonType", ""),
+        cut=cell.get("cut", False),
+    )
 
 
 def _scalar(text: str | None, kind: str) -> Scalar:

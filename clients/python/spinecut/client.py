@@ -7,12 +7,14 @@ import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from http.client import HTTPResponse
 from itertools import chain
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, BinaryIO, Literal
 from urllib.parse import quote, urlencode
 
 from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
 from .coordinator import Coordinator, Request
+from .downloads import ResumingCopy, ranges
 from .errors import SpinecutError
 from .failover import Failover
 from .parameters import Parameters, to_json
@@ -20,6 +22,7 @@ from .source import Source
 
 if TYPE_CHECKING:
     from pandas import DataFrame
+    from pyarrow import Table as ArrowTable
 
 _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
@@ -101,21 +104,10 @@ class Client:
         `timeout` is in seconds. `on_progress` is given the API's progress about once a second.
         `parameters` has the values of the external variables.
         """
-        id = _new_id() if id is None else id
-        body: Json = {"document": document, "query": text, "limit": limit}
-        if version is not None:
-            body["version"] = version
-        if parameters:
-            body["parameters"] = parameters
+        body = _body(document, text, version, parameters, limit)
         if timeout is not None:
             body["timeoutMillis"] = max(1, round(timeout * 1000))
-        request = _with_json("PUT", _path("queries", id, wait=_WAIT_MILLIS), body)
-        try:
-            return self._finish(request, on_progress)
-        except KeyboardInterrupt:
-            with suppress(SpinecutError):
-                self._cluster.send(Request("DELETE", _path("queries", id)), patience=0)
-            raise
+        return self._submit(_new_id() if id is None else id, body, on_progress)
 
     def scalar(
         self,
@@ -160,21 +152,78 @@ class Client:
         *,
         version: int | None = None,
         parameters: Parameters | None = None,
+        decimals: bool = False,
     ) -> "DataFrame":
-        """Every row in a pandas DataFrame, with whole values and numeric and Boolean columns."""
+        """Every row in a pandas DataFrame, with whole values and typed columns.
+
+        Numbers with a fraction are floats, or with `decimals` exact.
+        """
         from .frames import to_frame
 
-        result = self.query(
-            document, text, version=version, parameters=parameters, limit=_PAGE_ROWS
-        )
-        if isinstance(table := result.answer, Table):
-            return to_frame(table.columns, self._rows_from(table, result.id, _PAGE_ROWS, True))
-        return to_frame(["value"], [] if table is None else [{"value": table}])
+        table = self.arrow(document, text, version=version, parameters=parameters)
+        return to_frame(table, decimals)
+
+    def arrow(
+        self,
+        document: str,
+        text: str,
+        *,
+        version: int | None = None,
+        parameters: Parameters | None = None,
+    ) -> "ArrowTable":
+        """Every row in a pyarrow Table, whose types lose nothing."""
+        from .frames import of_scalar, read_stream
+
+        result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
+        if not isinstance(result.answer, Table):
+            return of_scalar(result.answer)
+        return read_stream(b"".join(self._download(result.id, "arrow")))
+
+    def download(
+        self,
+        document: str,
+        text: str,
+        out: BinaryIO,
+        *,
+        format: Literal["csv", "jsonl", "arrow"] = "csv",
+        version: int | None = None,
+        parameters: Parameters | None = None,
+    ) -> None:
+        """Writes every row of a table to a binary file, however many there are."""
+        result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
+        for part in self._download(result.id, format):
+            out.write(part)
+
+    def export(
+        self,
+        document: str,
+        out: BinaryIO,
+        *,
+        path: str | None = None,
+        version: int | None = None,
+        parameters: Parameters | None = None,
+    ) -> None:
+        """Writes a version to a binary file, or the elements that the query `path` selects."""
+        if path is not None:
+            request = _with_json("POST", "/v1/export", _body(document, path, version, parameters))
+        elif parameters:
+            raise ValueError("parameters are for the query of path=")
+        else:
+            request = Request("GET", _path("documents", document, "content", version=version))
+        copy = ResumingCopy(out)
+        while True:
+            copied = copy.size
+            try:
+                return self._cluster.receive(request, copy)
+            except SpinecutError as error:
+                # Patience is for failures with no progress between them.
+                if not error.retryable or copy.size == copied:
+                    raise
 
     def page(self, id: str, offset: int, limit: int = 1000, *, whole: bool = False) -> Table:
         """Another page of a query's table. Large rows make it shorter than `limit`."""
         path = _path("queries", id, offset=offset, limit=limit, whole="true" if whole else None)
-        answer = self._finish(Request("GET", path), None).answer
+        answer = read_result(self._finish(Request("GET", path), None)).answer
         if not isinstance(answer, Table):
             raise TypeError("the query gives a scalar, which has no pages")
         return answer
@@ -202,12 +251,46 @@ class Client:
         """The cluster's health, as the API gives it."""
         return self._cluster.send(Request("GET", "/v1/status"))
 
-    def _finish(self, request: Request, on_progress: Callable[[Json], object] | None) -> Result:
+    def _submit(
+        self,
+        id: str,
+        body: Json,
+        on_progress: Callable[[Json], object] | None = None,
+        store: bool = False,
+    ) -> Result:
+        path = _path("queries", id, wait=_WAIT_MILLIS, store="true" if store else None)
+        try:
+            return read_result(self._finish(_with_json("PUT", path, body), on_progress))
+        except KeyboardInterrupt:
+            self._try_to_delete(_path("queries", id))
+            raise
+
+    def _finish(self, request: Request, on_progress: Callable[[Json], object] | None) -> Json:
         deadlines: dict[str, float] = {}
         while (reply := self._cluster.send(request, deadlines=deadlines))["state"] == "running":
             if on_progress:
                 on_progress(reply["progress"])
-        return read_result(reply)
+        return reply
+
+    def _download(self, id: str, format: str) -> Iterator[bytes]:
+        """The parts of a file with every row. Afterwards the cluster may delete them."""
+
+        def fetch(offset: int, limit: int) -> bytes:
+            heading = "false" if offset else "true"
+            path = _path(
+                "queries", id, "rows", format=format, offset=offset, limit=limit, heading=heading
+            )
+            return self._cluster.receive(Request("GET", path), HTTPResponse.read)
+
+        result = _path("queries", id, "result", wait=_WAIT_MILLIS)
+        try:
+            yield from ranges(self._finish(Request("GET", result), None), fetch)
+        finally:
+            self._try_to_delete(_path("queries", id, "result"))
+
+    def _try_to_delete(self, path: str) -> None:
+        with suppress(SpinecutError):
+            self._cluster.send(Request("DELETE", path), patience=0)
 
     def _rows_from(self, page: Table, id: str, page_size: int, whole: bool) -> Iterator[Row]:
         cells = (cell for row in page.rows for cell in row.values())
@@ -226,11 +309,24 @@ def _new_id() -> str:
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | 2 << 62 | random_bits))
 
 
-def _path(collection: str, name: str, **parameters: str | int | None) -> str:
+def _body(
+    document: str,
+    text: str,
+    version: int | None,
+    parameters: Parameters | None,
+    limit: int | None = None,
+) -> Json:
+    given = {"version": version, "parameters": parameters or None, "limit": limit}
+    return {"document": document, "query": text} | {
+        key: value for key, value in given.items() if value is not None
+    }
+
+
+def _path(collection: str, name: str, *below: str, **parameters: str | int | None) -> str:
     if not name.strip("."):
         raise ValueError(f"{name!r} is not a name")
     given = {key: value for key, value in parameters.items() if value is not None}
-    return f"/v1/{collection}/{quote(name, safe='')}?{urlencode(given)}"
+    return "/".join(["/v1", collection, quote(name, safe=""), *below]) + f"?{urlencode(given)}"
 
 
 def _with_json(method: str, path: str, body: Json) -> Request:

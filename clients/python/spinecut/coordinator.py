@@ -7,7 +7,8 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from .answers import Json
@@ -17,6 +18,13 @@ _PROBE_EVERY_SECONDS = 1.0
 _PROBE_TIMEOUT_SECONDS = 3.0
 # Ends the wait on a connection that was lost while its coordinator stayed up.
 _SILENCE_SECONDS = 600.0
+
+T = TypeVar("T")
+
+
+def read_json(response: HTTPResponse) -> Json:
+    reply: Json = json.loads(response.read())
+    return reply
 
 
 @dataclass(frozen=True)
@@ -40,7 +48,7 @@ class Coordinator:
         self._tls = tls if parts.scheme == "https" else None
         self._authorization = {"Authorization": f"Bearer {token}"}
 
-    def send(self, request: Request) -> Json:
+    def send(self, request: Request, read: Callable[[HTTPResponse], T]) -> T:
         """Waits for the reply for as long as the coordinator answers its health check."""
         try:
             with closing(self._connect()) as connection, self._watched(connection.sock):
@@ -49,22 +57,20 @@ class Coordinator:
                 # A refusal may come, and the connection close, before the body has gone.
                 with suppress(ConnectionError, ssl.SSLEOFError):
                     connection.request(request.method, request.path, request.body(), headers)
-                response = connection.getresponse()
-                status, body = response.status, response.read()
+                return self._read(connection.getresponse(), read)
         except ssl.SSLCertVerificationError as error:
             raise SpinecutError("UNTRUSTED", f"{self._address}: {error}", False) from error
         except (OSError, HTTPException) as error:
             raise SpinecutError("UNREACHABLE", f"{self._address}: {error}", True) from error
-        return self._read(status, body)
 
-    def _read(self, status: int, body: bytes) -> Json:
+    def _read(self, response: HTTPResponse, read: Callable[[HTTPResponse], T]) -> T:
+        status = response.status
         try:
-            reply: Json = json.loads(body)
             if status < 300:
-                return reply
-            error = reply["error"]
+                return read(response)
+            error = read_json(response)["error"]
             refusal = SpinecutError(error["code"], error["message"], error["retryable"], status)
-        except (ValueError, KeyError, TypeError):
+        except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError):
             message = f"{self._address} sent HTTP {status}, and not a reply of the API"
             refusal = SpinecutError("BAD_REPLY", message, status >= 500, status)
         raise refusal

@@ -2,10 +2,11 @@
 
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from http.client import HTTPResponse
 
 from .answers import Json
-from .coordinator import Coordinator, Request
+from .coordinator import Coordinator, Request, T, read_json
 from .errors import SpinecutError
 
 _LONGEST_PAUSE_SECONDS = 1.0
@@ -27,6 +28,16 @@ class Failover:
         patience: float | None = None,
         deadlines: dict[str, float] | None = None,
     ) -> Json:
+        """The same as `receive`, for a reply of JSON."""
+        return self.receive(request, read_json, patience, deadlines)
+
+    def receive(
+        self,
+        request: Request,
+        read: Callable[[HTTPResponse], T],
+        patience: float | None = None,
+        deadlines: dict[str, float] | None = None,
+    ) -> T:
         """Tries every coordinator, and goes on until `patience` seconds after the first failure.
 
         The polls of one query share `deadlines`, which has one for each code that a coordinator has
@@ -39,7 +50,7 @@ class Failover:
         deadline = 0.0
         while True:
             try:
-                return self._coordinators[index].send(request)
+                return self._coordinators[index].send(request, read)
             except SpinecutError as error:
                 # The deadline is the caller's own, and a retry would start it afresh.
                 if not error.retryable or error.code == "DEADLINE_EXCEEDED":

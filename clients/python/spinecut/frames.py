@@ -1,41 +1,55 @@
-"""Rows as a pandas DataFrame. Only this module needs pandas."""
+"""Rows as an Arrow table and as a pandas DataFrame. Only this module needs those libraries."""
 
-from collections.abc import Iterable
+import json
 from decimal import Decimal
 
 import pandas as pd
+import pyarrow as pa
 
-from .answers import Cell, Node, Row
+from .answers import Cell, Json, Scalar, read_node
 
+_JSON = {b"spinecut.encoding": b"json"}
 _INT64_LIMIT = 2**63
 
 
-def to_frame(columns: list[str], rows: Iterable[Row]) -> pd.DataFrame:
-    cells = [[_value(row[name]) for name in columns] for row in rows]
+def read_stream(stream: bytes) -> pa.Table:
+    return pa.ipc.open_stream(stream).read_all()
+
+
+def of_scalar(value: Scalar) -> pa.Table:
+    """One row with the column `value`, or none for the empty sequence."""
+    plain: object = value
+    if isinstance(value, Decimal) and value.is_nan():
+        plain = float(value)
+    elif isinstance(value, Decimal) and value == int(value) and abs(value) < _INT64_LIMIT:
+        plain = int(value)
+    return pa.table({"value": [] if value is None else [plain]})
+
+
+def to_frame(table: pa.Table, decimals: bool) -> pd.DataFrame:
     return pd.DataFrame(
-        {name: _column([row[at] for row in cells]) for at, name in enumerate(columns)}
+        {field.name: _series(field, table[field.name], decimals) for field in table.schema}
     )
 
 
-def _value(cell: Cell) -> Cell:
-    if isinstance(cell, Node) and cell.json_type not in ("", "array", "object"):
-        return cell.value
-    return cell
-
-
-def _column(cells: list[Cell]) -> pd.Series:
+def _series(field: pa.Field, column: pa.ChunkedArray, decimals: bool) -> pd.Series:
     """Whole numbers are never rounded: those past 64 bits stay decimals."""
-    present = [cell for cell in cells if cell is not None]
-    complete = len(present) == len(cells)
-    if present and all(isinstance(cell, bool) for cell in present):
-        return pd.Series(cells, dtype="bool" if complete else "boolean")
-    numbers = [cell for cell in present if isinstance(cell, Decimal)]
-    if numbers and len(numbers) == len(present):
-        if any(number != number.to_integral_value() for number in numbers):
-            return pd.Series(
-                [float(c) if isinstance(c, Decimal) else None for c in cells], dtype=float
-            )
-        if all(-_INT64_LIMIT <= number < _INT64_LIMIT for number in numbers):
-            whole = [int(cell) if isinstance(cell, Decimal) else None for cell in cells]
-            return pd.Series(pd.array(whole, dtype="int64" if complete else "Int64"))
-    return pd.Series(cells, dtype=object)
+    if field.metadata == _JSON:
+        return pd.Series([_cell(text) for text in column.to_pylist()], dtype=object)
+    if pa.types.is_decimal(field.type) and field.type.scale > 0 and not decimals:
+        # A cast straight to a float may miss the nearest one.
+        return column.cast(pa.string()).cast(pa.float64()).to_pandas()
+    nullable = {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}
+    return column.to_pandas(
+        types_mapper=nullable.get if column.null_count else None, date_as_object=False
+    )
+
+
+def _cell(text: str | None) -> Cell:
+    if text is None:
+        return None
+    cell: Json | Scalar = json.loads(text, parse_float=Decimal, parse_int=Decimal)
+    if not isinstance(cell, dict):
+        return cell
+    node = read_node(cell)
+    return node if node.json_type in ("", "array", "object") else node.value

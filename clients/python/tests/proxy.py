@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 class Proxy:
     url: str = ""
     replies_to_lose: int = 0
+    rows_to_cut: int = 0
     false_replies: list[tuple[int, object]] = field(default_factory=list)
     paths: list[str] = field(default_factory=list)
 
@@ -41,9 +42,12 @@ def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
             self.send_response_only(status)
             self.send_header("Content-Length", str(len(reply)))
             self.end_headers()
+            if proxy.rows_to_cut > 0 and ("/rows" in self.path or "/export" in self.path):
+                proxy.rows_to_cut -= 1
+                reply = reply[: len(reply) // (2 + proxy.rows_to_cut)]
             self.wfile.write(reply)
 
-        do_GET = do_PUT = forward
+        do_GET = do_PUT = do_POST = do_DELETE = forward
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         if tls:

@@ -1,5 +1,6 @@
 package io.spinecut.bench;
 
+import io.spinecut.bench.results.RowsCommand;
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.engine.HuntCommand;
@@ -45,6 +46,7 @@ public final class Bench {
             .addSubcommand("healer", new HealerCommand(terminal))
             .addSubcommand("calls", new CallsCommand(terminal))
             .addSubcommand("flood", new FloodCommand(terminal))
+            .addSubcommand("rows", new RowsCommand(terminal))
             .addSubcommand("model", new ModelCommand(terminal))
             .addSubcommand("designs", DesignsCommand.of(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))

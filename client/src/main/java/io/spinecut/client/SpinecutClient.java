@@ -167,9 +167,9 @@ public final class SpinecutClient {
     return transport.call(new Request("POST", "explain").json(body(request))).text("plan");
   }
 
-  /** The text of a version, or of the latest. Reading fails if it is cut short. */
+  /** The text of a version, or of the latest. If the reply breaks off, it goes on elsewhere. */
   public InputStream export(String document, @Nullable Long version) {
-    return download(
+    return resuming(
         new Request("GET", "documents", document, "content").parameter("version", version));
   }
 
@@ -177,7 +177,11 @@ public final class SpinecutClient {
    * The elements that a query selects, each whole and then a newline. Its ID and limit aren't used.
    */
   public InputStream exportSubtrees(QueryRequest query) {
-    return download(new Request("POST", "export").json(body(query)));
+    return resuming(new Request("POST", "export").json(body(query)));
+  }
+
+  private InputStream resuming(Request request) {
+    return new ResumingStream(() -> download(request));
   }
 
   /** Removes every version. It isn't repeated, since that could remove one stored meanwhile. */

@@ -106,6 +106,10 @@ public final class Testbed implements AutoCloseable {
     return new QuerySupply(options.seed, options.skip);
   }
 
+  public boolean keepsDocuments() {
+    return options.keep;
+  }
+
   public boolean ingestOnly() {
     return options.ingestOnly;
   }

@@ -27,7 +27,10 @@ public final class Parameters {
   /** The most values of all parameters together. */
   public static final int MAX_VALUES = 200_000;
 
-  /** The most bytes of UTF-8 in their names and values, with numbers in plain notation. */
+  /**
+   * The most bytes of UTF-8 in their names and values, with numbers in plain notation, and {@link
+   * Hexadecimal} strings counted as the bytes that they spell.
+   */
   public static final int MAX_BYTES = 2_000_000;
 
   public static final Parameters NONE = new Parameters(new byte[0]);
@@ -35,6 +38,7 @@ public final class Parameters {
   private static final int STRING = 0;
   private static final int NUMBER = 1;
   private static final int BOOLEAN = 2;
+  private static final int HEXADECIMAL = 3;
 
   private final byte[] bytes;
 
@@ -44,8 +48,17 @@ public final class Parameters {
 
   /** Each value is a string, a number, a Boolean, a collection of those, or null for none. */
   public static Parameters of(Map<String, ?> values) {
+    try {
+      return of(values, false);
+    } catch (SpinecutException e) {
+      // Values that fit as they are keep the bytes to which IDs in the ledger are pinned.
+      return of(values, true);
+    }
+  }
+
+  private static Parameters of(Map<String, ?> values, boolean packs) {
     var bytes = new ByteArrayOutputStream();
-    var writer = new Writer(new DataOutputStream(bytes));
+    var writer = new Writer(new DataOutputStream(bytes), packs);
     try {
       for (var entry : new TreeMap<>(values).entrySet()) {
         writer.write(entry.getKey(), entry.getValue());
@@ -78,6 +91,7 @@ public final class Parameters {
               switch (in.readByte()) {
                 case NUMBER -> new BigDecimal(Wire.readString(in));
                 case BOOLEAN -> Boolean.valueOf(Wire.readString(in));
+                case HEXADECIMAL -> Hexadecimal.ALL.get(in.readByte()).spell(Wire.readBytes(in));
                 default -> Wire.readString(in);
               });
         }
@@ -90,10 +104,12 @@ public final class Parameters {
 
   private static final class Writer {
     private final DataOutputStream out;
+    private final boolean packs;
     private long values;
     private long textBytes;
 
-    Writer(DataOutputStream out) {
+    Writer(DataOutputStream out, boolean packs) {
+      this.packs = packs;
       this.out = out;
     }
 
@@ -108,6 +124,11 @@ public final class Parameters {
       Wire.writeLong(out, items.size());
       for (Object item : items) {
         switch (item) {
+          case String text when packs && Hexadecimal.of(text) instanceof Hexadecimal form -> {
+            out.writeByte(HEXADECIMAL);
+            out.writeByte(Hexadecimal.ALL.indexOf(form));
+            writeBytes(form.parse(text));
+          }
           case String text -> writeItem(STRING, text);
           case Boolean truth -> writeItem(BOOLEAN, truth.toString());
           case Number number -> writeItem(NUMBER, plain(name, number));
@@ -124,14 +145,18 @@ public final class Parameters {
 
     private void writeText(String text) throws IOException {
       byte[] encoded = text.getBytes(UTF_8);
-      textBytes += encoded.length;
-      if (textBytes > MAX_BYTES) {
-        throw tooLarge(MAX_BYTES + " bytes of names and values");
-      }
       if (!new String(encoded, UTF_8).equals(text)) {
         throw bad("a parameter has half of a surrogate pair");
       }
-      Wire.writeBytes(out, encoded);
+      writeBytes(encoded);
+    }
+
+    private void writeBytes(byte[] value) throws IOException {
+      textBytes += value.length;
+      if (textBytes > MAX_BYTES) {
+        throw tooLarge(MAX_BYTES + " bytes of names and values");
+      }
+      Wire.writeBytes(out, value);
     }
 
     private static String plain(String name, Number number) {

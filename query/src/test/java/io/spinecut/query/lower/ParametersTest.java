@@ -1,5 +1,8 @@
 package io.spinecut.query.lower;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Locale;
+import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +96,23 @@ class ParametersTest {
         }
       }
     });
+  }
+
+  @Test
+  void idsInHexadecimalCountAsTheirBytes() {
+    List<String> ids = new ArrayList<>(List.of("0A1B", "0a1B", "abc", "", "-"));
+    for (int count = 0; count < 100_000; count++) {
+      String id = UUID.nameUUIDFromBytes(Integer.toString(count).getBytes(UTF_8)).toString();
+      ids.add(count % 2 == 0 ? id : count % 3 == 0 ? id.toUpperCase(Locale.ROOT) : id.replace("-", ""));
+    }
+    for (String id : ids.subList(0, 12)) {
+      assertThat(answer("'" + id + "' = $v", ids)).isEqualTo("true");
+    }
+    assertThat(answer("'0a1b' = $v", ids)).isEqualTo("false");
+    String longest = "ab".repeat(Parameters.MAX_BYTES - "v".length());
+    assertThat(answer("count(//a[@s = $v])", longest)).isEqualTo("0");
+    assertThat(answer("count(//a[@s = $v])", longest + "ab"))
+        .isEqualTo("error PARAMETERS_TOO_LARGE");
   }
 
   @Test

@@ -1,0 +1,2 @@
+/** How fast large results reach one client. */
+package io.spinecut.bench.results;

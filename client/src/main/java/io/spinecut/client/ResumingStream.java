@@ -1,0 +1,71 @@
+package io.spinecut.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/** A reply that is asked for again if it breaks off. What was read is then checked and skipped. */
+final class ResumingStream extends InputStream {
+  /** With no new byte between them. */
+  private static final int MOST_BREAKS = 3;
+
+  private final Supplier<InputStream> request;
+  private CheckedInputStream reply;
+  private long position;
+
+  ResumingStream(Supplier<InputStream> request) {
+    this.request = request;
+    reply = open();
+  }
+
+  private CheckedInputStream open() {
+    return new CheckedInputStream(request.get(), new CRC32C());
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return readNBytes(one, 0, 1) == 0 ? -1 : one[0] & 255;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    long checksum = reply.getChecksum().getValue();
+    for (int breaks = 0; ; breaks++) {
+      try {
+        if (breaks > 0 && !reopen(checksum)) {
+          break;
+        }
+        int count = reply.read(into, offset, length);
+        position += Math.max(0, count);
+        return count;
+      } catch (IOException e) {
+        if (breaks == MOST_BREAKS) {
+          throw e;
+        }
+      }
+    }
+    throw new IOException("the document has a new version since it began");
+  }
+
+  /** Returns whether the new reply starts as the last one did. */
+  private boolean reopen(long checksum) throws IOException {
+    reply = open();
+    byte[] skipped = new byte[1 << 16];
+    for (long left = position; left > 0; ) {
+      int count = reply.read(skipped, 0, (int) Math.min(left, skipped.length));
+      if (count < 0) {
+        return false;
+      }
+      left -= count;
+    }
+    return reply.getChecksum().getValue() == checksum;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reply.close();
+  }
+}

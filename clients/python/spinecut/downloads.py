@@ -1,0 +1,58 @@
+"""Replies that are too large to hold, or to ask for again from their start."""
+
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from http.client import HTTPResponse, IncompleteRead
+from typing import BinaryIO
+
+from .answers import Json
+from .errors import SpinecutError
+
+_RANGES_AHEAD = 4
+_BLOCK_BYTES = 1 << 20
+
+
+def ranges(result: Json, fetch: Callable[[int, int], bytes]) -> Iterator[bytes]:
+    """A stored result in order, from whole ranges that are fetched by offset and limit."""
+    starts: list[int] = result["ranges"]
+    started: deque[Future[bytes]] = deque()
+    with ThreadPoolExecutor(_RANGES_AHEAD, "spinecut-rows") as threads:
+        for start, end in zip(starts, [*starts[1:], result["rows"]], strict=True):
+            started.append(threads.submit(fetch, start, end - start))
+            if len(started) == _RANGES_AHEAD:
+                yield started.popleft().result()
+        while started:
+            yield started.popleft().result()
+
+
+class ResumingCopy:
+    """Copies a reply to a file. Of a repeated reply, it checks and skips what it has copied."""
+
+    def __init__(self, out: BinaryIO) -> None:
+        self._out = out
+        self._checksum = 0
+        self.size = 0
+
+    def __call__(self, reply: HTTPResponse) -> None:
+        checksum = 0
+        left = self.size
+        while left > 0 and (block := reply.read(min(left, _BLOCK_BYTES))):
+            checksum = zlib.crc32(block, checksum)
+            left -= len(block)
+        if left > 0 or checksum != self._checksum:
+            message = "the export broke off, and the document has a new version since"
+            raise SpinecutError("CUT_SHORT", message, False)
+        while block := reply.read(_BLOCK_BYTES):
+            self._write(block)
+        if reply.length:
+            raise IncompleteRead(b"", reply.length)
+
+    def _write(self, block: bytes) -> None:
+        try:
+            self._out.write(block)
+        except OSError as error:
+            raise SpinecutError("CANNOT_WRITE", str(error), False) from error
+        self._checksum = zlib.crc32(block, self._checksum)
+        self.size += len(block)

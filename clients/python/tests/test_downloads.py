@@ -1,0 +1,91 @@
+"""Whole results and exports, on a real cluster."""
+
+import datetime
+import io
+import json
+import unittest
+import uuid
+from decimal import Decimal
+
+from spinecut import Client, Node
+
+from .cluster import cluster
+from .proxy import proxy_to
+
+COUNT = 300_000
+BY_SCORE = "for $r in /json/_ order by $r/score descending return [$r/id, $r/score, $r/by]"
+
+
+def record(id: int) -> dict[str, object]:
+    return {"id": id, "score": id * 7919 % 1000, "by": f"user-{id * id % 99_991}"}
+
+
+class DownloadTest(unittest.TestCase):
+    client: Client
+    lines = "".join(json.dumps(record(id), separators=(",", ":")) + "\n" for id in range(COUNT))
+    ids = sorted(range(COUNT), key=lambda id: -(id * 7919 % 1000))
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.client = Client(cluster().urls, cluster().token)
+        cls.client.ingest("many", cls.lines.encode(), format="jsonl")
+
+    def test_a_large_sorted_frame(self) -> None:
+        frame = self.client.frame("many", BY_SCORE)
+        self.assertTrue(frame.to_dict("records") == [record(id) for id in self.ids])
+
+    def test_columns_have_their_types(self) -> None:
+        xml = b"""<r>
+            <s n="1" p="12345678901234567.89" d="2024-02-29" t="2024-02-29T23:30:00-01:00"/>
+            <s p="0.1" d="1969-12-31" t="2024-01-01T00:00:00.5Z"/></r>"""
+        self.client.ingest("typed", xml)
+        text = """for $s in //s return [$s/@n + 1, number($s/@p), exists($s/@n), xs:date($s/@d),
+                                        xs:dateTime($s/@t), number($s/@n), $s]"""
+        table = self.client.arrow("typed", text)
+        self.assertEqual(
+            [str(each) for each in table.schema.types],
+            ["int64", "decimal128(38, 2)", "bool", "date32[day]"]
+            + ["timestamp[us, tz=UTC]", "double", "string"],
+        )
+        frame = self.client.frame("typed", text, decimals=True)
+        self.assertEqual([each.kind for each in frame.dtypes], list("iObMMfO"))
+        first, second = (list(row) for row in frame.itertuples(index=False))
+        self.assertEqual(first[:3], [2, Decimal("12345678901234567.89"), True])
+        self.assertEqual(second[3], datetime.datetime(1969, 12, 31))
+        self.assertEqual(first[4].isoformat(), "2024-03-01T00:30:00+00:00")
+        assert isinstance(first[6], Node)
+        self.assertEqual(first[6].attributes["n"], "1")
+        self.assertEqual(self.client.frame("typed", text).iloc[1, 1], 0.1)
+
+    def test_a_scalar_and_no_rows(self) -> None:
+        self.assertEqual(list(self.client.frame("many", "count(/json/_)")["value"]), [COUNT])
+        empty = self.client.frame("many", "for $r in /json/_[id < 0] return [$r/id, $r/by]")
+        self.assertEqual((list(empty.columns), len(empty)), (["id", "by"], 0))
+
+    def test_ranges_that_break_off_are_fetched_again(self) -> None:
+        out = io.BytesIO()
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.rows_to_cut = 3
+            Client(proxy.url, cluster().token).download("many", BY_SCORE, out, format="jsonl")
+        self.assertEqual(proxy.rows_to_cut, 0)
+        rows = [json.loads(line) for line in out.getvalue().splitlines()]
+        self.assertTrue(rows == [record(id) for id in self.ids])
+
+    def test_an_export_goes_on_where_it_broke_off(self) -> None:
+        out = io.BytesIO()
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.rows_to_cut = 2
+            Client(proxy.url, cluster().token).export("many", out, path="/json/_")
+        self.assertEqual(proxy.rows_to_cut, 0)
+        self.assertTrue(out.getvalue().decode() == self.lines)
+
+    def test_exports_a_whole_version(self) -> None:
+        out = io.BytesIO()
+        self.client.export("many", out)
+        self.assertTrue(out.getvalue().decode() == self.lines)
+
+    def test_a_hundred_thousand_uuids_are_one_parameter(self) -> None:
+        ids = [str(uuid.uuid5(uuid.NAMESPACE_OID, str(each))) for each in range(100_000)]
+        self.client.ingest("uuids", json.dumps([ids[7], "other", ids[-1]]).encode(), format="json")
+        text = "declare variable $ids external; count(//_[. = $ids])"
+        self.assertEqual(self.client.scalar("uuids", text, parameters={"ids": ids}), 2)
