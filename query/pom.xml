@@ -29,6 +29,7 @@
     <dependency>
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-formats</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.spinecut</groupId>

@@ -1,6 +1,5 @@
 package io.spinecut.bench;
 
-import io.spinecut.bench.results.RowsCommand;
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.engine.HuntCommand;
@@ -13,6 +12,7 @@ import io.spinecut.bench.load.FormsCommand;
 import io.spinecut.bench.load.KeysCommand;
 import io.spinecut.bench.load.ShapesCommand;
 import io.spinecut.bench.load.StandardRun;
+import io.spinecut.bench.results.RowsCommand;
 import io.spinecut.bench.scale.CallsCommand;
 import io.spinecut.bench.scale.FullSizeCommand;
 import io.spinecut.bench.scale.HealerCommand;

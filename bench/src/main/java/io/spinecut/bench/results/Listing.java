@@ -43,7 +43,9 @@ enum Listing {
     return byKey.thenComparingLong(Order::id);
   }
 
-  /** Every row must be an order's, each after the last in strict order, and as many as there are. */
+  /**
+   * Every row must be an order's, each after the last in strict order, and as many as there are.
+   */
   void check(Orders orders, RowFormat format, InputStream file) throws IOException {
     Tally tally = new Tally(orders, order());
     if (format == RowFormat.ARROW) {
@@ -98,7 +100,8 @@ enum Listing {
 
     Order next(long id) {
       Order next = orders.order(id);
-      require(id >= 0 && id < orders.count() && (last == null || order.compare(last, next) < 0), next);
+      require(
+          id >= 0 && id < orders.count() && (last == null || order.compare(last, next) < 0), next);
       last = next;
       rows++;
       return next;

@@ -19,7 +19,8 @@ record Orders(long count, long seed) implements Source {
     /** As it prints. */
     String amount() {
       long fraction = cents % 100;
-      String places = fraction % 10 == 0 ? "." + fraction / 10 : "." + fraction / 10 + fraction % 10;
+      String places =
+          fraction % 10 == 0 ? "." + fraction / 10 : "." + fraction / 10 + fraction % 10;
       return cents / 100 + (fraction == 0 ? "" : places);
     }
 

@@ -64,7 +64,8 @@ public final class RowsCommand extends BaseCommand {
         var _ = client.ingest(Upload.of(document, "jsonl", orders));
       }
       var table =
-          new TextTable("order", "format", "MB", "stored in ms", "all in ms", "million rows/s", "worst");
+          new TextTable(
+              "order", "format", "MB", "stored in ms", "all in ms", "million rows/s", "worst");
       for (Listing listing : Listing.values()) {
         for (RowFormat format : formats) {
           Trial[] trials = new Trial[runs + 1];

@@ -1,8 +1,6 @@
 package io.spinecut.query.lower;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Locale;
-import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +13,9 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,7 +103,8 @@ class ParametersTest {
     List<String> ids = new ArrayList<>(List.of("0A1B", "0a1B", "abc", "", "-"));
     for (int count = 0; count < 100_000; count++) {
       String id = UUID.nameUUIDFromBytes(Integer.toString(count).getBytes(UTF_8)).toString();
-      ids.add(count % 2 == 0 ? id : count % 3 == 0 ? id.toUpperCase(Locale.ROOT) : id.replace("-", ""));
+      ids.add(
+          count % 2 == 0 ? id : count % 3 == 0 ? id.toUpperCase(Locale.ROOT) : id.replace("-", ""));
     }
     for (String id : ids.subList(0, 12)) {
       assertThat(answer("'" + id + "' = $v", ids)).isEqualTo("true");

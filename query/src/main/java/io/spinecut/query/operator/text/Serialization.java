@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.text;
 
-import io.spinecut.formats.Recording;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
@@ -14,6 +13,7 @@ import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Recording;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
@@ -82,7 +82,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
     Rows rows = new Rows(frame);
     int[] ends = frame.shape().ends();
     byte[] inHole = frame.boundary(this).inside().before();
-    var player = new Recording.Player();
+    var player = Recording.Player.create();
     return Texts.of(
         frame.scratch(),
         (row, into) -> {

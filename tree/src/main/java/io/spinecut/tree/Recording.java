@@ -1,0 +1,114 @@
+package io.spinecut.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.ServiceLoader;
+import java.util.function.Function;
+
+/**
+ * Opens, content and closes as bytes that can be joined anywhere, which XML and JSON text can't: a
+ * comma, a key or a "/>" depends on its neighbours. Its marks are bytes that no UTF-8 has.
+ */
+public final class Recording {
+  /** A bound on its bytes for each byte of text, which an array of single digits comes nearest. */
+  public static final int GROWTH = 8;
+
+  private static final byte OPEN = (byte) 0xF8;
+  private static final byte END_OF_NAME = (byte) 0xF9;
+  private static final byte CLOSE = (byte) 0xFA;
+  private static final NodeKind[] KINDS = NodeKind.values();
+  private static final JsonType[] TYPES = JsonType.values();
+
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+
+  public void open(Label label) {
+    bytes.write(OPEN);
+    bytes.write(label.kind().ordinal() * TYPES.length + label.type().ordinal());
+    bytes.writeBytes(label.name().getBytes(UTF_8));
+    bytes.write(END_OF_NAME);
+  }
+
+  /** Adds content of the open node, or another recording. */
+  public void add(Slice part) {
+    bytes.write(part.bytes(), part.start(), part.length());
+  }
+
+  public void close() {
+    bytes.write(CLOSE);
+  }
+
+  public int size() {
+    return bytes.size();
+  }
+
+  public byte[] toBytes() {
+    return bytes.toByteArray();
+  }
+
+  /** Turns recordings into text. The module that knows the formats provides it as a service. */
+  public interface Player {
+    /** The text of a whole element or document node, in the format that it came from. */
+    byte[] play(byte[] recording);
+
+    /** A new one, for one thread. */
+    static Player create() {
+      return Players.PROVIDER.get();
+    }
+  }
+
+  private static final class Players {
+    static final ServiceLoader.Provider<Player> PROVIDER =
+        ServiceLoader.load(Player.class, Player.class.getClassLoader()).stream()
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** Visits a whole element, or a document node's children, with the visitor for the first. */
+  public static void replay(byte[] recording, Function<Label, DocumentVisitor> visitors) {
+    int root = label(recording, 0).kind() == NodeKind.DOCUMENT ? nextMark(recording, 2) + 1 : 0;
+    DocumentVisitor visitor = visitors.apply(label(recording, root));
+    Slice content = new Slice();
+    Deque<Label> open = new ArrayDeque<>();
+    for (int at = root, end = recording.length - Integer.signum(root); at < end; ) {
+      if (recording[at] == OPEN) {
+        open.push(label(recording, at));
+        at = nextMark(recording, at + 2);
+      }
+      boolean closes = recording[at++] == CLOSE;
+      Label label = closes ? open.pop() : open.element();
+      int start = at;
+      at = nextMark(recording, at);
+      content.set(recording, start, at);
+      if (label.kind() == NodeKind.ATTRIBUTE) {
+        if (!closes) {
+          visitor.attribute(label.name(), content);
+        }
+      } else if (closes) {
+        visitor.close(label);
+      } else {
+        visitor.open(label);
+        visitor.content(content);
+      }
+    }
+  }
+
+  private static Label label(byte[] recording, int open) {
+    int code = recording[open + 1];
+    int name = open + 2;
+    return new Label(
+        KINDS[code / TYPES.length],
+        new String(recording, name, nextMark(recording, name) - name, UTF_8),
+        TYPES[code % TYPES.length]);
+  }
+
+  private static int nextMark(byte[] recording, int from) {
+    int at = from;
+    while (at < recording.length && (recording[at] < OPEN || recording[at] > CLOSE)) {
+      at++;
+    }
+    return at;
+  }
+}
