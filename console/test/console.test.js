@@ -127,14 +127,34 @@ describe("the console, on a real cluster", () => {
     await cluster.call("PUT", "documents/long", `<r><p t="${text}"/><p t="1">${text}</p></r>`);
     await tab.page.reload();
     await tab.run("long", "//p/@t");
-    assert.deepEqual((await tab.download("CSV")).split("\n").slice(1), [text, "1", ""]);
+    const records = (await tab.download("CSV")).split("\n").slice(1, -1);
+    assert.deepEqual(
+      records.map((record) => record.split(",").at(-1)),
+      [text, "1"],
+    );
     await tab.run("long", "//p[@t = '1']");
     assert.ok((await tab.download("JSON Lines")).includes(text));
   });
 
   test("JSON Lines keeps the digits and the type of each cell", async () => {
     await tab.run("forum", "//*[@big or @n = 7]/(if (@big) then number(@big) else string(@n))");
-    assert.equal(await tab.download("JSON Lines"), `{"value":${LONG}}\n{"value":"7"}\n`);
+    assert.equal(await tab.download("JSON Lines"), `${LONG}\n"7"\n`);
+  });
+
+  test("a sorted download of many ranges goes on after one is lost, and says so", async () => {
+    const numbers = Array.from({ length: 1_100_000 }, (_, i) => i);
+    await cluster.call("PUT", "documents/many?format=jsonl", numbers.join("\n"));
+    await tab.page.reload();
+    await tab.run("many", "for $n in /json/_ order by $n descending return number($n)");
+    const second = /rows\?format=csv&offset=[1-9]/;
+    const lost = new Promise((resolve) => tab.page.route(second, resolve, { times: 1 }));
+    const saved = tab.download("CSV");
+    const request = /** @type {import("playwright-core").Route} */ (await lost);
+    const held = new Promise((resolve) => tab.page.route(second, resolve, { times: 1 }));
+    await request.abort();
+    await tab.page.getByLabel("Downloads").getByText("this coordinator is out of reach").waitFor();
+    await /** @type {import("playwright-core").Route} */ (await held).continue();
+    assert.ok((await saved) === `value\n${numbers.reverse().join("\n")}\n`);
   });
 
   test("history brings back a query with its answer", async () => {
@@ -279,7 +299,7 @@ describe("the console, on a real cluster", () => {
     assert.equal(await tab.scalar(), "1000");
     await tab.go("Cluster");
     await tab.card("Nodes").waitFor();
-    await tab.page.getByText("Downloading forum-v1.csv: 100 of 10,250 rows").waitFor();
+    await tab.page.getByText("Downloading forum-v1.csv: 0 of 10,250 rows").waitFor();
     await tab.photograph("download");
     await request.continue();
     assert.equal((await saved).trim().split("\n").length, 1 + POSTS);

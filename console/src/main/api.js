@@ -1,5 +1,7 @@
 // Longer than any wait that the console asks for, so only a frozen coordinator reaches it.
 const TIMEOUT_MILLIS = 30_000;
+// A range of rows has several megabytes, and the link may be slow.
+const RANGE_TIMEOUT_MILLIS = 120_000;
 
 /** A refusal from the server, or a failure to reach it. */
 export class ApiError extends Error {
@@ -34,8 +36,30 @@ export class Api {
    * @param {object} [body]
    * @returns {Promise<any>}
    */
-  async call(method, path, signal, body) {
-    const timeout = AbortSignal.timeout(TIMEOUT_MILLIS);
+  call(method, path, signal, body) {
+    return this.#attempt(method, path, false, signal, body);
+  }
+
+  /**
+   * The same for a reply that is a part of a file.
+   *
+   * @param {string} path
+   * @param {AbortSignal} signal
+   * @returns {Promise<Blob>}
+   */
+  bytes(path, signal) {
+    return this.#attempt("GET", path, true, signal);
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path
+   * @param {boolean} isFile
+   * @param {AbortSignal} [signal]
+   * @param {object} [body]
+   */
+  async #attempt(method, path, isFile, signal, body) {
+    const timeout = AbortSignal.timeout(isFile ? RANGE_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
     let response;
     let reply;
     try {
@@ -45,7 +69,7 @@ export class Api {
         body: body && JSON.stringify(body),
         signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
       });
-      reply = await response.json();
+      reply = await (isFile && response.ok ? response.blob() : response.json());
     } catch {
       signal?.throwIfAborted();
       const message = "this coordinator is out of reach";

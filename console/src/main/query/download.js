@@ -1,20 +1,17 @@
-// Saves every row of a table. The file is put together in the browser, a page at a time.
+// Saves every row of a table. The cluster formats them, and the browser keeps each range as a blob.
 
 import { element, show } from "../dom.js";
-import { bytes, count } from "../format.js";
+import { count } from "../format.js";
 import { button, notice, problem, retrying } from "../widgets.js";
-import { cellText, cellType } from "./cells.js";
-import { pageOf } from "./requests.js";
+import { rangeOf, storedRows } from "./requests.js";
 
 /** @import { Api } from "../api.js" */
-/** @import { Done, Table } from "../types.js" */
+/** @import { Done } from "../types.js" */
 
-const ROWS_PER_REQUEST = 10_000;
-const MOST_ROWS = 1_000_000;
-const MOST_BYTES = 500_000_000;
 const FORMATS = [
-  { label: "CSV", extension: "csv", write: csv },
-  { label: "JSON Lines", extension: "jsonl", write: jsonLines },
+  { label: "CSV", format: "csv", extension: "csv" },
+  { label: "JSON Lines", format: "jsonl", extension: "jsonl" },
+  { label: "Arrow", format: "arrow", extension: "arrows" },
 ];
 
 /** The downloads of one session, which go on whatever page or query is shown. */
@@ -48,7 +45,7 @@ export class Downloads {
    * @param {Done} done
    * @param {(typeof FORMATS)[number]} format
    */
-  async #download(done, { extension, write }) {
+  async #download(done, { format, extension }) {
     const name = `${done.document}-v${done.version}.${extension}`;
     const stopped = new AbortController();
     const signal = AbortSignal.any([this.#signal, stopped.signal]);
@@ -60,18 +57,15 @@ export class Downloads {
     });
     const entry = this.element.appendChild(notice(progress, stop, trouble));
     try {
+      /** @param {Error} cause */
+      const onRetry = (cause) => show(trouble, retrying(cause));
+      const { rows, ranges } = await storedRows(this.#api, done.id, signal, onRetry);
       const parts = [];
-      let size = 0;
-      for await (const page of pages(this.#api, done, signal, (cause) =>
-        show(trouble, retrying(cause)),
-      )) {
-        const part = new Blob([write(page)]);
-        size += part.size;
-        if (size > MOST_BYTES) throw tooLarge(bytes(MOST_BYTES));
-        parts.push(part);
-        const rows = count(page.offset + page.rows.length);
-        show(progress, `Downloading ${name}: ${rows} of ${count(page.total)} rows…`);
+      for (const [at, offset] of ranges.entries()) {
+        show(progress, `Downloading ${name}: ${count(offset)} of ${count(rows)} rows…`);
         show(trouble);
+        const range = { format, offset, limit: (ranges[at + 1] ?? rows) - offset };
+        parts.push(await rangeOf(this.#api, done.id, range, signal, onRetry));
       }
       save(new Blob(parts), name);
       entry.remove();
@@ -81,58 +75,6 @@ export class Downloads {
       show(trouble, problem(error));
     }
   }
-}
-
-/**
- * @param {Api} api
- * @param {Done} done
- * @param {AbortSignal} signal
- * @param {(cause: Error) => void} onRetry
- */
-async function* pages(api, done, signal, onRetry) {
-  const first = /** @type {Table} */ (done.answer);
-  if (first.total > MOST_ROWS) throw tooLarge(`${count(MOST_ROWS)} rows`);
-  const isCut = first.rows.flat().some((cell) => typeof cell === "object" && cell?.cut);
-  let offset = isCut ? 0 : first.rows.length;
-  if (offset > 0) yield first;
-  while (offset < first.total) {
-    const rows = { offset, limit: ROWS_PER_REQUEST, whole: true };
-    const page = await pageOf(api, done.id, rows, signal, onRetry);
-    yield page;
-    offset += page.rows.length;
-  }
-}
-
-/** @param {string} limit */
-function tooLarge(limit) {
-  return new Error(`A download holds at most ${limit}. Use: spinecut query --output csv`);
-}
-
-/** @param {Table} page */
-function csv(page) {
-  const records = page.rows.map((row) => row.map(cellText));
-  if (page.offset === 0) records.unshift(page.columns);
-  /** @param {string} text */
-  const field = (text) => (/[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
-  // A lone empty field is quoted, or readers would skip the line.
-  return records.map((record) => `${record.map(field).join(",") || '""'}\n`).join("");
-}
-
-/**
- * Numbers are copied as text, since a JavaScript number would round them.
- *
- * @param {Table} page
- */
-function jsonLines(page) {
-  const lines = page.rows.map((cells, row) => {
-    const members = cells.map((cell, column) => {
-      const type = cellType(page, row, column);
-      const bare = type === "boolean" || (type === "number" && cell !== "NaN");
-      return `${JSON.stringify(page.columns[column])}:${bare ? cell : JSON.stringify(cell)}`;
-    });
-    return `{${members.join(",")}}\n`;
-  });
-  return lines.join("");
 }
 
 /**

@@ -51,17 +51,55 @@ export async function answerOf(api, id, request, onProgress, signal, onRetry) {
  *
  * @param {Api} api
  * @param {string} id
- * @param {{offset: number, limit: number, whole?: boolean}} rows `whole` asks for uncut values
+ * @param {{offset: number, limit: number}} rows
  * @param {AbortSignal} signal
  * @param {(cause: Error) => void} onRetry
  * @returns {Promise<Table>}
  */
-export async function pageOf(api, id, { offset, limit, whole = false }, signal, onRetry) {
-  const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}&whole=${whole}`;
+export async function pageOf(api, id, { offset, limit }, signal, onRetry) {
+  const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}`;
+  return (await whenDone(api, path, signal, onRetry)).answer;
+}
+
+/**
+ * Has every row of a finished table stored, and tells where its ranges start.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} onRetry
+ * @returns {Promise<{rows: number, ranges: number[]}>}
+ */
+export function storedRows(api, id, signal, onRetry) {
+  return whenDone(api, `queries/${encodeURIComponent(id)}/result`, signal, onRetry);
+}
+
+/**
+ * A whole range of stored rows. The ranges in turn make a file.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {{format: string, offset: number, limit: number}} range
+ * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} onRetry
+ */
+export function rangeOf(api, id, { format, offset, limit }, signal, onRetry) {
+  const range = `format=${format}&offset=${offset}&limit=${limit}&heading=${offset === 0}`;
+  const path = `queries/${encodeURIComponent(id)}/rows?${range}`;
+  return patiently(() => api.bytes(path, signal), new Map(), signal, onRetry);
+}
+
+/**
+ * @param {Api} api
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @param {(cause: Error) => void} onRetry
+ */
+async function whenDone(api, path, signal, onRetry) {
   const deadlines = new Map();
   for (;;) {
     const reply = await patiently(() => api.call("GET", path, signal), deadlines, signal, onRetry);
-    if (reply.state === "done") return reply.answer;
+    if (reply.state === "done") return reply;
   }
 }
 
