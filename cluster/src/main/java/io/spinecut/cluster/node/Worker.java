@@ -21,7 +21,6 @@ import io.spinecut.query.TaskRunner;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.RunStore;
-import io.spinecut.results.store.NoShelf;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;

@@ -141,7 +141,8 @@ final class Evaluation {
   private QueryOutcome evaluate(Evaluator.Opened opened) {
     QueryOutcome.Builder built = QueryOutcome.newBuilder();
     try {
-      Query.Result result = method.get(page, each -> opened.run(query, each, this::awaitPin), outcome::isDone);
+      Query.Result result =
+          method.get(page, each -> opened.run(query, each, this::awaitPin), outcome::isDone);
       built
           .setAnswer(AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))
