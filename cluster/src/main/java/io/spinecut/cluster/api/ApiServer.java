@@ -110,7 +110,7 @@ public final class ApiServer implements AutoCloseable {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
-    config.concurrency.useVirtualThreads = !Boolean.getBoolean("x.platform");
+    config.concurrency.useVirtualThreads = true;
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.addConnector(this::connector);
     config.jetty.modifyServer(server -> server.setErrorHandler(ErrorReplies::sendMalformed));

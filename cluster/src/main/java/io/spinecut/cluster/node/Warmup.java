@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.ResultGuard;
@@ -21,17 +22,21 @@ import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,6 +66,11 @@ final class Warmup implements AutoCloseable {
 
   private static final int QUIET_ROUNDS = 3;
   private static final int FIRST_SAMPLES = 2;
+
+  /** The JIT optimizes what runs once a call only after 5,000 calls. */
+  private static final int MOST_SHORT_CALLS = Integer.getInteger("x.calls", 6_000);
+
+  private static final int SHORT_CALLS_A_ROUND = 500;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
   /** How large the documents are, and the most rounds. */
@@ -68,13 +78,15 @@ final class Warmup implements AutoCloseable {
     /** Enough nodes for the kernels to be compiled. */
     WORKER(40_000, 1 << 20, 60, 4),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
-    COORDINATOR(120, 512, 20, 1);
+    COORDINATOR(120, 512, 20, Integer.getInteger("x.asks", 4));
 
     private final int elements;
     private final int chunkBytes;
     private final int rounds;
 
-    /** How often each task runs. Planning would otherwise take longer than the kernels. */
+    /**
+     * How often a round runs what the course is for: a worker each task, a coordinator each query.
+     */
     private final int repeats;
 
     Course(int elements, int chunkBytes, int rounds, int repeats) {
@@ -188,7 +200,7 @@ final class Warmup implements AutoCloseable {
     List<LocalDocument> documents = new CopyOnWriteArrayList<>();
     AtomicInteger repeats = new AtomicInteger(1);
     TaskRunner runner = new TaskRunner();
-    TaskService.Engine engine =
+    TaskService.Engine kernels =
         (upload, task, shared, cancelled) -> {
           Chunk chunk = documents.get(Integer.parseInt(upload)).chunks().get(task.getChunk());
           byte[] output = {};
@@ -197,7 +209,9 @@ final class Warmup implements AutoCloseable {
           }
           return output;
         };
-    try (TaskService tasks = new TaskService(engine, 1);
+    List<Manifest> manifests = new CopyOnWriteArrayList<>();
+    try (TaskService tasks =
+            new TaskService(course == Course.WORKER ? kernels : playedBack(kernels), 1);
         RpcServer server = RpcServer.start("127.0.0.1", 0, identity, List.of(tasks));
         Channels channels = new Channels(identity);
         Dispatcher dispatcher =
@@ -205,12 +219,15 @@ final class Warmup implements AutoCloseable {
         ApiRehearsal api =
             course == Course.WORKER
                 ? null
-                : new ApiRehearsal(makers.size(), evaluator(dispatcher, documents), scratch)) {
+                : new ApiRehearsal(makers.size(), evaluator(dispatcher, manifests), scratch)) {
       int round = 0;
       GroupRehearsal groups = null;
       do {
         if (round > 0) {
-          repeats.set(course.repeats);
+          repeats.set(course == Course.WORKER ? course.repeats : 1);
+          // Plans are kept by form and version, and making them must be rehearsed too.
+          runner.forget();
+          manifests.replaceAll(manifest -> Manifest.fromBytes(manifest.toBytes()));
           rehearseUpload(round % makers.size(), samples, course);
         }
         if (round > 0 && course == Course.COORDINATOR) {
@@ -224,32 +241,62 @@ final class Warmup implements AutoCloseable {
           if (round == 0) {
             samples.add(makers.get(sample).get());
             documents.add(ingest(samples.getLast(), course));
+            manifests.add(documents.getLast().manifest());
           }
           for (String template : samples.get(sample).queries()) {
             giveWay.run();
-            String query = template.formatted(990 - 47 * round % 1_000);
-            if (api != null) {
-              api.ask(sample, query);
-            } else {
-              var executor =
-                  dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
-              var _ =
-                  Query.parse(query).run(documents.get(sample).manifest(), Page.FIRST, executor);
+            if (api == null) {
+              ask(dispatcher, manifests, sample, template.formatted(990 - 47 * round % 1_000));
+            }
+            for (int left = round == 0 ? 1 : course.repeats; api != null && left > 0; left--) {
+              api.ask(sample, template.formatted(left % 2 == 0 ? 990 : 50));
             }
           }
         }
       } while (goOn.test(++round));
+      running = false;
+      if (course == Course.WORKER) {
+        repeats.set(1);
+        WarmupSample tiny = WarmupSample.ofSize(Course.COORDINATOR.elements).getFirst().get();
+        documents.add(ingest(tiny, course));
+        manifests.add(documents.getLast().manifest());
+        int calls = Math.min(MOST_SHORT_CALLS, round * SHORT_CALLS_A_ROUND);
+        for (int call = 0; call < calls && !closed; call++) {
+          giveWay.run();
+          ask(
+              dispatcher,
+              manifests,
+              manifests.size() - 1,
+              tiny.queries().get(call % 4).formatted(call % 1_000));
+        }
+      }
       return round;
     } finally {
       documents.forEach(LocalDocument::close);
     }
   }
 
-  private static Evaluator evaluator(Dispatcher dispatcher, List<LocalDocument> documents) {
+  private static void ask(
+      Dispatcher dispatcher, List<Manifest> manifests, int sample, String query) {
+    var executor = dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
+    var _ = Query.parse(query).run(manifests.get(sample), Page.FIRST, executor);
+  }
+
+  /** Runs each task once, so that a coordinator's compiler spends no time on kernels. */
+  private static TaskService.Engine playedBack(TaskService.Engine engine) {
+    record Asked(String upload, int chunk, ByteString input, ByteBuffer shared) {}
+    Map<Asked, byte[]> outputs = new ConcurrentHashMap<>();
+    return (upload, task, shared, cancelled) ->
+        outputs.computeIfAbsent(
+            new Asked(upload, task.getChunk(), task.getInput(), ByteBuffer.wrap(shared)),
+            _ -> engine.run(upload, task, shared, cancelled));
+  }
+
+  private static Evaluator evaluator(Dispatcher dispatcher, List<Manifest> manifests) {
     ResultGuard guard = new ResultGuard(Heap::admits);
     return (id, version) ->
         new Evaluator.Opened(
-            documents.get(Integer.parseInt(version.getDocument())).manifest(),
+            manifests.get(Integer.parseInt(version.getDocument())),
             dispatcher.executor(id, new OnOneWorker(version.getDocument())),
             guard,
             null);

@@ -66,8 +66,9 @@ final class Speculation {
       throw e;
     }
     boolean recorded = !answer.isEmpty() && answer.equals(entry.getAnswer());
-    // An ID that was pinned before says nothing about the latest version.
-    if (entry.getPins() == 1 && (recorded || entry.getState() == QueryEntry.State.RUNNING)) {
+    // An ID that was pinned before says nothing about the latest version, and a right guess is
+    // kept.
+    if (entry.getPins() == 1 && entry.getState() == QueryEntry.State.RUNNING) {
       resolved.put(nameIn(asked), entry.getVersion());
       resolved.put(
           new Name(entry.getDocument(), entry.getVersion().getNumber()), entry.getVersion());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Map;
 
@@ -20,7 +21,23 @@ public final class Limits {
   /** The sender's check. */
   public static void check(Command command) {
     checkWhole(command);
-    checkFields(command);
+    if (command.hasPin()) {
+      checkPin(command.getPin());
+    } else {
+      checkFields(command);
+    }
+  }
+
+  /** Every query waits for this, so it does without reflection. The ledger reads no other field. */
+  private static void checkPin(Command.Pin pin) {
+    QueryEntry query = pin.getQuery();
+    checkName(query.getUser());
+    checkName(query.getId());
+    checkName(query.getDocument());
+    checkText(query.getText());
+    checkBytes("answer", pin.getProposal().getAnswer());
+    checkMillis(pin.getLeaseMillis());
+    checkMillis(pin.getProposal().getKeepMillis());
   }
 
   /** The leader's: it may be of an older release than the sender, and must be able to append it. */
@@ -50,15 +67,27 @@ public final class Limits {
       String field = entry.getKey().getName();
       switch (entry.getValue()) {
         case Message nested -> checkFields(nested);
-        case String text when field.equals("text") ->
-            checkSize("query", ByteString.copyFromUtf8(text).size(), QUERY_TEXT_BYTES);
+        case String text when field.equals("text") -> checkText(text);
         case String name -> checkName(name);
-        case ByteString bytes -> checkSize(field, bytes.size(), bytesLimit(field));
-        case Long millis when field.endsWith("millis") && (millis < 0 || millis > LONGEST_MILLIS) ->
-            throw SpinecutException.invalid("BAD_DURATION", "A duration is from 0 to 100 years.");
+        case ByteString bytes -> checkBytes(field, bytes);
+        case Long millis when field.endsWith("millis") -> checkMillis(millis);
         default -> {}
       }
     }
+  }
+
+  private static void checkText(String text) {
+    checkSize("query", ByteString.copyFromUtf8(text).size(), QUERY_TEXT_BYTES);
+  }
+
+  private static void checkMillis(long millis) {
+    if (millis < 0 || millis > LONGEST_MILLIS) {
+      throw SpinecutException.invalid("BAD_DURATION", "A duration is from 0 to 100 years.");
+    }
+  }
+
+  private static void checkBytes(String field, ByteString bytes) {
+    checkSize(field, bytes.size(), bytesLimit(field));
   }
 
   private static int bytesLimit(String field) {
