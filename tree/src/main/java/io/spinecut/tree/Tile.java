@@ -151,6 +151,24 @@ public interface Tile {
     Bits.clearAll(into, rows());
   }
 
+  /** Takes the rows and the text of a subtree, in document order. */
+  interface TextVisitor {
+    void open(int row);
+
+    /** The bytes stay valid while the tile is in use. */
+    void text(Slice text);
+
+    void close(int row);
+  }
+
+  /**
+   * For a tile with folded nodes: visits the subtrees of some rows, each row once, with the own
+   * values of the rows that pass a test and those of all folded nodes.
+   */
+  default void visitText(long[] tops, LabelTest holders, TextVisitor visitor) {
+    throw new UnsupportedOperationException("this view has no folded nodes");
+  }
+
   /** The same forest with a row for every folded node. It decodes nothing until it is asked to. */
   default Tile unfolded() {
     return this;

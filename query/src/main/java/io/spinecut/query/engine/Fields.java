@@ -64,7 +64,11 @@ final class Fields {
 
   /** The fields on which an operator isn't ruled out. */
   List<Frame> having(int id) {
-    long classes = relevance.present(id);
+    return having(id, relevance.present(id));
+  }
+
+  /** The same, of those in some classes. */
+  List<Frame> having(int id, long classes) {
     boolean others = (classes & Relevance.OTHER_FIELDS) != 0;
     List<Frame> having = List.of();
     for (int names = count == 0 ? 0 : namesIn(others ? -1 : classes);

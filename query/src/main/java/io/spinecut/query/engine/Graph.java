@@ -41,6 +41,7 @@ final class Graph {
   private final OperatorIds index;
   private final Relevance relevance;
   private final Guards guards;
+  private final Prerequisites prerequisites;
   private final List<@Nullable Boundary<Object>> alone;
   private final AtomicReferenceArray<int @Nullable []> farSighted;
 
@@ -63,6 +64,7 @@ final class Graph {
     index = new OperatorIds(ids);
     relevance = new Relevance(this);
     guards = new Guards(this);
+    prerequisites = new Prerequisites(this);
   }
 
   /** The same operators, for one query's arguments. */
@@ -78,6 +80,7 @@ final class Graph {
     index = unbound.index;
     relevance = unbound.relevance;
     guards = unbound.guards;
+    prerequisites = unbound.prerequisites;
     farSighted = unbound.farSighted;
     this.arguments = arguments;
   }
@@ -169,6 +172,10 @@ final class Graph {
 
   Guards guards() {
     return guards;
+  }
+
+  Prerequisites prerequisites() {
+    return prerequisites;
   }
 
   /** A scan's boundary for a part that has nothing around it or in it. */

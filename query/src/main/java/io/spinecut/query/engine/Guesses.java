@@ -190,7 +190,10 @@ final class Guesses {
                   ? shifting(id).summarizeUnshifted(frame)
                   : graph.scan(id).summarize(frame);
         } else {
-          outcomes[world][at][part] = frame.isAbsent(id) ? NOTHING : outcome(frame, id, mayPutOff);
+          outcomes[world][at][part] =
+              frame.lacksPrerequisite(id) || frame.isAbsent(id)
+                  ? NOTHING
+                  : outcome(frame, id, mayPutOff);
         }
       }
     }

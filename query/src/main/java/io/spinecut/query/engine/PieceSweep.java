@@ -72,7 +72,7 @@ final class PieceSweep {
     boolean oneWay = scan.looksInside() != scan.looksOutside();
     boolean crosses = graph.relevance().crosses(id, rim);
     if (oneWay && skeleton.hole() < 0 && isFlat() || !crosses && boundary == graph.alone(id)) {
-      frame.learn(id, _ -> boundary);
+      frame.learnForAll(id, boundary);
       return;
     }
     Object[] known = crosses ? kept.get(id) : blanks(scan);

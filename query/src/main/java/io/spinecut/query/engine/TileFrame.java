@@ -16,6 +16,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Rim;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -30,6 +31,15 @@ final class TileFrame extends MemoFrame {
   private final @Nullable Object[] results;
   private final List<@Nullable IntFunction<Boundary<Object>>> boundaries;
   private final Fields fields;
+
+  /** By scan, whether no tile of this piece has anything around it or in it. */
+  private final boolean[] isAlone;
+
+  /** The {@link Prerequisites} by operator, and those found to be met or unmet in this tile. */
+  private long @Nullable [] needs;
+
+  private long met;
+  private long unmet;
   private int world;
   private int part;
   private long[] runStarts = {};
@@ -50,11 +60,14 @@ final class TileFrame extends MemoFrame {
     this.results = results;
     this.boundaries = new ArrayList<>(Collections.nCopies(graph.size(), null));
     this.fields = new Fields(this, guesses);
+    this.isAlone = new boolean[graph.size()];
   }
 
   /** Moves on to a piece. */
   void begin(Rim rim, long... starts) {
     rootLabels = rim.roots().listed();
+    Arrays.fill(isAlone, false);
+    needs = null;
     runStarts = starts;
   }
 
@@ -66,6 +79,14 @@ final class TileFrame extends MemoFrame {
   /** Supplies a scan's boundary for each tile. */
   void learn(int scan, IntFunction<Boundary<Object>> byPart) {
     boundaries.set(scan, byPart);
+    isAlone[scan] = false;
+    needs = null;
+  }
+
+  /** The same for a boundary that all tiles have. */
+  void learnForAll(int scan, Boundary<Object> boundary) {
+    learn(scan, _ -> boundary);
+    isAlone[scan] = boundary == graph.alone(scan);
   }
 
   /** Moves on to a tile, in the view given. */
@@ -81,6 +102,8 @@ final class TileFrame extends MemoFrame {
     forget();
     tile = view;
     shape = null;
+    met = 0;
+    unmet = 0;
     fields.open(view);
   }
 
@@ -103,7 +126,7 @@ final class TileFrame extends MemoFrame {
 
   private boolean servesFolded(int target) {
     boolean isSink = graph.isSink(target);
-    if (isSink ? isAbsent(target) : graph.scan(target).isBlank(this)) {
+    if (isSink ? lacksPrerequisite(target) || isAbsent(target) : graph.scan(target).isBlank(this)) {
       return true;
     }
     if (isSink && fields.mayBeOnFoldedText(target)) {
@@ -117,8 +140,36 @@ final class TileFrame extends MemoFrame {
     return isSink || graph.scan(target).summarizesFolded(this);
   }
 
+  /** Whether one question to the synopsis shows that the tile has nothing for a sink. */
+  boolean lacksPrerequisite(int sink) {
+    if (needs == null) {
+      needs = graph.prerequisites().of(isAlone);
+    }
+    for (long left = needs[sink] & ~met;
+        left != 0 && (needs[sink] & unmet) == 0;
+        left &= left - 1) {
+      if (isEmptyWhereWanted(graph.prerequisites().test(Long.numberOfTrailingZeros(left)))) {
+        unmet |= Long.lowestOneBit(left);
+      } else {
+        met |= Long.lowestOneBit(left);
+      }
+    }
+    return (needs[sink] & unmet) != 0;
+  }
+
+  private boolean isEmptyWhereWanted(int test) {
+    long classes = relevance.wanted(test);
+    return guesses.dependence(test) == 0
+        && fields.having(test, classes).isEmpty()
+        && ((classes & Relevance.FOLDED_TEXT) == 0 || !fields.mayBeOnFoldedText(test))
+        && isRuledOut(test);
+  }
+
   /** Adds to a sink's partial result what the tile's rows and fields have for it. */
   Object collect(int id, Object partial) {
+    if (lacksPrerequisite(id)) {
+      return partial;
+    }
     Sink<Object> sink = graph.sink(id);
     Object collected = isRuledOut(id) ? partial : sink.collect(partial, rowsOf(sink));
     for (Frame field : fields.having(id)) {

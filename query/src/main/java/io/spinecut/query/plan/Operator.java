@@ -149,6 +149,14 @@ public abstract class Operator<C> {
   }
 
   /**
+   * For an operator that sees other rows: whether it is empty on a tile that has nothing around it
+   * or in it, if its first input is empty on all nodes there.
+   */
+  public boolean needsInputInTile() {
+    return false;
+  }
+
+  /**
    * True if it is empty on the frame's rows for a reason that its {@link #support} doesn't give,
    * and that takes no more than the tile's synopsis and constants to tell. This is what skips
    * tiles. Call {@link Frame#isRuledOut}.

@@ -31,6 +31,11 @@ public final class GrowingBytes extends OutputStream {
     return size;
   }
 
+  /** An array that starts with the bytes, until more are written. */
+  public byte[] array() {
+    return bytes;
+  }
+
   public void reset() {
     size = 0;
   }

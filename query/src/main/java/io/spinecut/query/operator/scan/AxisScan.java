@@ -128,6 +128,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   }
 
   @Override
+  public boolean needsInputInTile() {
+    return !monoid.isEverywhere();
+  }
+
+  @Override
   public boolean evaluatesFolded(Frame frame) {
     boolean joins = monoid instanceof Monoid.Joining;
     return frame.isRuledOut(this)

@@ -97,6 +97,11 @@ class WithinTile extends Filter {
   }
 
   @Override
+  public boolean needsInputInTile() {
+    return true;
+  }
+
+  @Override
   public Support support() {
     return axis.looksOutside() ? Support.ANYWHERE : Support.STORED_ROWS;
   }

@@ -46,7 +46,8 @@ public final class Serialization extends TextScan<byte[], Texts> {
     super(
         "serialization",
         mostBytes,
-        new Source(Nodes.labelled(ROWS), Strings.EMPTY, wanted, Scans.any(Axis.ANCESTOR, wanted)),
+        new Source(
+            Nodes.labelled(ROWS), Strings.EMPTY, wanted, Scans.any(Axis.ANCESTOR, wanted), null),
         NOTHING);
     this.mostBytes = mostBytes;
     this.mostRecorded = Recording.GROWTH * mostBytes;

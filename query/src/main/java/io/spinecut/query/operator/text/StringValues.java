@@ -143,11 +143,14 @@ public final class StringValues {
       Operator<Texts> stored = Nodes.ownValue(holders);
       Operator<long[]> covered = Scans.any(Axis.ANCESTOR, wanted);
       Operator<long[]> valued = Logic.and(Nodes.labelled(holders), Nodes.present(stored));
+      Operator<long[]> worthwhile = worthReading.apply(wanted, Logic.and(covered, valued));
+      Operator<Texts> values = change.apply(stored);
       return new TextScan.Source(
-          Logic.and(worthReading.apply(wanted, Logic.and(covered, valued)), valued),
-          change.apply(stored),
+          Logic.and(worthwhile, valued),
+          values,
           wanted,
-          covered);
+          covered,
+          worthwhile == Logic.TRUE && values == stored ? holders : null);
     }
   }
 

@@ -5,11 +5,12 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.LabelTest;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of the text below each wanted row, in document order. A summary stands for the text on
@@ -25,12 +26,14 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
    * @param holders the rows that have own values, of which it is made
    * @param values those values, or a function of each
    * @param covered the rows below a wanted one
+   * @param stored the holders' labels, if the text is all of their values and as they are stored
    */
   record Source(
       Operator<long[]> holders,
       Operator<Texts> values,
       Operator<long[]> wanted,
-      Operator<long[]> covered) {}
+      Operator<long[]> covered,
+      @Nullable LabelTest stored) {}
 
   final Source source;
   private final T nothing;
@@ -67,12 +70,30 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
 
   @Override
   public final boolean evaluatesFolded(Frame frame) {
-    return frame.isRuledOut(source.wanted);
+    if (frame.isRuledOut(source.wanted) || readsFoldedText()) {
+      return true;
+    }
+    long[] holders = frame.scratch().mask();
+    frame.tile().holders(holders);
+    return frame.scratch().isEmpty(frame.among(holders, source.wanted))
+        && frame.scratch().isEmpty(frame.among(holders, source.covered));
+  }
+
+  /** Whether {@link #onWanted} includes the text of folded nodes. */
+  boolean readsFoldedText() {
+    return false;
   }
 
   @Override
   public final boolean summarizesFolded(Frame frame) {
-    return false;
+    return !isBelowWanted(frame);
+  }
+
+  /** The first real row is a root, so it is covered exactly when a wanted row lies above it. */
+  private boolean isBelowWanted(Frame frame) {
+    Scratch scratch = frame.scratch();
+    int root = scratch.next(frame.real(), 0);
+    return root >= 0 && !scratch.isEmpty(frame.among(scratch.only(root), source.covered));
   }
 
   @Override
@@ -95,12 +116,7 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
   public final Summary<T> summarize(Frame frame) {
     Scratch scratch = frame.scratch();
     int hole = frame.tile().hole();
-    if (isBlank(frame)) {
-      return hole < 0 ? empty() : hole();
-    }
-    // The first real row is a root, so it is covered exactly when a wanted row lies above the tile.
-    int root = scratch.next(frame.real(), 0);
-    if (root < 0 || !Bits.get(frame.get(source.covered), root)) {
+    if (isBlank(frame) || !isBelowWanted(frame)) {
       return hole < 0 ? empty() : hole();
     }
     long[] rows = textRows(frame);

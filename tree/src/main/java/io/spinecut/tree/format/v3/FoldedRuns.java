@@ -102,6 +102,11 @@ final class FoldedRuns {
     return Bits.get(filled, position);
   }
 
+  /** The same for the 64 parentheses of a word. */
+  long filledIn(int word) {
+    return filled[word];
+  }
+
   /** For each gap, how many parentheses come before it. */
   int[] positions() {
     if (positions == null) {

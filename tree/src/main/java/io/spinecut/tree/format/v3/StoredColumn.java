@@ -38,6 +38,10 @@ final class StoredColumn implements ValueColumn {
     return header.values();
   }
 
+  boolean has(int row) {
+    return Bits.get(sections.present(), row);
+  }
+
   /** Numbers in a small range that are all spelled alike are their own codes. */
   boolean hasCodes() {
     return header.dictionary()

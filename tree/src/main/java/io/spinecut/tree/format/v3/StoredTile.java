@@ -257,6 +257,11 @@ final class StoredTile implements Tile {
   }
 
   @Override
+  public void visitText(long[] tops, LabelTest holders, TextVisitor visitor) {
+    new SubtreeTexts(this, holders, visitor).visit(tops);
+  }
+
+  @Override
   public Tile unfolded() {
     if (unfolded == null) {
       unfolded = isFolded() ? new UnfoldedTile(this) : this;

@@ -1,0 +1,79 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.plan.Operator;
+import io.spinecut.query.plan.Support;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the tests of names and values that a sink can't do without: if one of them is empty in a
+ * tile, so is the sink. A look-up then skips a tile on one question to its synopsis, however many
+ * operators lie between that and the sink. A set of tests is a word, so any past 64 aren't used.
+ */
+final class Prerequisites {
+  private final Graph graph;
+
+  /** The tests. Those of values come first, as the likelier to be empty. */
+  private final int[] tests;
+
+  /** By operator: its bit, if it is a test. */
+  private final long[] bits;
+
+  /**
+   * By operator: its first input if it {@linkplain Operator#needsInputInTile needs that}, or -1.
+   */
+  private final int[] needed;
+
+  private final boolean[] isScan;
+
+  Prerequisites(Graph graph) {
+    this.graph = graph;
+    int size = graph.size();
+    tests =
+        IntStream.range(0, size)
+            .map(at -> size - 1 - at)
+            .filter(id ->
+                graph.guards().asks[id] && graph.operator(id).sight() == Operator.Sight.OWN_ROW)
+            .boxed()
+            .sorted(
+                Comparator.comparing(
+                    id -> graph.relevance().support(id) instanceof Support.Labelled))
+            .limit(Long.SIZE)
+            .mapToInt(Integer::intValue)
+            .toArray();
+    bits = new long[size];
+    for (int at = 0; at < tests.length; at++) {
+      bits[tests[at]] = 1L << at;
+    }
+    needed = new int[size];
+    isScan = new boolean[size];
+    for (int id = 0; id < size; id++) {
+      needed[id] = graph.operator(id).needsInputInTile() ? graph.inputs(id).getFirst() : -1;
+      isScan[id] = graph.isScan(id);
+    }
+  }
+
+  /** The operator of the test with a bit. */
+  int test(int bit) {
+    return tests[bit];
+  }
+
+  /** By operator, the tests that it needs in a piece where some scans see nothing beyond a tile. */
+  long[] of(boolean[] isAlone) {
+    Guards guards = graph.guards();
+    long[] needs = new long[bits.length];
+    for (int id = 0; id < needs.length; id++) {
+      long any = 0;
+      long all = guards.guards[id].length == 0 ? 0 : -1;
+      for (int guard : guards.guards[id]) {
+        any |= needs[guard];
+        all &= needs[guard];
+      }
+      needs[id] =
+          bits[id]
+              | (guards.rules[id] == Guards.Rule.IF_ANY ? any : all)
+              | (needed[id] >= 0 && (isAlone[id] || !isScan[id]) ? needs[needed[id]] : 0);
+    }
+    return needs;
+  }
+}
