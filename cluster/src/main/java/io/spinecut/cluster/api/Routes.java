@@ -7,6 +7,7 @@ import io.spinecut.cluster.security.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The API's routes. There is no way to add one without naming the role it needs. */
 public final class Routes {
@@ -25,6 +26,14 @@ public final class Routes {
 
   public void add(HandlerType method, String path, Role role, Handler handler) {
     routes.add(new Route(method, path, role, handler));
+  }
+
+  /** Puts something around the handlers that have been added for a method. */
+  public void wrap(HandlerType method, UnaryOperator<Handler> around) {
+    routes.replaceAll(route ->
+        route.method.equals(method)
+            ? new Route(method, route.path, route.role, around.apply(route.handler))
+            : route);
   }
 
   public List<Route> all() {

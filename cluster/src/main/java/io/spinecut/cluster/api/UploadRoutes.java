@@ -13,6 +13,7 @@ import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.OptionalLong;
@@ -30,8 +31,11 @@ public final class UploadRoutes {
   private static final long DRAIN_BYTES = 64 << 20;
 
   private final Uploads uploads;
+  private final Runnable giveWay;
 
-  public UploadRoutes(Uploads uploads) {
+  /** {@code giveWay} may hold back each read of a source. */
+  public UploadRoutes(Uploads uploads, Runnable giveWay) {
+    this.giveWay = giveWay;
     this.uploads = uploads;
   }
 
@@ -47,7 +51,7 @@ public final class UploadRoutes {
   private void put(Context context, Caller caller) throws IOException {
     long length = Math.max(0, context.req().getContentLengthLong());
     Uploads.Request request = request(context, caller, context.pathParam("name"), length);
-    InputStream body = context.req().getInputStream();
+    InputStream body = source(context);
     replySaved(context, uploads.put(request, dtd(context, body), body));
   }
 
@@ -72,11 +76,21 @@ public final class UploadRoutes {
     if (stop.isPresent() && stop.getAsLong() <= offset) {
       throw SpinecutException.invalid("BAD_REQUEST", "'stop' must be greater than 'offset'");
     }
-    InputStream body = context.req().getInputStream();
+    InputStream body = source(context);
     Json.reply(
         context,
         200,
         json(uploads.send(caller.user(), id(context), offset, stop, dtd(context, body), body)));
+  }
+
+  private InputStream source(Context context) throws IOException {
+    return new FilterInputStream(context.req().getInputStream()) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        giveWay.run();
+        return in.read(into, offset, length);
+      }
+    };
   }
 
   private void commit(Context context, Caller caller) {

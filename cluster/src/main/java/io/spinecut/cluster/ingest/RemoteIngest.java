@@ -42,8 +42,15 @@ public final class RemoteIngest implements IngestService {
 
   private final Channel channel;
   private final Duration timeout;
+  private final Runnable giveWay;
 
   public RemoteIngest(Channel channel, Duration timeout) {
+    this(channel, timeout, () -> {});
+  }
+
+  /** {@code giveWay} may hold back each page of a slice. */
+  public RemoteIngest(Channel channel, Duration timeout, Runnable giveWay) {
+    this.giveWay = giveWay;
     this.channel = channel;
     this.timeout = timeout;
   }
@@ -58,6 +65,7 @@ public final class RemoteIngest implements IngestService {
     try {
       call.write(SliceMessage.newBuilder().setRequest(request).build());
       for (ByteBuffer page : payload) {
+        giveWay.run();
         call.write(
             SliceMessage.newBuilder().setData(UnsafeByteOperations.unsafeWrap(page)).build());
       }

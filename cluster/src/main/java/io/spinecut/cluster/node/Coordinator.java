@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.DocumentRoutes;
@@ -108,6 +109,8 @@ final class Coordinator {
     ResultService results = new ResultService(queries, stored);
     new ResultRoutes(results, catalog).addTo(routes);
     new QueryRoutes(queries, results, catalog, storage.manifests(), leads).addTo(routes);
+    // So far, the only PUT is that of a query.
+    routes.wrap(HandlerType.PUT, storage::aheadOfUploads);
     new DocumentRoutes(catalog, storage.manifests()).addTo(routes);
     new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
     new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);

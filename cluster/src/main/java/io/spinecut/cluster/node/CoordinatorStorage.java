@@ -10,6 +10,7 @@ import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Healer;
@@ -24,6 +25,7 @@ import java.time.Duration;
 public final class CoordinatorStorage implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(200);
 
+  private final RightOfWay rightOfWay = new RightOfWay();
   private final Manifests manifests;
   private final Uploads uploads;
   private final Chore healer;
@@ -43,7 +45,9 @@ public final class CoordinatorStorage implements AutoCloseable {
     uploads =
         new Uploads(
             peers,
-            address -> new RemoteIngest(channels.get(address), settings.callTimeout()),
+            address ->
+                new RemoteIngest(
+                    channels.get(address), settings.callTimeout(), rightOfWay::giveWay),
             manifests,
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
@@ -71,9 +75,18 @@ public final class CoordinatorStorage implements AutoCloseable {
     return uploads.exports();
   }
 
+  /** Uploads through this coordinator wait while the handler runs. */
+  Routes.Handler aheadOfUploads(Routes.Handler handler) {
+    return (context, caller) -> {
+      try (var _ = rightOfWay.claim()) {
+        handler.handle(context, caller);
+      }
+    };
+  }
+
   /** Adds the routes for uploads and exports. */
   public void addRoutes(Routes routes) {
-    new UploadRoutes(uploads).addTo(routes);
+    new UploadRoutes(uploads, rightOfWay::giveWay).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
   }
 

@@ -16,6 +16,9 @@ final class Backups {
   /** Larger outputs cost more to move and merge twice than a moment's wait is worth. */
   private static final int SMALL_OUTPUT_BYTES = 16 << 10;
 
+  /** A coordinator that runs more supersteps than this may only be behind with its reading. */
+  static final int MOST_RUNNING = 8;
+
   private final HedgeBudget budget;
 
   Backups(HedgeBudget budget) {
@@ -33,7 +36,8 @@ final class Backups {
       return now - call.sentNanos > 2 * PORTION * median.callNanos() + 2 * run.handoverNanos();
     }
     return call.lags(now)
-        || (run.largestOutputBytes < SMALL_OUTPUT_BYTES
+        || (run.firstCalls - run.completedFirstCalls <= Math.max(1, run.firstCalls / 4)
+            && run.largestOutputBytes < SMALL_OUTPUT_BYTES
             && !run.isMerged()
             && now - call.sentNanos > PATIENCE * median.callNanos()
             && !isAboutToEnd(call, now));

@@ -15,7 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Holds a worker's ingest and repairs back while queries fill its task threads. Flow control passes
- * the wait on to the coordinator and the uploader, whom no thread priority here could reach.
+ * the wait on to the coordinator and the uploader, whom no thread priority here could reach. A
+ * coordinator has one too, for the uploads that pass through it: one is enough to fill two cores.
  *
  * <p>As an interceptor it holds back each message that a service receives, and each call that a
  * channel starts. Both must be on threads that may block.
@@ -25,6 +26,29 @@ public final class RightOfWay implements ServerInterceptor, ClientInterceptor {
   private final Condition clear = lock.newCondition();
   private final Holdup holdup = new Holdup(System.nanoTime());
   private boolean busy;
+  private int claims;
+
+  /** A query's hold on the way. */
+  public interface Claim extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Holds background work back until every claim is closed. */
+  public Claim claim() {
+    count(1);
+    return () -> count(-1);
+  }
+
+  private void count(int change) {
+    lock.lock();
+    try {
+      claims += change;
+      setBusy(claims > 0);
+    } finally {
+      lock.unlock();
+    }
+  }
 
   /** The caller makes one call at a time. */
   void setBusy(boolean isBusy) {

@@ -362,7 +362,7 @@ public final class Scheduler {
       defer(call, taken);
     }
     for (Call call : run.open) {
-      if (backups.isOverdue(call, now)) {
+      if (running.size() <= Backups.MOST_RUNNING && backups.isOverdue(call, now)) {
         backUp(call, now);
       }
     }
