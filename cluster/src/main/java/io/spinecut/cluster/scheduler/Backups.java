@@ -16,9 +16,6 @@ final class Backups {
   /** Larger outputs cost more to move and merge twice than a moment's wait is worth. */
   private static final int SMALL_OUTPUT_BYTES = 16 << 10;
 
-  /** A coordinator that runs more supersteps than this may only be behind with its reading. */
-  static final int MOST_RUNNING = 8;
-
   private final HedgeBudget budget;
 
   Backups(HedgeBudget budget) {

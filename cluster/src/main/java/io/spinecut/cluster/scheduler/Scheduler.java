@@ -37,6 +37,7 @@ public final class Scheduler {
   /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
   static final long NANOS_PER_BATCH = 40_000;
 
+  private static final int FEW_RUNNING = 4;
   private static final long LONGEST_BATCH_NANOS = 400_000_000;
 
   private final LongSupplier clock;
@@ -361,8 +362,10 @@ public final class Scheduler {
       run.relieved += taken.size();
       defer(call, taken);
     }
+    // Calls then seem overdue because their batches wait to be read.
+    boolean backlog = running.size() > FEW_RUNNING && run.batchNanos > TaskService.BATCH_NANOS;
     for (Call call : run.open) {
-      if (running.size() <= Backups.MOST_RUNNING && backups.isOverdue(call, now)) {
+      if (!backlog && backups.isOverdue(call, now)) {
         backUp(call, now);
       }
     }
