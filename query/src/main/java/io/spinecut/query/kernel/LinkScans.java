@@ -190,21 +190,19 @@ final class LinkScans {
       long[] inner,
       long[] marks,
       long[] into,
-      long[] stack,
+      long[] room,
       int words) {
+    BitStack stack = new BitStack(room);
     long carry = 0;
-    // The last row is a close with no open.
-    for (int word = 0, depth = 1; word < words; word++) {
+    for (int word = 0; word < words; word++) {
       long opens = unpaired[word] & followed[word];
       long closes = unpaired[word] ^ opens;
       long passing = (followed[word] | inner[word]) ^ opens;
-      depth -= Long.bitCount(closes);
-      long given = marks[word] & passing & ~inner[word] | BitStack.pop(stack, depth, closes);
+      long given = marks[word] & passing & ~inner[word] | stack.pop(closes);
       passing |= given;
       long found = passing + given + carry ^ passing ^ given;
       carry = (given | passing & found) >>> 63;
-      BitStack.push(stack, depth, found | marks[word], opens);
-      depth += Long.bitCount(opens);
+      stack.push(found | marks[word], opens);
       into[word] |= found & ~inner[word];
     }
   }
@@ -240,18 +238,17 @@ final class LinkScans {
       long[] inner,
       long[] marks,
       long[] into,
-      long[] stack,
+      long[] room,
       int words) {
+    BitStack stack = new BitStack(room);
     long carry = 0;
-    for (int word = words - 1, depth = 0; word >= 0; word--) {
-      depth -= Long.bitCount(opens[word]);
-      long popped = BitStack.pop(stack, depth, opens[word]);
+    for (int word = words - 1; word >= 0; word--) {
+      long popped = stack.pop(opens[word]);
       long given = (marks[word] & ~inner[word] | popped) & preceded[word];
       long passing = (preceded[word] | inner[word]) & ~closes[word] | given;
       long found = passing + given + carry ^ passing ^ given;
       carry = (given | passing & found) >>> 63;
-      BitStack.push(stack, depth, found, closes[word]);
-      depth += Long.bitCount(closes[word]);
+      stack.push(found, closes[word]);
       into[word] |= found & ~(inner[word] | closes[word]) | popped;
     }
   }

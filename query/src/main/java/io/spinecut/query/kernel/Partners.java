@@ -34,20 +34,18 @@ final class Partners {
   /** The marked opens and their closes. */
   long[] withCloses(long[] marks) {
     long[] into = scratch.parentheses();
-    long[] stack = scratch.parentheses();
+    BitStack stack = new BitStack(scratch.parentheses());
     long[] unpaired = spans.unpaired;
-    for (int word = 0, depth = 0; word < words; word++) {
+    for (int word = 0; word < words; word++) {
       long own = marks[word];
       long opens = unpaired[word] & tokens[word];
       long closes = unpaired[word] ^ opens;
       long found = own | (own & leafOpens(tokens[word])) << 1;
       if (closes != 0) {
-        depth -= Long.bitCount(closes);
-        found |= BitStack.pop(stack, depth, closes);
+        found |= stack.pop(closes);
       }
       if (opens != 0) {
-        BitStack.push(stack, depth, own, opens);
-        depth += Long.bitCount(opens);
+        stack.push(own, opens);
       }
       into[word] = found;
     }
@@ -73,15 +71,13 @@ final class Partners {
   long[] followedOpens() {
     long[] marks = scratch.parentheses();
     long[] into = scratch.parentheses();
-    long[] stack = scratch.parentheses();
-    for (int word = words - 1, depth = 0; word >= 0; word--) {
+    BitStack stack = new BitStack(scratch.parentheses());
+    for (int word = words - 1; word >= 0; word--) {
       long own = ~tokens[word] & (tokens[word] >>> 1 | tokens[word + 1] << 63);
       long opens = spans.unpaired[word] & tokens[word];
       long closes = spans.unpaired[word] ^ opens;
-      depth -= Long.bitCount(opens);
-      long popped = Long.reverse(BitStack.pop(stack, depth, Long.reverse(opens)));
-      BitStack.push(stack, depth, Long.reverse(own), Long.reverse(closes));
-      depth += Long.bitCount(closes);
+      long popped = Long.reverse(stack.pop(Long.reverse(opens)));
+      stack.push(Long.reverse(own), Long.reverse(closes));
       marks[word] = own;
       into[word] = popped | own >>> 1 & leafOpens(tokens[word]);
     }
