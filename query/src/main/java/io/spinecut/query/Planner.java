@@ -9,6 +9,7 @@ import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.AnyDocument;
+import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.plan.Output;
 import io.spinecut.tree.Layout;
@@ -79,7 +80,7 @@ final class Planner {
 
   /** The operators for a document about which nothing is known: the most that the query needs. */
   static Output forAnyDocument(Program plan, Form form) {
-    return new Request(plan, AnswerForm.EITHER, null).lower(AnyDocument.AT_ALL, form.arguments());
+    return Compiler.lower(plan, AnswerForm.EITHER, AnyDocument.AT_ALL, form.arguments());
   }
 
   Advice advise(Form form, Layout layout) {

@@ -149,4 +149,37 @@ public final class Exprs {
     operands.add(flwor.result());
     return operands;
   }
+
+  /**
+   * The {@code a} of {@code a//b}, if {@code b} goes down, so that only elements and the document
+   * matter in between. Otherwise null.
+   */
+  public static @Nullable Expr beforeDoubleSlash(Expr.Path path) {
+    return path.left() instanceof Expr.Path(_, Expr start, Expr middle)
+            && isDoubleSlash(middle)
+            && goesDown(path.right())
+        ? start
+        : null;
+  }
+
+  /** Whether this is the step that {@code //} stands for. */
+  private static boolean isDoubleSlash(Expr expr) {
+    return expr instanceof Expr.Step step
+        && step.axis() == Axis.DESCENDANT_OR_SELF
+        && step.test().equals(NodeTest.ANY)
+        && step.predicates().isEmpty();
+  }
+
+  /** Whether the expression gives nothing at a node that can have no children or attributes. */
+  private static boolean goesDown(Expr expr) {
+    return switch (expr) {
+      case Expr.Step step ->
+          List.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT).contains(step.axis());
+      case Expr.Path path -> goesDown(path.left());
+      case Expr.Filter filter -> goesDown(filter.base());
+      case Expr.SetOperation operation -> goesDown(operation.left()) && goesDown(operation.right());
+      case Expr.Sequence sequence -> sequence.items().stream().allMatch(Exprs::goesDown);
+      default -> false;
+    };
+  }
 }

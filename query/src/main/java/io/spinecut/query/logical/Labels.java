@@ -162,16 +162,6 @@ public record Labels(List<Alternative> alternatives) implements Predicate<Label>
     return alternatives.size() == 1 ? alternatives.getFirst().exactName() : null;
   }
 
-  /** Without the alternatives that fail the test, which only names and text are put to. */
-  public Labels retainOccurring(Predicate<Labels> test) {
-    return new Labels(
-        alternatives.stream()
-            .filter(any ->
-                (any.local() == null && any.kind() != NodeKind.TEXT)
-                    || test.test(new Labels(List.of(any))))
-            .toList());
-  }
-
   @Override
   public String toString() {
     return alternatives.stream().map(Alternative::toString).collect(Collectors.joining(" | "));

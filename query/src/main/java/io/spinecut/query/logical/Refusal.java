@@ -1,5 +1,7 @@
 package io.spinecut.query.logical;
 
+import io.spinecut.tree.error.SpinecutException;
+
 /**
  * Why a query isn't accepted, thrown by code that doesn't know where in the text it is. The
  * translator adds the position of the innermost expression.
@@ -41,7 +43,8 @@ public final class Refusal extends RuntimeException {
     return new Refusal("QUERY_TOO_COMPLEX", message + ": split the query in two");
   }
 
-  public String code() {
-    return code;
+  /** The error, given the lines that show its place in the query. */
+  public SpinecutException at(String place) {
+    return SpinecutException.invalid(code, getMessage() + "\n" + place);
   }
 }

@@ -1,11 +1,12 @@
 package io.spinecut.query.lower;
 
+import io.spinecut.query.analyze.Views;
 import io.spinecut.query.logical.Effort;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
-import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Output;
 import io.spinecut.tree.Profile;
@@ -22,39 +23,41 @@ public final class Compiler {
    * @throws SpinecutException if the query is past a limit, or can't run in linear time
    */
   public static Output lower(Program plan, AnswerForm form, Profile profile, Arguments arguments) {
-    return DeepStack.run(
-        plan,
-        () -> {
-          try {
-            return inEitherView(plan, profile, form, arguments);
-          } catch (SpinecutException e) {
-            if (profile instanceof AnyDocument) {
-              throw e;
-            }
-            // A simplification can hide from a later rule the form that it accepts.
-            return inEitherView(plan, AnyDocument.like(profile), form, arguments);
-          }
-        });
-  }
-
-  private static Output inEitherView(
-      Program plan, Profile profile, AnswerForm form, Arguments arguments) {
     try {
-      return attempt(plan, new Compilation(arguments, profile, form, false), form);
-    } catch (Compilation.ExpandedViewNeeded _) {
-      return attempt(plan, new Compilation(arguments, profile, form, true), form);
+      return DeepStack.run(
+          plan,
+          () ->
+              Effort.bounded(() -> {
+                boolean expanded = Views.needsExpanded(plan, profile);
+                return lower(plan, new Compilation(arguments, profile, form, expanded), form);
+              }));
+    } catch (Refusal refusal) {
+      throw refusal.at(arguments.pointAt(plan.body().position()));
     }
   }
 
-  private static Output attempt(Program plan, Compilation compilation, AnswerForm form) {
-    return Effort.bounded(() ->
-        compilation.at(
-            plan.body().position(),
-            () -> {
-              Context context = Context.outermost(compilation);
-              Value value = new Translator(plan).translate(context, plan.body());
-              Output.Result result = Results.of(context, value, form);
-              return new Output(result, compilation.checks(), compilation.isExpanded());
-            }));
+  /**
+   * The same for a query that has been accepted, and so has to run. Where the profile shows that a
+   * condition never holds, its path becomes a constant, which a few rules don't take. Such a query
+   * goes without the profile's help.
+   */
+  public static Output lowerAccepted(
+      Program plan, AnswerForm form, Profile profile, Arguments arguments) {
+    try {
+      return lower(plan, form, profile, arguments);
+    } catch (SpinecutException _) {
+      return lower(plan, form, AnyDocument.like(profile), arguments);
+    }
+  }
+
+  private static Output lower(Program plan, Compilation compilation, AnswerForm form) {
+    Context context = Context.outermost(compilation);
+    Output.Result result =
+        Results.of(context, new Translator(plan).translate(context, plan.body()), form);
+    if (compilation.lacksRows()) {
+      throw new IllegalStateException(
+          "the query's types didn't show that it needs the expanded view");
+    }
+    return new Output(result, compilation.checks(), compilation.isExpanded());
   }
 }

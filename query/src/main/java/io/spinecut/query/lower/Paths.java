@@ -2,6 +2,7 @@ package io.spinecut.query.lower;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
@@ -69,10 +70,7 @@ final class Paths {
   }
 
   Value path(Context context, Expr.Path path) {
-    if (path.left() instanceof Expr.Path(_, Expr start, Expr middle)
-        && Steps.isDoubleSlash(middle)
-        && Steps.goesDown(path.right())) {
-      // Only elements and the document matter here, so text nodes need no rows.
+    if (Exprs.beforeDoubleSlash(path) instanceof Expr start) {
       Nodes below = new Nodes(Route.move(Reach.DESCENDANT_OR_SELF), null);
       return slash(
           context,

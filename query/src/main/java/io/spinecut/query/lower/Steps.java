@@ -1,9 +1,7 @@
 package io.spinecut.query.lower;
 
 import io.spinecut.query.logical.Axis;
-import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Labels;
-import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Reach;
@@ -18,6 +16,9 @@ import java.util.List;
  * Turns an axis and a node test into a route. In the stored view attributes and some text nodes
  * have no rows, so a step that could reach those asks for the expanded view, unless it names an
  * attribute or asks for the text of leaves.
+ *
+ * <p>A name that the document lacks still gets its step, and tiles are ruled out for it. An empty
+ * route in its place would be a constant, which other rules might not accept.
  */
 final class Steps {
   private static final Labels TEXTS = Labels.of(NodeKind.TEXT);
@@ -27,8 +28,10 @@ final class Steps {
   /** The nodes on the axis that pass, seen from one node with the given labels on its own row. */
   static Nodes step(Compilation compilation, Nodes self, Labels from, Axis axis, Labels test) {
     if (axis == Axis.SELF) {
-      boolean stored = self.attribute() != null;
-      return self.where(stored ? Mask.of(test.meets(from)) : keeping(from, test));
+      if (self.attribute() == null) {
+        return self.where(keeping(from, test));
+      }
+      return test.meets(from) ? self : new Nodes(Route.NOWHERE, null);
     }
     if (self.attribute() != null) {
       return fromStoredAttribute(compilation, from, axis, test);
@@ -37,13 +40,11 @@ final class Steps {
       return attributes(compilation, test.and(Labels.ATTRIBUTES));
     }
     boolean climbs = axis == Axis.PARENT || axis == Axis.ANCESTOR || axis == Axis.ANCESTOR_OR_SELF;
-    Labels others =
-        test.and(climbs ? Labels.CONTAINERS : Labels.CHILDREN)
-            .retainOccurring(compilation::mayOccur);
-    if (axis == Axis.CHILD && others.equals(TEXTS) && areLeaves(compilation, from)) {
-      return new Nodes(Route.SELF.keep(Mask.hasOwnValue(from)), Nodes.OWN_TEXT);
-    }
-    if (others.meets(TEXTS)) {
+    Labels others = test.and(climbs ? Labels.CONTAINERS : Labels.CHILDREN);
+    if (others.meets(TEXTS) && !compilation.isExpanded() && compilation.mayOccur(TEXTS)) {
+      if (axis == Axis.CHILD && others.equals(TEXTS)) {
+        return new Nodes(Route.SELF.keep(Mask.hasOwnValue(from)), Nodes.OWN_TEXT);
+      }
       compilation.requireExpandedView();
     }
     Route route =
@@ -68,15 +69,6 @@ final class Steps {
     return new Nodes(route, null);
   }
 
-  /**
-   * Whether these are elements whose only child, if they have one, is stored as their own value.
-   */
-  private static boolean areLeaves(Compilation compilation, Labels labels) {
-    return !labels.isEmpty()
-        && Labels.ELEMENTS.includes(labels)
-        && !compilation.profile().mayHaveChildRows(labels.toTest());
-  }
-
   /** The rows that pass, among those known to have certain labels. */
   private static Mask keeping(Labels known, Labels test) {
     return test.includes(known) ? Mask.ALL : Mask.of(test.and(known));
@@ -96,13 +88,15 @@ final class Steps {
 
   private static Nodes attributes(Compilation compilation, Labels test) {
     String name = test.exactName();
-    if (test.isEmpty() || !compilation.mayOccur(test)) {
+    if (test.isEmpty()) {
       return new Nodes(Route.NOWHERE, null);
     }
-    if (name != null && !compilation.isExpanded()) {
+    if (!compilation.isExpanded() && name != null) {
       return new Nodes(Route.SELF.keep(Mask.hasAttribute(name)), name);
     }
-    compilation.requireExpandedView();
+    if (!compilation.isExpanded() && compilation.mayOccur(test)) {
+      compilation.requireExpandedView();
+    }
     return new Nodes(
         Route.SELF.then(new Link.Move(Reach.CHILD, name != null)).keep(Mask.of(test)), null);
   }
@@ -117,26 +111,5 @@ final class Steps {
       compilation.requireExpandedView();
     }
     return new Nodes(toward(Reach.ANCESTOR_OR_SELF, test.and(Labels.CONTAINERS)), null);
-  }
-
-  /** Whether this is the step that {@code //} stands for. */
-  static boolean isDoubleSlash(Expr expr) {
-    return expr instanceof Expr.Step step
-        && step.axis() == Axis.DESCENDANT_OR_SELF
-        && step.test().equals(NodeTest.ANY)
-        && step.predicates().isEmpty();
-  }
-
-  /** Whether the expression gives nothing at a node that can have no children or attributes. */
-  static boolean goesDown(Expr expr) {
-    return switch (expr) {
-      case Expr.Step step ->
-          List.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT).contains(step.axis());
-      case Expr.Path path -> goesDown(path.left());
-      case Expr.Filter filter -> goesDown(filter.base());
-      case Expr.SetOperation operation -> goesDown(operation.left()) && goesDown(operation.right());
-      case Expr.Sequence sequence -> sequence.items().stream().allMatch(Steps::goesDown);
-      default -> false;
-    };
   }
 }

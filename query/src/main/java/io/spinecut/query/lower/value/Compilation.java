@@ -20,13 +20,12 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
-import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one attempt to translate a query. */
+/** The state of lowering one query. */
 public final class Compilation {
   /** The most expressions to translate, counting each again for every call and list item. */
   static final int MAX_EXPRESSIONS = 10_000;
@@ -40,20 +39,12 @@ public final class Compilation {
   /** In a check's message, it stands for the name of the node at fault. */
   public static final String NODE_NAME = "{name}";
 
-  /** Abandons an attempt in the stored view. */
-  public static final class ExpandedViewNeeded extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    ExpandedViewNeeded() {
-      super(null, null, false, false);
-    }
-  }
-
   private final Arguments arguments;
   private final Profile profile;
   private final AnswerForm form;
   private final boolean expanded;
   private final List<Output.Check> checks = new ArrayList<>();
+  private boolean lacksRows;
   private int position;
   private int expressions;
   private int depth;
@@ -104,10 +95,13 @@ public final class Compilation {
     return expanded;
   }
 
+  /** States what {@code Views} has to have foreseen, unless the query is refused anyway. */
   public void requireExpandedView() {
-    if (!expanded) {
-      throw new ExpandedViewNeeded();
-    }
+    lacksRows |= !expanded;
+  }
+
+  public boolean lacksRows() {
+    return lacksRows;
   }
 
   /** Runs a part of the translation whose refusals and errors point at a place in the query. */
@@ -121,16 +115,11 @@ public final class Compilation {
       }
       return part.get();
     } catch (Refusal refusal) {
-      throw error(refusal);
+      throw refusal.at(arguments.pointAt(position));
     } finally {
       position = outer;
       depth--;
     }
-  }
-
-  private SpinecutException error(Refusal refusal) {
-    return SpinecutException.invalid(
-        refusal.code(), refusal.getMessage() + "\n" + arguments.pointAt(position));
   }
 
   /** Accounts for one more expression. */
