@@ -136,6 +136,11 @@ public interface Tile {
     throw new IndexOutOfBoundsException(index);
   }
 
+  /** For a lane of a tile with a hole: how many of its fields come before the hole. */
+  default int fieldsBeforeHole() {
+    return 0;
+  }
+
   /** False for a lane in which a later row's field may come earlier in the document. */
   default boolean isInDocumentOrder() {
     return true;

@@ -90,6 +90,7 @@ final class PieceSweep {
       forEachTile(new int[] {id}, _ -> true, part -> summaries[part] = scan.summarize(frame));
       kept.put(id, summaries);
     }
+    frame.learnSummaries(id, summaries);
     var solved = new Lazy<>(() -> Solver.solve(skeleton, scan, summaries, boundary));
     frame.learn(id, part -> solved.get().get(part));
   }

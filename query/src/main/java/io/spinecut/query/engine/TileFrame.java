@@ -18,7 +18,9 @@ import io.spinecut.tree.Tile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class TileFrame extends MemoFrame {
   private final Guesses guesses;
   private final @Nullable Object[] results;
   private final List<@Nullable IntFunction<Boundary<Object>>> boundaries;
+  private final Map<Integer, Object[]> summaries = new HashMap<>();
   private final Fields fields;
 
   /** By scan, whether no tile of this piece has anything around it or in it. */
@@ -87,6 +90,11 @@ final class TileFrame extends MemoFrame {
   void learnForAll(int scan, Boundary<Object> boundary) {
     learn(scan, _ -> boundary);
     isAlone[scan] = boundary == graph.alone(scan);
+  }
+
+  /** Supplies a scan's summary of each tile. */
+  void learnSummaries(int scan, Object[] byPart) {
+    summaries.put(scan, byPart);
   }
 
   /** Moves on to a tile, in the view given. */
@@ -302,6 +310,12 @@ final class TileFrame extends MemoFrame {
         (guesses.covers(id)
             ? guesses.boundary(id, world)
             : requireNonNull(boundaries.get(id)).apply(part));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <S> S summary(Homomorphism<S, ?> homomorphism) {
+    return (S) requireNonNull(summaries.get(graph.id(homomorphism)))[part];
   }
 
   @Override

@@ -122,6 +122,11 @@ public interface Frame {
 
   <S> Boundary<S> boundary(Homomorphism<S, ?> homomorphism);
 
+  /** The tile's own summary, for a homomorphism that looks both ways and isn't guessed. */
+  default <S> S summary(Homomorphism<S, ?> homomorphism) {
+    throw new IllegalStateException("only a tile has a summary");
+  }
+
   /** What a sink made of the whole document in an earlier pass. */
   <R> R result(Sink<R> sink);
 }

@@ -5,9 +5,8 @@ import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.lower.path.Link.Pick;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Ordering;
-import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.order.Ranks;
 import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
 import java.util.List;
 
@@ -43,10 +42,8 @@ public record Carried<V>(Combiner<V> combiner) implements Gather<Operator<Cells<
     if (Windows.of(pick) instanceof Route window) {
       return window.backward(this, values);
     }
-    Ordering order = new Ordering(List.of(new Ordering.Direction(pick.last(), false)));
-    Field rank = Field.of(new Field.NumberCase(Logic.TRUE, Amounts.RANK.operator()));
-    return carried(
-        new Link.Ranked(pick.among(), order, List.of(rank), PositionRange.FIRST), values);
+    Ranks first = new Ranks(Ordering.ASCENDING, pick.last(), 1, 1);
+    return carried(new Link.Ranked(pick.among(), first, List.of()), values);
   }
 
   @Override

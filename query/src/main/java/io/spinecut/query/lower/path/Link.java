@@ -5,8 +5,6 @@ import io.spinecut.query.logical.Labels;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.NumberCombiner;
-import io.spinecut.query.operator.item.Ordering;
-import io.spinecut.query.operator.order.Claims;
 import io.spinecut.query.operator.order.Ranks;
 import io.spinecut.query.operator.order.Window;
 import io.spinecut.query.operator.order.WindowScan;
@@ -61,32 +59,31 @@ public sealed interface Link {
   }
 
   /**
-   * To the targets of another route, without picks, at some positions from the start of an order in
-   * which none tie. If the range has no end, that route has one way to each target.
+   * To the targets of another route, without picks, at some positions in the order of some keys. If
+   * the range has no end, that route has one way to each target.
    */
-  record Ranked(Route among, Ordering order, List<Field> keys, PositionRange range)
-      implements Link, Carrier {
+  record Ranked(Route among, Ranks ranks, List<Field> keys) implements Link, Carrier {
     @Override
     public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
-      return ranks()
-          .total(combiner, among.backward(new Carried<>(ranks().fronts(combiner)), own(values)));
+      return ranks.total(
+          combiner, among.backward(new Carried<>(ranks.fronts(combiner)), own(values)));
     }
 
     Mask targets(Mask starts) {
       var own = own(Carrying.<BigDecimal>none());
-      var fronts = among.backward(new Carried<>(ranks().fronts(NumberCombiner.MAX)), own);
-      Claims claims = new Claims(ranks());
-      var arrived =
-          among.spread(new Carried<>(claims), claims.of(Carrying.where(starts.operator(), fronts)));
-      return candidates().and(Mask.of(claims.cover(arrived, own)));
-    }
-
-    private Ranks ranks() {
-      return new Ranks(order, keys.size(), range.low(), range.high());
+      var fronts = among.backward(new Carried<>(ranks.fronts(NumberCombiner.MAX)), own);
+      return candidates()
+          .and(
+              Mask.of(
+                  ranks.targets(
+                      NumberCombiner.MAX,
+                      own,
+                      Carrying.where(starts.operator(), fronts),
+                      (combiner, values) -> among.spread(new Carried<>(combiner), values))));
     }
 
     private <V> Operator<Cells<Ranks.Front<V>>> own(Operator<Cells<V>> values) {
-      return ranks().singletons(candidates().operator(), keys, values);
+      return ranks.singletons(candidates().operator(), keys, values);
     }
 
     /** Only nodes have a rank: a fragment has the position of another row. */

@@ -139,7 +139,7 @@ public record Route(List<Link> links) {
   static boolean isFunctional(Link link) {
     return switch (link) {
       case Keep _, Pick _, Link.Owner _ -> true;
-      case Link.Ranked ranked -> ranked.range().isSingle();
+      case Link.Ranked ranked -> ranked.ranks().low() == ranked.ranks().high();
       case Link.Span span -> span.window().width() == 1;
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
@@ -163,7 +163,7 @@ public record Route(List<Link> links) {
 
   private static boolean isFew(Link link) {
     return link instanceof Link.Span
-        || (link instanceof Link.Ranked ranked && ranked.range().isBounded())
+        || (link instanceof Link.Ranked ranked && ranked.ranks().isBounded())
         || (link instanceof Link.Walk walk && walk.course() instanceof Course.Preceding);
   }
 

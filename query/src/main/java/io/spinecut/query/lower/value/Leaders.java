@@ -9,6 +9,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.path.Walks;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.order.Ranks;
 import io.spinecut.query.plan.Field;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -63,10 +64,16 @@ final class Leaders {
       return null;
     }
     List<SortKey> fromEnd = range.fromEnd() ? SortKey.reversed(order) : order;
-    List<Field> keys = fromEnd.stream().map(key -> Fields.key(rows, key.value())).toList();
+    // Ranks break ties by the order of the document themselves, and without an object.
+    boolean endsInPlace = fromEnd.getLast().value().equals(SortKey.DOCUMENT_ORDER.value());
+    List<SortKey> sorting = fromEnd.subList(0, fromEnd.size() - (endsInPlace ? 1 : 0));
+    List<Field> keys = sorting.stream().map(key -> Fields.key(rows, key.value())).toList();
+    Ranks ranks =
+        new Ranks(
+            SortKey.ordering(sorting), fromEnd.getLast().descending(), range.low(), range.high());
     return route
         .upTo(route.functionalPrefix())
-        .then(new Link.Ranked(plain, SortKey.ordering(fromEnd), keys, range))
+        .then(new Link.Ranked(plain, ranks, keys))
         .keep(Mask.of(route.labelsFrom(Labels.ROWS)));
   }
 

@@ -1,10 +1,13 @@
 package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Operator;
@@ -13,48 +16,75 @@ import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Positions {@code low} to {@code high} among the targets of any path, in an order of keys in which
- * no two nodes tie. The first few targets of a path are a total like any other, whichever way the
+ * Positions {@code low} to {@code high} among the targets of any path, in an order of keys and then
+ * of the document. The first few targets of a path are a total like any other, whichever way the
  * path reaches them.
  *
+ * @param order has a direction for each key
  * @param high is {@link Integer#MAX_VALUE} for all the rest, and then {@code low} is more than 1
  */
-public record Ranks(Ordering order, int width, int low, int high) {
+public record Ranks(Ordering order, boolean lastFirst, int low, int high) {
   private static final int BYTES_PER_NODE = 8;
 
-  /** A node's keys, and the value that it has, if any. */
-  record Placed<V>(List<Datum> keys, @Nullable V value) {}
+  /** A node's keys, its place in the document, and the value that it has, if any. */
+  record Placed<V>(List<Datum> keys, long position, @Nullable V value) {}
 
   /** The first few of some nodes, and if the range has no end, the total of the others. */
-  public record Front<V>(List<Placed<V>> first, @Nullable V rest) {}
+  public static final class Front<V> {
+    private final Placed<?>[] first;
+    private final @Nullable V rest;
 
-  boolean isBounded() {
+    private Front(@Nullable V rest, Placed<?>... first) {
+      this.first = first;
+      this.rest = rest;
+    }
+
+    int size() {
+      return first.length;
+    }
+
+    @SuppressWarnings("unchecked")
+    Placed<V> get(int index) {
+      return (Placed<V>) first[index];
+    }
+  }
+
+  public boolean isBounded() {
     return high != Integer.MAX_VALUE;
+  }
+
+  private int compare(Placed<?> left, Placed<?> right) {
+    int sign = left.keys.isEmpty() ? 0 : order.compare(left.keys, right.keys);
+    return sign != 0 ? sign : Long.compare(left.position, right.position) * (lastFirst ? -1 : 1);
   }
 
   /** On each row of the mask, the front of just that node, whether or not it has an object. */
   public <V> Operator<Cells<Front<V>>> singletons(
       Operator<long[]> mask, List<Field> keys, Operator<Cells<V>> input) {
-
     return Operator.local(
         "candidates",
         FieldReader.forms(keys),
-        FieldReader.inputs(keys, mask, input),
+        FieldReader.inputs(keys, mask, input, Nodes.POSITION),
         frame -> {
           Cells<V> cells = frame.get(input);
-          long[] rows = Carrying.rows(frame, mask);
+          long[] rows = frame.among(frame.real(), mask);
           List<FieldReader> readers = FieldReader.all(frame, keys, rows);
+          var positions = new Lazy<>(() -> ((Narrow) frame.get(Nodes.POSITION)).values());
           return new Cells<>(
               rows,
               row ->
                   new Front<>(
-                      List.of(new Placed<>(FieldReader.readAll(readers, row), cells.get(row))),
-                      null));
+                      null,
+                      new Placed<>(
+                          keys.isEmpty() ? List.of() : FieldReader.readAll(readers, row),
+                          positions.get()[row],
+                          cells.get(row))));
         });
   }
 
@@ -76,12 +106,39 @@ public record Ranks(Ordering order, int width, int low, int high) {
               row -> {
                 Front<V> front = cells.values().apply(row);
                 V total = front.rest;
-                for (int at = low - 1; at < front.first.size(); at++) {
-                  total = values.merge(total, front.first.get(at).value);
+                for (int at = low - 1; at < front.size(); at++) {
+                  total = values.merge(total, front.get(at).value);
                 }
                 return total;
               });
         });
+  }
+
+  /**
+   * The nodes that some start has at these positions.
+   *
+   * @param own the {@link #singletons}
+   * @param fronts of the starts' targets
+   * @param spread gives each target the total over the starts that reach it
+   */
+  public <V> Operator<long[]> targets(
+      Combiner<V> values,
+      Operator<Cells<Front<V>>> own,
+      Operator<Cells<Front<V>>> fronts,
+      BiFunction<Combiner<Front<V>>, Operator<Cells<Front<V>>>, Operator<Cells<Front<V>>>> spread) {
+    if (isBounded()) {
+      return Summons.of(Carrying.valid(own), fronts, low - 1);
+    }
+    // A start takes all of its targets but the first few, so only the last of those has to travel.
+    var lastSkipped =
+        Carrying.map("last skipped", fronts, it -> new Front<V>(null, it.get(it.size() - 1)));
+    var earliest = spread.apply(new Ranks(order, lastFirst, 1, 1).fronts(values), lastSkipped);
+    return Carrying.test(
+        "comes later",
+        List.of(this),
+        earliest,
+        own,
+        (skipped, self) -> compare(skipped.get(0), self.get(0)) < 0);
   }
 
   private record Fronts<V>(Ranks ranks, Combiner<V> values) implements Combiner<Front<V>> {
@@ -91,33 +148,44 @@ public record Ranks(Ordering order, int width, int low, int high) {
 
     @Override
     public Front<V> combine(Front<V> left, Front<V> right) {
-      if (precedes(left, right)) {
-        return inTurn(left, right);
+      boolean leftLeads = ranks.compare(left.get(0), right.get(0)) <= 0;
+      Front<V> front = leftLeads ? left : right;
+      Front<V> back = leftLeads ? right : left;
+      if (ranks.isBounded()
+          && front.size() == kept()
+          && ranks.compare(front.get(kept() - 1), back.get(0)) <= 0) {
+        return front;
       }
-      if (precedes(right, left)) {
-        return inTurn(right, left);
-      }
-      List<Placed<V>> first =
-          new ArrayList<>(Math.min(kept(), left.first.size() + right.first.size()));
-      V rest = values.merge(left.rest, right.rest);
-      for (int i = 0, j = 0; i < left.first.size() || j < right.first.size(); ) {
-        int sign =
-            i == left.first.size()
-                ? 1
-                : j == right.first.size()
-                    ? -1
-                    : ranks.order.compare(left.first.get(i).keys, right.first.get(j).keys);
-        Placed<V> next = sign <= 0 ? left.first.get(i) : right.first.get(j);
+      Placed<?>[] first = new Placed<?>[Math.min(kept(), front.size() + back.size())];
+      Heap.expect((long) BYTES_PER_NODE * first.length);
+      int size = 0;
+      int i = 0;
+      int j = 0;
+      while (size < first.length && i < front.size() && j < back.size()) {
+        int sign = ranks.compare(front.get(i), back.get(j));
+        first[size++] = sign <= 0 ? front.get(i) : back.get(j);
         i += sign <= 0 ? 1 : 0;
         j += sign >= 0 ? 1 : 0;
-        if (first.size() < kept()) {
-          first.add(next);
-        } else if (!ranks.isBounded()) {
-          rest = values.merge(rest, next.value);
-        }
       }
-      Heap.expect((long) BYTES_PER_NODE * first.size());
-      return new Front<>(first, rest);
+      int fromFront = Math.min(first.length - size, front.size() - i);
+      int fromBack = Math.min(first.length - size, back.size() - j);
+      System.arraycopy(front.first, i, first, size, fromFront);
+      System.arraycopy(back.first, j, first, size, fromBack);
+      size += fromFront + fromBack;
+      return new Front<>(
+          ranks.isBounded()
+              ? null
+              : values.merge(beyond(front, i + fromFront), beyond(back, j + fromBack)),
+          size == first.length ? first : Arrays.copyOf(first, size));
+    }
+
+    /** The total of all but the first so many. */
+    private @Nullable V beyond(Front<V> front, int taken) {
+      V total = front.rest;
+      for (int at = taken; at < front.size(); at++) {
+        total = values.merge(total, front.get(at).value);
+      }
+      return total;
     }
 
     @Override
@@ -125,29 +193,14 @@ public record Ranks(Ordering order, int width, int low, int high) {
       return ranks.isBounded();
     }
 
-    private boolean precedes(Front<V> one, Front<V> other) {
-      return ranks.order.compare(one.first.getLast().keys, other.first.getFirst().keys) < 0;
-    }
-
-    private Front<V> inTurn(Front<V> front, Front<V> back) {
-      if (ranks.isBounded() && front.first.size() == kept()) {
-        return front;
-      }
-      int size = Math.min(kept(), front.first.size() + back.first.size());
-      V rest = values.merge(front.rest, back.rest);
-      for (int at = size - front.first.size(); !ranks.isBounded() && at < back.first.size(); at++) {
-        rest = values.merge(rest, back.first.get(at).value);
-      }
-      return new Front<>(
-          size == front.first.size() ? front.first : Prepended.of(front.first, back.first, size),
-          rest);
-    }
-
     @Override
     public Front<V> detach(Front<V> front) {
-      return new Front<>(
-          front.first.stream().map(it -> new Placed<>(it.keys, detached(it.value))).toList(),
-          detached(front.rest));
+      Placed<?>[] first = new Placed<?>[front.size()];
+      for (int at = 0; at < first.length; at++) {
+        Placed<V> placed = front.get(at);
+        first[at] = new Placed<>(placed.keys, placed.position, detached(placed.value));
+      }
+      return new Front<>(detached(front.rest), first);
     }
 
     private @Nullable V detached(@Nullable V value) {
@@ -156,26 +209,31 @@ public record Ranks(Ordering order, int width, int low, int high) {
 
     @Override
     public String title() {
-      return "first " + kept() + " by " + ranks.order;
+      return (ranks.lastFirst ? "last " : "first ")
+          + kept()
+          + (ranks.order.directions().isEmpty() ? "" : " by " + ranks.order);
     }
 
     @Override
     public void write(Front<V> front, DataOutput out) throws IOException {
-      Wire.writeLong(out, front.first.size());
-      for (Placed<V> placed : front.first) {
-        Datum.writeAll(placed.keys, out);
-        values.writeOptional(placed.value, out);
+      Wire.writeLong(out, front.size());
+      for (int at = 0; at < front.size(); at++) {
+        Datum.writeAll(front.get(at).keys, out);
+        Wire.writeLong(out, front.get(at).position);
+        values.writeOptional(front.get(at).value, out);
       }
       values.writeOptional(front.rest, out);
     }
 
     @Override
     public Front<V> read(DataInput in) throws IOException {
-      List<Placed<V>> first = new ArrayList<>();
-      for (int left = Wire.readInt(in); left > 0; left--) {
-        first.add(new Placed<>(Datum.readAll(ranks.width, in), values.readOptional(in)));
+      Placed<?>[] first = new Placed<?>[Wire.readInt(in)];
+      int keys = ranks.order.directions().size();
+      for (int at = 0; at < first.length; at++) {
+        first[at] =
+            new Placed<>(Datum.readAll(keys, in), Wire.readLong(in), values.readOptional(in));
       }
-      return new Front<>(first, values.readOptional(in));
+      return new Front<>(values.readOptional(in), first);
     }
   }
 }

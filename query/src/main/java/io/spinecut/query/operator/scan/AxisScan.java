@@ -155,8 +155,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   public boolean summarizesFolded(Frame frame) {
     boolean seenFromHole = !axis.isVertical() && frame.tile().hole() >= 0;
     boolean seenAtAll = seenFromHole || axis.looksInside() && !oneLevel;
-    return !seenAtAll
-        || !frame.mayBeOnFoldedText(input) && (!seenFromHole || frame.fieldsWith(input).isEmpty());
+    return !seenAtAll || !frame.mayBeOnFoldedText(input);
   }
 
   @Override
@@ -198,6 +197,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     if (axis.looksInside() && !oneLevel) {
       for (Frame field : frame.fieldsWith(input)) {
         outward = monoid.combine(outward, total(field, field.real()));
+      }
+    }
+    if (!axis.isVertical() && frame.tile().hole() >= 0) {
+      for (Frame field : frame.fieldsWith(input)) {
+        inward = monoid.combine(inward, total(field, FieldSides.seenFromHole(frame, field, axis)));
       }
     }
     return new Summary<>(blank.hole, outward, inward);

@@ -88,11 +88,14 @@ public final class Scans {
               long inside = boundary.inside().outward().longValue();
               Scratch scratch = frame.scratch();
               // The nodes before the hole are in one range of ranks, and those after it in another.
-              long first = frame.extent().before();
-              long all = first + frame.extent().after();
+              Frame tile = frame.owner() instanceof Frame owner ? owner : frame;
+              AxisScan.Summary<BigDecimal> own = tile.summary(ranks);
+              long first = own.inward().longValue();
+              long all = own.outward().longValue();
               boolean overlaps =
-                  (before < to && before + first > from)
-                      || (before + inside < to && before + inside + all > from);
+                  Math.max(before, from) < Math.min(before + first, to)
+                      || Math.max(before + first + inside, from)
+                          < Math.min(before + inside + all, to);
               return overlaps ? scratch.all() : scratch.none();
             });
     return Logic.and(

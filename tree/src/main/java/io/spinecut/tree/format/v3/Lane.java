@@ -138,6 +138,11 @@ final class Lane implements Tile {
   }
 
   @Override
+  public int fieldsBeforeHole() {
+    return tile.ranks().fieldsBefore(hole(), memberOf(firstLabel), memberOf(endLabel));
+  }
+
+  @Override
   public long bytesRead() {
     return tile.sections.bytesRead;
   }

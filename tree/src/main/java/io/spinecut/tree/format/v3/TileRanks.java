@@ -72,6 +72,26 @@ final class TileRanks {
     return 0;
   }
 
+  /** How many fields whose member lies in a range come before a row. */
+  int fieldsBefore(int row, int firstMember, int endMember) {
+    FoldedRuns runs = tile.runs();
+    int mark = scratch.temporary.mark();
+    int[] counts = scratch.temporary.ints(runs.runs);
+    for (int run = 0; run < runs.runs; run++) {
+      counts[run] = 0;
+      for (int i = runs.starts[run]; i < runs.starts[run + 1]; i++) {
+        counts[run] += runs.members[i] >= firstMember && runs.members[i] < endMember ? 1 : 0;
+      }
+    }
+    int count = 0;
+    int[] runOf = runs.runOf;
+    for (int gap = 0, gaps = runs.gapsBefore(opening(row)); gap < gaps; gap++) {
+      count += counts[runOf[gap]];
+    }
+    scratch.temporary.release(mark);
+    return count;
+  }
+
   /** The nodes of so many rows and gaps from the first. */
   long before(int rows, int gaps) {
     long[] rank = {rows};
