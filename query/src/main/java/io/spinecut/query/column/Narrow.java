@@ -53,6 +53,23 @@ public final class Narrow extends Numbers {
     return new Narrow(scratch, valid, scale, bound, Store.byRow(scratch, values));
   }
 
+  /**
+   * Whole numbers that never fall from one valid row to the next, and are computed on first use.
+   */
+  public static Narrow ascending(
+      Scratch scratch,
+      long[] valid,
+      long bound,
+      Supplier<long[]> values,
+      IntToLongFunction single) {
+    Store store =
+        Store.deferred(
+            scratch, scratch::all, _ -> Integers.of(scratch, values.get(), scratch.rows()));
+    store.single = single;
+    store.ascends = true;
+    return new Narrow(scratch, valid, 0, bound, store);
+  }
+
   /** Numbers that are computed row by row from others, on first use. */
   static Narrow derived(
       long[] valid,
@@ -540,11 +557,17 @@ public final class Narrow extends Numbers {
   }
 
   long maximum() {
+    if (store.ascends) {
+      return alone(Bits.last(valid, scratch.rows()));
+    }
     Selection rows = selection();
     return store.isConstant ? store.constant : values(rows).maximum(rows.pack(valid));
   }
 
   long minimum() {
+    if (store.ascends) {
+      return alone(scratch.next(valid, 0));
+    }
     Selection rows = selection();
     return store.isConstant ? store.constant : values(rows).minimum(rows.pack(valid));
   }

@@ -37,6 +37,9 @@ final class Store {
   /** If not null, gives one row's number without computing the others. */
   @Nullable IntToLongFunction single;
 
+  /** Whether no valid row's number is less than an earlier one's. */
+  boolean ascends;
+
   /** The magnitudes of the valid numbers add up to no more than this. */
   long mass = Narrow.LIMIT;
 

@@ -69,8 +69,15 @@ public record Field(List<Case> cases) {
     EVERYTHING
   }
 
-  /** A reference that has been carried from another row. */
-  public record ReferenceCase(Operator<long[]> when, Operator<Cells<Answer.Node>> column)
+  /**
+   * A reference that has been carried from another row.
+   *
+   * @param narrowed gives a column that is good only on some rows, and may cost far less
+   */
+  public record ReferenceCase(
+      Operator<long[]> when,
+      Operator<Cells<Answer.Node>> column,
+      Function<Operator<long[]>, Operator<Cells<Answer.Node>>> narrowed)
       implements Case {}
 
   public static Field of(Case... cases) {
@@ -86,9 +93,13 @@ public record Field(List<Case> cases) {
     return new Field(
         cases.stream()
             .map(each ->
-                each instanceof NodeCase node
-                    ? new NodeCase(node.when, node.narrowed.apply(rows), node.whole, node.narrowed)
-                    : each)
+                switch (each) {
+                  case NodeCase it ->
+                      new NodeCase(it.when, it.narrowed.apply(rows), it.whole, it.narrowed);
+                  case ReferenceCase it ->
+                      new ReferenceCase(it.when, it.narrowed.apply(rows), it.narrowed);
+                  default -> each;
+                })
             .toList());
   }
 

@@ -30,7 +30,9 @@ final class Program {
     this.multiline = multiline;
     this.reversed = reversed;
     int anchored = compile(term, add(Action.MATCH, 0, 0));
-    start = reversed ? anchored : add(Action.FORK, anchored, add(Action.TAKE_ANY, size() + 1, 0));
+    // With no thread that waits for a later start, a text that fails is read no further.
+    boolean startsOnce = reversed || (!multiline && get(anchored).action == Action.AT_START);
+    start = startsOnce ? anchored : add(Action.FORK, anchored, add(Action.TAKE_ANY, size() + 1, 0));
     looksBehind = instructions.stream().anyMatch(it -> it.action == Action.AT_START);
   }
 

@@ -49,6 +49,7 @@ class HomomorphismLawsTest {
           "count(//*[@w = preceding::a[2]/@w][../* except .//b/ancestor::*])",
           "count(//*[@w = ancestor::*/@w][max(.//*/name()) = 'b'])",
           "sum(//*/sum((ancestor::*/*)[position() = 3 to 5]/@w))",
+          "count(//b/(ancestor::*/*)[position() = 3 to 5])",
           "count(//*[contains(., 'xyx')])",
           "count(//*[starts-with(., 'xy')])",
           "count(//*[matches(., '^x.*y x|yx$')])",

@@ -155,6 +155,16 @@ public final class Gathers {
       return values.isConstant() ? values : Amounts.everywhere(Totals.sum(values.operator()));
     }
 
+    /** All that lies on one side, less the row's own line, takes one pass and not three. */
+    @Override
+    public Amounts flank(Reach siblings, Amounts values) {
+      return values.valid().isNone()
+          ? values
+          : siblings.isReverse()
+              ? scan(Axis.BEFORE, values).minus(scan(Axis.ANCESTOR, values))
+              : scan(Axis.AFTER, values).minus(scan(Axis.DESCENDANT, values));
+    }
+
     @Override
     public Amounts descend(Mask barriers, Amounts values) {
       return Amounts.of(new BarrierSum(barriers.operator(), values.operator()));

@@ -2,6 +2,7 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Parted;
@@ -23,8 +24,19 @@ final class Borrowed {
 
   /** The reference to at most one node. */
   static Field node(Context context, Nodes node) {
-    ItemSets sets = references(context, node, ItemSets.ONE);
-    return reference(node.route().exists(), sets.firstValues());
+    Context inner = enter(context, node);
+    Field shown = Fields.shown(inner, node.each());
+    Route route = node.route();
+    return Field.of(
+        new Field.ReferenceCase(
+            route.exists().operator(),
+            nodes(references(inner.wanted(), shown, route, ItemSets.ONE).firstValues()),
+            few -> {
+              // Otherwise each tile above another would read a node to hand down.
+              Mask targets = route.forward(Mask.of(few)).and(inner.candidates(false));
+              Field narrowed = shown.onlyOn(targets.operator());
+              return nodes(references(targets, narrowed, route, ItemSets.ONE).firstValues());
+            }));
   }
 
   /** Whether the rows in hand can list these items: a field's nodes, or a value of each. */
@@ -37,7 +49,9 @@ final class Borrowed {
 
   /** The nodes of a field, on rows of their own. */
   static PartRows nodes(Context context, Nodes nodes) {
-    return parts(context, references(context, nodes, ItemSets.DISTINCT));
+    Context inner = enter(context, nodes);
+    Field shown = Fields.shown(inner, nodes.each());
+    return parts(context, references(inner.wanted(), shown, nodes.route(), ItemSets.DISTINCT));
   }
 
   /** A value of each node of a field, on rows of their own. */
@@ -60,19 +74,23 @@ final class Borrowed {
         .parts(context);
   }
 
-  private static ItemSets references(Context context, Nodes nodes, ItemSet.Union union) {
+  private static Context enter(Context context, Nodes nodes) {
     if (nodes.attribute() != null) {
       context.compilation().requireExpandedView();
     }
-    Context inner = context.enter(nodes);
-    var own =
-        union.singletons(inner.wanted().operator(), List.of(Fields.shown(inner, nodes.each())));
-    return new ItemSets(union, own).along(nodes.route());
+    return context.enter(nodes);
   }
 
-  static Field reference(Mask present, Operator<Cells<Datum>> nodes) {
-    return Field.of(
-        new Field.ReferenceCase(
-            present.operator(), Carrying.map("reference", nodes, it -> (Answer.Node) it.cell())));
+  private static ItemSets references(Mask targets, Field shown, Route route, ItemSet.Union union) {
+    return new ItemSets(union, union.singletons(targets.operator(), List.of(shown))).along(route);
+  }
+
+  static Field reference(Mask present, Operator<Cells<Datum>> values) {
+    var nodes = nodes(values);
+    return Field.of(new Field.ReferenceCase(present.operator(), nodes, _ -> nodes));
+  }
+
+  private static Operator<Cells<Answer.Node>> nodes(Operator<Cells<Datum>> values) {
+    return Carrying.map("reference", values, it -> (Answer.Node) it.cell());
   }
 }

@@ -14,6 +14,7 @@ import io.spinecut.query.plan.Support;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -217,25 +218,42 @@ public final class Nodes {
   private static Numbers positions(Frame frame) {
     Scratch scratch = frame.scratch();
     Origin origin = frame.origin();
-    int rows = scratch.rows();
-    long[] positions = scratch.longs();
-    frame.tile().ranks(positions);
+    long end = origin.start() + origin.skipped() + frame.extent().before() + frame.extent().after();
     if (frame.owner() != null) {
-      long before = frame.extent().before();
-      for (int row = 0; row < rows; row++) {
-        positions[row] += origin.start() + (before - 1 - positions[row] >> 63 & origin.skipped());
-      }
-      long end = origin.start() + origin.skipped() + before + frame.extent().after();
-      return Narrow.of(scratch, frame.real(), positions, 0, end);
+      return Narrow.of(scratch, frame.real(), positionsOfFields(frame), 0, end);
     }
+    Tile tile = frame.tile();
+    return Narrow.ascending(
+        scratch,
+        scratch.all(),
+        end,
+        () -> positionsOfRows(frame),
+        row -> origin.start() + tile.rank(row) + (row > tile.hole() ? origin.skipped() : 0));
+  }
+
+  private static long[] positionsOfFields(Frame frame) {
+    Origin origin = frame.origin();
+    long[] positions = frame.scratch().longs();
+    frame.tile().ranks(positions);
+    long before = frame.extent().before();
+    for (int row = 0, rows = frame.scratch().rows(); row < rows; row++) {
+      positions[row] += origin.start() + (before - 1 - positions[row] >> 63 & origin.skipped());
+    }
+    return positions;
+  }
+
+  private static long[] positionsOfRows(Frame frame) {
+    Origin origin = frame.origin();
+    long[] positions = frame.scratch().longs();
+    frame.tile().ranks(positions);
     int afterHole = frame.tile().hole() + 1;
     for (int row = 0; row < afterHole; row++) {
       positions[row] += origin.start();
     }
-    for (int row = afterHole; row < rows; row++) {
+    for (int row = afterHole, rows = frame.scratch().rows(); row < rows; row++) {
       positions[row] += origin.start() + origin.skipped();
     }
-    return Narrow.of(scratch, scratch.all(), positions, 0, positions[rows - 1]);
+    return positions;
   }
 
   /** The position of a row's node, for an operator that has {@link #POSITION} as an input. */

@@ -3,6 +3,7 @@ package io.spinecut.query.operator.scan;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Representatives;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.CodedCells;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Totals objects over an axis with a stack indexed by depth, one row at a time. */
 record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, Optional<V>> {
+  /** So many rows' totals over one level are worked out one by one. */
+  private static final int FEW_ROWS = 3;
+
   @Override
   public String name() {
     return combiner.title();
@@ -51,9 +55,8 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
   @Override
   public Cells<V> scan(
       Frame frame, Axis axis, Cells<V> cells, Optional<V> outside, Optional<V> inside) {
-    Cells.Builder<V> totals = new Cells.Builder<>(frame.scratch());
     if (frame.scratch().isEmpty(cells.valid()) && outside.isEmpty() && inside.isEmpty()) {
-      return totals.build();
+      return none(frame.scratch());
     }
     Shape shape = frame.shape();
     if (axis == Axis.CHILD
@@ -62,6 +65,33 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
         && SoleFields.byParent(shape, fields) instanceof int[] children) {
       return ofSoleChildren(shape, coded, fields, children, inside.orElse(null));
     }
+    Scratch scratch = frame.scratch();
+    long[] given = scratch.and(cells.valid(), shape.real());
+    long[] seeingOutside = shape.seeingBeyond(axis, outside.isPresent(), false);
+    long[] seeingInside = shape.seeingBeyond(axis, false, inside.isPresent());
+    var all = new Lazy<>(() -> sweep(shape, axis, cells, outside, inside));
+    // A summary often asks about the hole's parent or a root, and about no other row.
+    int[] alone = {axis == Axis.PARENT || axis == Axis.CHILD ? FEW_ROWS : 0};
+    return new Cells<>(
+        scratch.or(shape.seeing(axis, given), scratch.or(seeingOutside, seeingInside)),
+        row -> {
+          if (alone[0] == 0) {
+            return all.get().values().apply(row);
+          }
+          alone[0]--;
+          long[] seen = scratch.and(given, shape.seeing(axis.inverse(), scratch.only(row)));
+          V beyond =
+              Bits.get(seeingOutside, row)
+                  ? outside.orElseThrow()
+                  : Bits.get(seeingInside, row) ? inside.orElseThrow() : null;
+          return Objects.requireNonNull(
+              combiner.merge(combiner.total(scratch, cells, seen), beyond));
+        });
+  }
+
+  private Cells<V> sweep(
+      Shape shape, Axis axis, Cells<V> cells, Optional<V> outside, Optional<V> inside) {
+    Cells.Builder<V> totals = new Cells.Builder<>(shape.scratch());
     char[] depths = shape.depths();
     List<@Nullable V> stack = Cells.slots(shape.height() + 2);
     stack.set(0, axis.looksOutside() ? outside.orElse(null) : null);

@@ -28,8 +28,8 @@ final class FoldedRuns {
   final int runs;
   final int firstBlank;
 
-  /** By gap. */
-  final int[] runOf;
+  /** Each gap's run. */
+  final Planes planes;
 
   /** Where each run starts in {@link #members}, and the last ends. */
   final int[] starts;
@@ -47,6 +47,7 @@ final class FoldedRuns {
   /** The parentheses that follow a filled gap. */
   private final long[] filled;
 
+  private int @Nullable [] runOf;
   private int @Nullable [] positions;
   private int @Nullable [] lastRows;
   private int @Nullable [] owners;
@@ -60,7 +61,8 @@ final class FoldedRuns {
     runs = tile.isFolded() ? Bytes.getInt(bytes, 4) : 0;
     filled = scratch.kept.mask(2 * tile.rows());
     RowSets.read(bytes, 8, gaps, 2 * tile.rows(), filled);
-    runOf = scratch.kept.ints(gaps);
+    int start = 8 + RowSets.bytes(gaps, 2 * tile.rows());
+    planes = new Planes(bytes, start, gaps, Planes.bitsFor(Math.max(0, runs - 1)));
     starts = scratch.kept.ints(runs + 1);
     lengths = scratch.kept.ints(runs);
     nodes = scratch.kept.ints(runs);
@@ -69,9 +71,6 @@ final class FoldedRuns {
   }
 
   private int[] readRuns(byte[] bytes) {
-    int at = 8 + RowSets.bytes(gaps, 2 * tile.rows());
-    Planes planes = new Planes(bytes, at, gaps, Planes.bitsFor(runs - 1));
-    planes.unpack(runOf, scratch.temporary);
     ByteReader in = Packing.unpack(bytes, planes.end(), scratch.kept::bytes);
     in.readSums(runs, starts);
     int[] all = scratch.kept.ints(starts[runs]);
@@ -85,6 +84,15 @@ final class FoldedRuns {
       nodes[run] = count;
     }
     return all;
+  }
+
+  /** The same as {@link #planes}, by gap. */
+  int[] runOf() {
+    if (runOf == null) {
+      runOf = scratch.kept.ints(gaps);
+      planes.unpack(runOf, scratch.temporary);
+    }
+    return runOf;
   }
 
   /** 2 for a field with a value, and otherwise 1. */

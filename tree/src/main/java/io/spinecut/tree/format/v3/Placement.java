@@ -41,9 +41,10 @@ final class Placement {
     ofGap = kept.ints(runs.gaps);
     int[] lastRows = runs.lastRows();
     runSizes = withTexts ? runs.nodes : runs.lengths;
+    int[] runOf = runs.runOf();
     for (int gap = 0; gap < runs.gaps; gap++) {
       ofGap[gap] = sizes[lastRows[gap]];
-      sizes[lastRows[gap]] += size(runs.runOf[gap]);
+      sizes[lastRows[gap]] += size(runOf[gap]);
     }
     for (int row = 0, place = 0, rows = tile.rows(); row <= rows; row++) {
       int size = sizes[row];
@@ -82,7 +83,7 @@ final class Placement {
       heads[run] = at > Long.SIZE ? 0 : bits;
       hasLongRuns |= at > Long.SIZE;
     }
-    int[] runOf = runs.runOf;
+    int[] runOf = runs.runOf();
     for (int gap = 0, gaps = runs.gaps; gap < gaps; gap++) {
       long head = heads[runOf[gap]];
       if (head != 0) {
@@ -113,8 +114,8 @@ final class Placement {
       }
     }
     for (int gap = 0; gap < runs.gaps; gap++) {
-      int first = firstWords[runs.runOf[gap]];
-      for (int word = first; word < firstWords[runs.runOf[gap] + 1]; word++) {
+      int first = firstWords[runs.runOf()[gap]];
+      for (int word = first; word < firstWords[runs.runOf()[gap] + 1]; word++) {
         or(words[word], into, starts[gap] + Long.SIZE * (word - first));
       }
     }
@@ -131,7 +132,7 @@ final class Placement {
 
   /** The member that takes a place in a gap. */
   int memberAt(int gap, int place) {
-    int run = runs.runOf[gap];
+    int run = runs.runOf()[gap];
     if (!withTexts) {
       return runs.members[runs.starts[run] + place - ofGap[gap]];
     }
@@ -146,7 +147,7 @@ final class Placement {
     int mark = temporary.mark();
     int[] table = byPlace(numbers, _ -> ofText, temporary);
     for (int gap = 0; gap < runs.gaps; gap++) {
-      int run = runs.runOf[gap];
+      int run = runs.runOf()[gap];
       System.arraycopy(table, 2 * runs.starts[run], into, ofGap[gap], size(run));
     }
     temporary.release(mark);
@@ -193,7 +194,7 @@ final class Placement {
     int[] owners = runs.owners();
     int[] counts = new int[places.length];
     for (int gap = 0; gap < runs.gaps; gap++) {
-      int run = runs.runOf[gap];
+      int run = runs.runOf()[gap];
       for (int i = firsts[run]; i < firsts[run + 1]; i += 3) {
         int list = wanted[i];
         int next = counts[list]++;
@@ -222,7 +223,7 @@ final class Placement {
         offset += width(member);
       }
     }
-    int[] runOf = runs.runOf;
+    int[] runOf = runs.runOf();
     int[] gaps = temporary.ints(runs.gaps);
     int count = 0;
     for (int gap = 0; gap < runs.gaps; gap++) {

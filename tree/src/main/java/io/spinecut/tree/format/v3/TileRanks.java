@@ -58,7 +58,7 @@ final class TileRanks {
     int position = opening(row) + 1;
     for (int depth = 1, gap = runs.gapsBefore(position - 1); depth > 0; position++) {
       if (runs.isFilled(position)) {
-        int run = runs.runOf[gap];
+        int run = runs.runOf()[gap];
         for (int i = runs.starts[run], offset = 0; depth == 1 && i < runs.starts[run + 1]; i++) {
           if (runs.members[i] >= firstMember && runs.members[i] < endMember) {
             return before(Bits.rank(parentheses, position), gap) + offset;
@@ -76,18 +76,18 @@ final class TileRanks {
   int fieldsBefore(int row, int firstMember, int endMember) {
     FoldedRuns runs = tile.runs();
     int mark = scratch.temporary.mark();
-    int[] counts = scratch.temporary.ints(runs.runs);
+    long[] holders = scratch.temporary.mask(runs.runs);
+    Bits.clearAll(holders, runs.runs);
     for (int run = 0; run < runs.runs; run++) {
-      counts[run] = 0;
       for (int i = runs.starts[run]; i < runs.starts[run + 1]; i++) {
-        counts[run] += runs.members[i] >= firstMember && runs.members[i] < endMember ? 1 : 0;
+        if (runs.members[i] >= firstMember && runs.members[i] < endMember) {
+          Bits.set(holders, run);
+        }
       }
     }
-    int count = 0;
-    int[] runOf = runs.runOf;
-    for (int gap = 0, gaps = runs.gapsBefore(opening(row)); gap < gaps; gap++) {
-      count += counts[runOf[gap]];
-    }
+    long[] gaps = scratch.temporary.mask(runs.gaps);
+    runs.planes.select(holders, runs.runs, gaps, scratch.temporary);
+    int count = Bits.rank(gaps, runs.gapsBefore(opening(row)));
     scratch.temporary.release(mark);
     return count;
   }
@@ -103,7 +103,7 @@ final class TileRanks {
       FoldedRuns runs = tile.runs();
       int folded = 0;
       for (int gap = 0; gap < gaps; gap++) {
-        folded += runs.nodes[runs.runOf[gap]];
+        folded += runs.nodes[runs.runOf()[gap]];
       }
       rank[0] += folded;
     }

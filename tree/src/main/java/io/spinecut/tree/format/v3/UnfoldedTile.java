@@ -69,7 +69,7 @@ final class UnfoldedTile extends TileView {
     }
     FoldedRuns runs = stored.runs();
     for (int gap = 0; gap < runs.gaps; gap++) {
-      int run = runs.runOf[gap];
+      int run = runs.runOf()[gap];
       int place = places.ofGap[gap];
       for (int i = runs.starts[run], rank = ranks.ofGap[gap]; i < runs.starts[run + 1]; i++) {
         into[place++] = rank;
@@ -89,7 +89,7 @@ final class UnfoldedTile extends TileView {
     int gap = Arrays.binarySearch(places.ofGap, 0, runs.gaps, row);
     gap = gap >= 0 ? gap : ~gap - 1;
     long rank = stored.ranks().before(~found, gap);
-    int first = runs.starts[runs.runOf[gap]];
+    int first = runs.starts[runs.runOf()[gap]];
     for (int i = first; i < first + row - places.ofGap[gap]; i++) {
       rank += runs.nodesIn(runs.members[i]);
     }
