@@ -15,7 +15,7 @@ import java.util.function.BinaryOperator;
  */
 final class Estimates {
   /** More than the rounding of a sum of terms, relative to their magnitudes. */
-  private static final double TERM_ERROR = 0x1p-44;
+  static final double TERM_ERROR = 0x1p-44;
 
   /** More than the rounding of a quotient to 15 digits, and of its estimate. */
   private static final double QUOTIENT_ERROR = 2e-14;

@@ -1,8 +1,6 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.BestScans;
-import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import java.math.BigDecimal;
@@ -66,13 +64,9 @@ final class LimbScans {
       Optional<BigDecimal> inside) {
     Scratch scratch = numbers.scratch;
     Limbs limbs = Limbs.of(numbers);
-    Lazy<int[]> sources =
-        new Lazy<>(() -> {
-          RowOrder order = new RowOrder(limbs);
-          return BestScans.scan(shape, axis, order.keys(), order.slack(), order);
-        });
     long[] valid = shape.seeing(axis, numbers.valid);
-    Numbers best = Limbs.of(scratch, valid, limbs.map(term -> term.gather(valid, sources)));
+    Winners winners = new Winners(shape, axis, limbs);
+    Numbers best = Limbs.of(scratch, valid, limbs.map(term -> winners.gather(term, valid)));
     if (outside.isPresent()) {
       long[] seeing = shape.seeingBeyond(axis, true, false);
       best = NumberMath.larger(best, Numbers.constant(scratch, outside.get()).where(seeing));

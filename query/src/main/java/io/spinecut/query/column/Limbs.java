@@ -218,6 +218,15 @@ public final class Limbs extends Numbers {
     return terms.size();
   }
 
+  /** The most that some terms add up to, in units of a scale. */
+  static BigDecimal reach(List<Narrow> terms, int scale) {
+    BigDecimal reach = BigDecimal.ZERO;
+    for (Narrow term : terms) {
+      reach = reach.add(BigDecimal.valueOf(term.bound(), term.scale() - scale));
+    }
+    return reach;
+  }
+
   /** No term has a greater bound. */
   long bound() {
     return terms.stream().mapToLong(Narrow::bound).max().orElse(0);

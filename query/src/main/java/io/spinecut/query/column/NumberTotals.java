@@ -1,17 +1,24 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.BestScans;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums and extremes of a column, over a set of rows or over an axis. */
 public final class NumberTotals {
+  /** So many groups' numbers are read alone, which spares unpacking their later limbs. */
+  private static final int FEW_GROUPS = 64;
+
   private NumberTotals() {}
 
   public static BigDecimal sum(Numbers numbers) {
@@ -172,45 +179,61 @@ public final class NumberTotals {
     Scratch scratch = numbers.scratch;
     long[] valid = numbers.valid;
     @Nullable BigDecimal[] totals = new BigDecimal[groups];
-    if (numbers instanceof Narrow narrow && narrow.hasRoomFor(scratch.rows())) {
-      long[] unscaled = new long[groups];
-      Arrays.fill(unscaled, Long.MIN_VALUE);
-      for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
-        long total = unscaled[groupOf[row]];
-        long value = narrow.unscaled(row);
-        unscaled[groupOf[row]] =
-            sign != 0
-                ? Math.max(total, sign * value)
-                : total == Long.MIN_VALUE ? value : total + value;
-      }
-      for (int group = 0; group < groups; group++) {
-        if (unscaled[group] != Long.MIN_VALUE) {
-          totals[group] = BigDecimal.valueOf(unscaled[group] * (sign | 1), narrow.scale());
-        }
-      }
-    } else if (numbers instanceof Wide) {
+    if (numbers instanceof Wide) {
       numbers
           .validRows()
           .forEach(
               row -> totals[groupOf[row]] = combine(sign, totals[groupOf[row]], numbers.get(row)));
-    } else if (sign == 0) {
-      numbers.validRows().forEach(row -> totals[groupOf[row]] = BigDecimal.ZERO);
-      for (Narrow term : Limbs.of(numbers).within(Limbs.TERM_LIMIT / scratch.rows()).terms()) {
-        @Nullable BigDecimal[] own = byGroup(term, 0, groupOf, groups);
-        Arrays.setAll(totals, group -> combine(0, totals[group], own[group]));
+      return totals;
+    }
+    Selection rows = scratch.exactly(valid);
+    int[] listed = scratch.ints();
+    int[] groupAt = scratch.ints();
+    boolean[] occurs = new boolean[groups];
+    for (int place = 0, count = Bits.list(valid, scratch.rows(), listed); place < count; place++) {
+      groupAt[place] = groupOf[listed[place]];
+      occurs[groupAt[place]] = true;
+    }
+    if (sign != 0) {
+      int[] best =
+          bestPlaces(sign > 0 ? numbers : NumberMath.negate(numbers), rows, groupAt, groups);
+      IntFunction<BigDecimal> read = groups > FEW_GROUPS ? numbers::get : numbers::getOne;
+      Arrays.setAll(totals, group -> occurs[group] ? read.apply(listed[best[group]]) : null);
+      return totals;
+    }
+    Arrays.setAll(totals, group -> occurs[group] ? BigDecimal.ZERO : null);
+    for (Narrow term : Limbs.of(numbers).within(Limbs.TERM_LIMIT / scratch.rows()).terms()) {
+      long[] sums = new long[groups];
+      long[] values = term.values(rows).longs();
+      for (int place = 0; place < rows.count(); place++) {
+        sums[groupAt[place]] += values[place];
       }
-    } else {
-      int[] best = new int[groups];
-      Arrays.fill(best, -1);
-      RowOrder order = new RowOrder(numbers);
-      for (int row = scratch.next(valid, 0); row >= 0; row = scratch.next(valid, row + 1)) {
-        if (best[groupOf[row]] < 0 || sign * order.applyAsInt(row, best[groupOf[row]]) > 0) {
-          best[groupOf[row]] = row;
+      for (int group = 0; group < groups; group++) {
+        if (totals[group] instanceof BigDecimal total) {
+          totals[group] = plus(total, BigDecimal.valueOf(sums[group], term.scale()));
         }
       }
-      Arrays.setAll(totals, group -> best[group] < 0 ? null : numbers.get(best[group]));
     }
     return totals;
+  }
+
+  /** The place of each group's largest number. A key that is far below the best ends it. */
+  private static int[] bestPlaces(Numbers numbers, Selection rows, int[] groupAt, int groups) {
+    RowOrder order = new RowOrder(numbers, rows);
+    RowOrder.Keys keys = order.keys();
+    int[] best = new int[groups];
+    long[] marks = new long[groups];
+    Arrays.fill(marks, BestScans.NONE);
+    for (int place = 0; place < rows.count(); place++) {
+      int group = groupAt[place];
+      long lead = keys.values()[place] - marks[group];
+      if (lead >= -keys.slack()
+          && (lead > keys.slack() || order.applyAsInt(place, best[group]) > 0)) {
+        best[group] = place;
+        marks[group] = keys.values()[place];
+      }
+    }
+    return best;
   }
 
   /** The sum (sign 0), maximum (1) or minimum (-1) of two totals, where null is none. */

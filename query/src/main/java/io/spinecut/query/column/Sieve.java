@@ -113,12 +113,7 @@ final class Sieve {
 
   /** The most that the other terms add up to, in units of the first. */
   private BigDecimal reach() {
-    BigDecimal reach = BigDecimal.ZERO;
-    int scale = terms.getFirst().scale();
-    for (Narrow term : terms.subList(1, terms.size())) {
-      reach = reach.add(BigDecimal.valueOf(term.bound(), term.scale() - scale));
-    }
-    return reach;
+    return Limbs.reach(terms.subList(1, terms.size()), terms.getFirst().scale());
   }
 
   /** Goes on with the rows whose first term lies in a closed range, and with a term less. */

@@ -19,16 +19,17 @@ public final class BestScans {
   private final int[] stack;
   private final int[] best;
 
-  private BestScans(Shape shape, long[] keys, long slack, IntBinaryOperator order) {
+  private BestScans(
+      Scratch scratch, Forest forest, long[] keys, long slack, IntBinaryOperator order) {
     this.keys = keys;
     this.slack = slack;
     this.order = order;
-    depths = shape.depths();
-    rows = shape.rows();
-    stack = shape.scratch().ints();
-    best = shape.scratch().ints();
+    depths = forest.depths();
+    rows = forest.rows();
+    stack = scratch.ints();
+    best = scratch.ints();
     keys[rows] = NONE;
-    Arrays.fill(stack, 0, shape.height() + 2, rows);
+    Arrays.fill(stack, 0, forest.height() + 2, rows);
   }
 
   /**
@@ -38,8 +39,8 @@ public final class BestScans {
    * @param slack the order is asked only about rows whose keys differ by no more
    */
   public static int[] scan(
-      Shape shape, Axis axis, long[] keys, long slack, IntBinaryOperator order) {
-    BestScans scans = new BestScans(shape, keys, slack, order);
+      Scratch scratch, Forest forest, Axis axis, long[] keys, long slack, IntBinaryOperator order) {
+    BestScans scans = new BestScans(scratch, forest, keys, slack, order);
     switch (axis) {
       case PARENT, ANCESTOR -> scans.downward(axis == Axis.ANCESTOR);
       case CHILD, DESCENDANT -> scans.upward(axis == Axis.DESCENDANT);

@@ -64,6 +64,24 @@ public final class DoubleLanes {
     return best.reduceLanes(VectorOperators.MAX);
   }
 
+  /**
+   * Writes keys with magnitudes below 2^60, in the order of the values less their errors, and how
+   * much greater a key may be within its error.
+   */
+  public static void keys(double[] values, double[] errors, long[] keys, long[] doubts, int rows) {
+    for (int row = 0; row < rows; row++) {
+      keys[row] = key(values[row] - errors[row]);
+    }
+    for (int row = 0; row < rows; row++) {
+      doubts[row] = key(values[row] + errors[row]) - keys[row];
+    }
+  }
+
+  private static long key(double value) {
+    long bits = Double.doubleToRawLongBits(value);
+    return (bits ^ bits >> 63 >>> 1) >> 4;
+  }
+
   /** The launcher has the JIT inline these, by the class's name. */
   private static final class Vectors {
     static DoubleVector least(double[] values, double sign, double[] errors, int at) {
