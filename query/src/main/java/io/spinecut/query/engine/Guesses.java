@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class Guesses {
   static final int MAX_BITS = 3;
 
+  /** A mask of worlds. */
+  static final int ANY_WORLD = -1;
+
   /** The outcome of a sink that was given nothing, as most checks for errors are. */
   private static final Object NOTHING = new Object();
 
@@ -173,27 +176,60 @@ final class Guesses {
     return new Object[worlds()][scans.length + sinks.length][skeleton.size()];
   }
 
-  /** Adds a tile's outcome in every world, with limits if the tile can be visited again. */
+  /**
+   * The worlds that the parts in a tile's hole may be in, as a mask, given those that the tile may
+   * be in. What lies above them is known by then, so down a long path few are left.
+   */
+  int worldsBelow(Object[][][] outcomes, int part, int possible) {
+    int below = 0;
+    for (int world = 0; world < worlds(); world++) {
+      if ((possible >>> world & 1) == 0) {
+        continue;
+      }
+      int settled = 0;
+      int values = 0;
+      for (int at = 0; at < scans.length; at++) {
+        int id = scans[at];
+        if (outsideBit[id] != 0 && insideBit[id] == 0) {
+          Object above = graph.scan(id).nest(boundary(id, world).outside(), outcomes[world][at][part]);
+          settled |= outsideBit[id];
+          values |= twoValued(id).outsideBit(above) ? outsideBit[id] : 0;
+        }
+      }
+      for (int other = 0; other < worlds(); other++) {
+        below |= (other & settled) == values ? 1 << other : 0;
+      }
+    }
+    return below;
+  }
+
+  /**
+   * Adds a tile's outcome in every world that it may be in, with limits if the tile can be visited
+   * again.
+   */
   void add(TileFrame frame, Object[][][] outcomes, int part, boolean mayPutOff) {
     int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
-    for (int world = 0; world < outcomes.length; world++) {
-      frame.enter(world & relevant);
-      // Sinks first: they evaluate on all rows at once what a summary would on some of them.
-      for (int at = scans.length + sinks.length - 1; at >= 0; at--) {
-        int id = at < scans.length ? scans[at] : sinks[at - scans.length];
-        int same = world & relevant & dependence[id] & ~outsideBit[id] & ~insideBit[id];
-        if (same != world) {
-          outcomes[world][at][part] = outcomes[same][at][part];
-        } else if (at < scans.length) {
-          outcomes[world][at][part] =
-              shifted.get(id)
-                  ? shifting(id).summarizeUnshifted(frame)
-                  : graph.scan(id).summarize(frame);
+    // Sinks first: they evaluate on all rows at once what a summary would on some of them.
+    for (int at = scans.length + sinks.length - 1; at >= 0; at--) {
+      int id = at < scans.length ? scans[at] : sinks[at - scans.length];
+      int telling = relevant & dependence[id] & ~outsideBit[id] & ~insideBit[id];
+      for (int world = 0, done = 0; world < outcomes.length; world++) {
+        if (!frame.mayBeIn(world) || (done >>> world & 1) != 0) {
+          continue;
+        }
+        frame.enter(world & relevant);
+        Object outcome;
+        if (at >= scans.length) {
+          outcome = frame.lacksPrerequisite(id) || frame.isAbsent(id) ? NOTHING : outcome(frame, id, mayPutOff);
         } else {
-          outcomes[world][at][part] =
-              frame.lacksPrerequisite(id) || frame.isAbsent(id)
-                  ? NOTHING
-                  : outcome(frame, id, mayPutOff);
+          outcome =
+              shifted.get(id) ? shifting(id).summarizeUnshifted(frame) : graph.scan(id).summarize(frame);
+        }
+        for (int alike = 0; alike < outcomes.length; alike++) {
+          if (((alike ^ world) & telling) == 0) {
+            outcomes[alike][at][part] = outcome;
+            done |= 1 << alike;
+          }
         }
       }
     }

@@ -37,6 +37,10 @@ final class PieceSweep {
   private final TileFrame frame;
   private final Map<Integer, Object[]> kept;
   private final BooleanSupplier cancelled;
+
+  /** The guessed worlds that a part's children may be in: by part plus one, with the top at 0. */
+  private final int[] worlds;
+
   private Reading reading = Reading.NONE;
 
   /** The scans that the next visit of the tiles settles. They all go the same way. */
@@ -61,6 +65,8 @@ final class PieceSweep {
     this.frame = frame;
     this.kept = kept;
     this.cancelled = cancelled;
+    this.worlds = new int[skeleton.size() + 1];
+    Arrays.fill(worlds, Guesses.ANY_WORLD);
     Origin hole = skeleton.hole() < 0 ? origin : origins[skeleton.hole()];
     frame.begin(
         piece.rim(), origin.start(), hole.start() + (skeleton.hole() < 0 ? 0 : origin.skipped()));
@@ -129,6 +135,9 @@ final class PieceSweep {
             summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
           }
           guesses.add(frame, outcomes, part, /* mayPutOff= */ skeleton.size() > 1);
+          if (skeleton.hasChildren(part) && guesses.worlds() > 1) {
+            worlds[part + 1] = guesses.worldsBelow(outcomes, part, worlds[skeleton.parent(part) + 1]);
+          }
         });
     for (int at = 0; at < summarized.length; at++) {
       Homomorphism<Object, ?> scan = graph.scan(summarized[at]);
@@ -187,6 +196,7 @@ final class PieceSweep {
     Tile tile = piece.tile(part);
     frame.open(
         part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));
+    frame.restrict(worlds[skeleton.parent(part) + 1]);
     frame.unfoldFor(targets);
     return tile;
   }

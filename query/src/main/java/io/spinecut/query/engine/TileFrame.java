@@ -44,6 +44,7 @@ final class TileFrame extends MemoFrame {
   private long met;
   private long unmet;
   private int world;
+  private int possibleWorlds = Guesses.ANY_WORLD;
   private int part;
   private long[] runStarts = {};
   private @Nullable List<Label> rootLabels;
@@ -122,7 +123,7 @@ final class TileFrame extends MemoFrame {
     }
     boolean serves = true;
     for (world = 0; serves && world < guesses.worlds(); world++) {
-      for (int at = 0; serves && at < targets.length; at++) {
+      for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
         serves = servesFolded(targets[at]);
       }
     }
@@ -196,6 +197,15 @@ final class TileFrame extends MemoFrame {
               : null;
     }
     return limit;
+  }
+
+  /** Says, as a mask, which worlds the next tile may be in. */
+  void restrict(int worlds) {
+    possibleWorlds = worlds;
+  }
+
+  boolean mayBeIn(int candidate) {
+    return (possibleWorlds >>> candidate & 1) != 0;
   }
 
   void enter(int world) {
