@@ -191,7 +191,8 @@ final class Guesses {
       for (int at = 0; at < scans.length; at++) {
         int id = scans[at];
         if (outsideBit[id] != 0 && insideBit[id] == 0) {
-          Object above = graph.scan(id).nest(boundary(id, world).outside(), outcomes[world][at][part]);
+          Object above =
+              graph.scan(id).nest(boundary(id, world).outside(), outcomes[world][at][part]);
           settled |= outsideBit[id];
           values |= twoValued(id).outsideBit(above) ? outsideBit[id] : 0;
         }
@@ -223,7 +224,9 @@ final class Guesses {
           outcome = frame.lacksPrerequisite(id) || frame.isAbsent(id) ? NOTHING : outcome(frame, id, mayPutOff);
         } else {
           outcome =
-              shifted.get(id) ? shifting(id).summarizeUnshifted(frame) : graph.scan(id).summarize(frame);
+              shifted.get(id)
+                  ? shifting(id).summarizeUnshifted(frame)
+                  : graph.scan(id).summarize(frame);
         }
         for (int alike = 0; alike < outcomes.length; alike++) {
           if (((alike ^ world) & telling) == 0) {

@@ -136,7 +136,8 @@ final class PieceSweep {
           }
           guesses.add(frame, outcomes, part, /* mayPutOff= */ skeleton.size() > 1);
           if (skeleton.hasChildren(part) && guesses.worlds() > 1) {
-            worlds[part + 1] = guesses.worldsBelow(outcomes, part, worlds[skeleton.parent(part) + 1]);
+            worlds[part + 1] =
+                guesses.worldsBelow(outcomes, part, worlds[skeleton.parent(part) + 1]);
           }
         });
     for (int at = 0; at < summarized.length; at++) {

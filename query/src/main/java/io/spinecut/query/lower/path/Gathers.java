@@ -86,7 +86,10 @@ public final class Gathers {
 
     @Override
     public Mask carried(Carrier carrier, Mask values) {
-      return MAXIMUM.carried(carrier, values.indicator()).valid();
+      // A window's sum costs the same at any width.
+      return carrier instanceof Link.Span
+          ? SUM.carried(carrier, values.indicator()).atLeast(1)
+          : MAXIMUM.carried(carrier, values.indicator()).valid();
     }
 
     @Override

@@ -31,7 +31,7 @@ public interface Combiner<V> extends Codec<V> {
   }
 
   /** A ledger for a tile's cells, and for some values from beyond the tile. */
-  default Ledger<V> ledger(Scratch scratch, Cells<V> cells, List<V> visitors) {
+  default Ledger<V> ledger(Scratch scratch, Cells<V> cells, List<@Nullable V> visitors) {
     return new Ledger.Listed<>(this, cells);
   }
 
@@ -42,9 +42,20 @@ public interface Combiner<V> extends Codec<V> {
   default Cells<V> inParts(
       Scratch scratch,
       Cells<V> cells,
-      List<V> visitors,
-      BiFunction<Cells<V>, List<V>, Cells<V>> work) {
+      List<@Nullable V> visitors,
+      BiFunction<Cells<V>, List<@Nullable V>, Cells<V>> work) {
     return work.apply(cells, visitors);
+  }
+
+  /** So many totals, place by place, of one list and of another that starts some places later. */
+  default List<@Nullable V> overlay(
+      List<@Nullable V> near, List<@Nullable V> far, int shift, int size) {
+    List<@Nullable V> both = Cells.slots(size);
+    for (int at = 0; at < size; at++) {
+      V other = at >= shift && at - shift < far.size() ? far.get(at - shift) : null;
+      both.set(at, merge(at < near.size() ? near.get(at) : null, other));
+    }
+    return both;
   }
 
   /** The total of some valid rows. */

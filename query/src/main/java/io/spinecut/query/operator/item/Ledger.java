@@ -42,6 +42,20 @@ public sealed interface Ledger<V> {
   /** One of the values from beyond the tile that the ledger was made for. */
   long enter(V value);
 
+  /** The same for many, with nothing for a null. */
+  default long[] enterAll(List<@Nullable V> values) {
+    return values.stream().mapToLong(value -> value == null ? nothing() : enter(value)).toArray();
+  }
+
+  /** The values of the first so many entries, with null for nothing, to outlast the tile. */
+  default List<@Nullable V> export(long[] entries, int count, Combiner<V> combiner) {
+    List<@Nullable V> values = Cells.slots(count);
+    for (int at = 0; at < count; at++) {
+      values.set(at, entries[at] == nothing() ? null : combiner.detach(value(entries[at])));
+    }
+    return values;
+  }
+
   long combine(long left, long right);
 
   V value(long entry);
@@ -260,6 +274,13 @@ public sealed interface Ledger<V> {
     Cells<V> decode(long[] valid, long[] numbers);
   }
 
+  /** The same for whole lists, with no object for each value. */
+  interface ListCoding<V> extends Coding<V> {
+    long[] encode(List<@Nullable V> values, long nothing);
+
+    List<@Nullable V> decode(long[] numbers, int count, long nothing);
+  }
+
   /**
    * Serves values that are in effect integers, whose totals are known to fit.
    *
@@ -301,6 +322,20 @@ public sealed interface Ledger<V> {
     @Override
     public long enter(V value) {
       return coding.encode(value);
+    }
+
+    @Override
+    public long[] enterAll(List<@Nullable V> values) {
+      return coding instanceof ListCoding<V> lists
+          ? lists.encode(values, nothing())
+          : Ledger.super.enterAll(values);
+    }
+
+    @Override
+    public List<@Nullable V> export(long[] entries, int count, Combiner<V> combiner) {
+      return coding instanceof ListCoding<V> lists
+          ? lists.decode(entries, count, nothing())
+          : Ledger.super.export(entries, count, combiner);
     }
 
     @Override

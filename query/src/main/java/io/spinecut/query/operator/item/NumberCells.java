@@ -29,40 +29,36 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
   }
 
   /** The valid numbers and some visitors at one scale. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Aligned(Narrow own, long[] entered, long terms) {}
+  record Aligned(Narrow own, NumberList entered, long terms) {}
 
   /** Null unless every total of the valid rows and the visitors fits a long at one scale. */
-  @Nullable Aligned align(Scratch scratch, int sign, long[] valid, List<BigDecimal> visitors) {
-    if (!(numbers.where(valid).narrow() instanceof Narrow unaligned)) {
+  @Nullable Aligned align(
+      Scratch scratch, int sign, long[] valid, List<@Nullable BigDecimal> visitors) {
+    if (!(numbers.where(valid).narrow() instanceof Narrow unaligned
+        && NumberList.of(visitors, unaligned.scale()) instanceof NumberList entered
+        && unaligned.atScale(entered.scale) instanceof Narrow own)) {
       return null;
     }
-    int scale = visitors.stream().mapToInt(BigDecimal::scale).reduce(unaligned.scale(), Math::max);
-    Narrow own = unaligned.atScale(scale);
-    long[] entered = visitors.stream().mapToLong(it -> Narrow.unscale(it, scale)).toArray();
-    long terms = sign == 0 ? scratch.rows() + entered.length : 1;
-    long most = Narrow.LIMIT / (terms + 1);
-    return own == null
-            || !own.hasRoomFor(terms + 1)
-            || LongStream.of(entered).anyMatch(it -> it <= -most || it >= most)
-        ? null
-        : new Aligned(own, entered, terms);
+    long terms = sign == 0 ? scratch.rows() + entered.size() : 1;
+    return own.hasRoomFor(terms + 1) && entered.bound < Narrow.LIMIT / (terms + 1)
+        ? new Aligned(own, entered, terms)
+        : null;
   }
 
   /** Null unless the numbers can be aligned. */
   @Nullable Ledger<BigDecimal> ledger(
-      Scratch scratch, int sign, long[] valid, List<BigDecimal> visitors) {
+      Scratch scratch, int sign, long[] valid, List<@Nullable BigDecimal> visitors) {
     if (!(align(scratch, sign, valid, visitors)
-        instanceof Aligned(Narrow own, long[] entered, long terms))) {
+        instanceof Aligned(Narrow own, NumberList entered, long terms))) {
       return null;
     }
-    long largest = LongStream.of(entered).map(Math::abs).reduce(own.bound(), Math::max);
-    Scaled coding = new Scaled(scratch, own.scale(), largest * terms);
-    long first = scratch.isEmpty(valid) && entered.length > 0 ? entered[0] : own.constantValue();
+    Scaled coding = new Scaled(scratch, own.scale(), Math.max(own.bound(), entered.bound) * terms);
     if (!own.isConstant() && !scratch.isEmpty(valid)) {
       return Ledger.Integers.of(sign, own.values(), coding);
     }
-    boolean uniform = sign != 0 && LongStream.of(entered).allMatch(it -> it == first);
+    long first =
+        scratch.isEmpty(valid) && entered.bound > 0 ? entered.unscaled[0] : own.constantValue();
+    boolean uniform = sign != 0 && LongStream.of(entered.unscaled).allMatch(it -> it == first);
     return new Ledger.Integers<>(sign, uniform, first, null, coding);
   }
 
@@ -70,22 +66,24 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
   Cells<BigDecimal> sumByTerms(
       Scratch scratch,
       long[] valid,
-      List<BigDecimal> visitors,
-      BiFunction<Cells<BigDecimal>, List<BigDecimal>, Cells<BigDecimal>> work) {
+      List<@Nullable BigDecimal> visitors,
+      BiFunction<Cells<BigDecimal>, List<@Nullable BigDecimal>, Cells<BigDecimal>> work) {
     long room = Narrow.LIMIT / 4 / (scratch.rows() + visitors.size() + 1);
-    List<BigDecimal> rests = new ArrayList<>(visitors);
+    List<@Nullable BigDecimal> rests = new ArrayList<>(visitors);
     List<Cells<BigDecimal>> parts = new ArrayList<>();
     for (Narrow term : Limbs.of(numbers.where(valid)).within(room).terms()) {
-      List<BigDecimal> shares = new ArrayList<>();
+      List<@Nullable BigDecimal> shares = new ArrayList<>();
       for (int at = 0; at < rests.size(); at++) {
-        BigDecimal share = rests.get(at).setScale(term.scale(), RoundingMode.DOWN);
+        BigDecimal rest = Objects.requireNonNullElse(rests.get(at), BigDecimal.ZERO);
+        BigDecimal share = rest.setScale(term.scale(), RoundingMode.DOWN);
         boolean fits = share.unscaledValue().abs().compareTo(BigInteger.valueOf(room)) < 0;
-        shares.add(fits ? share : BigDecimal.valueOf(0, term.scale()));
-        rests.set(at, rests.get(at).subtract(shares.getLast()));
+        share = fits ? share : BigDecimal.valueOf(0, term.scale());
+        shares.add(share);
+        rests.set(at, rest.subtract(share));
       }
       parts.add(work.apply(of(term), shares));
     }
-    if (parts.isEmpty() || rests.stream().anyMatch(rest -> rest.signum() != 0)) {
+    if (parts.isEmpty() || rests.stream().anyMatch(rest -> rest != null && rest.signum() != 0)) {
       parts.add(work.apply(of(Numbers.none(scratch)), rests));
     }
     long[] rows = parts.stream().map(Cells::valid).reduce(scratch::or).orElseThrow();
@@ -102,10 +100,28 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
   }
 
   private record Scaled(Scratch scratch, int scale, long bound)
-      implements Ledger.Coding<BigDecimal> {
+      implements Ledger.ListCoding<BigDecimal> {
     @Override
     public long encode(BigDecimal value) {
       return Narrow.unscale(value, scale);
+    }
+
+    @Override
+    public long[] encode(List<@Nullable BigDecimal> values, long nothing) {
+      long[] numbers = Objects.requireNonNull(NumberList.of(values, scale)).unscaled.clone();
+      for (int at = 0; at < numbers.length; at++) {
+        numbers[at] = numbers[at] == NumberList.NULL ? nothing : numbers[at];
+      }
+      return numbers;
+    }
+
+    @Override
+    public List<@Nullable BigDecimal> decode(long[] numbers, int count, long nothing) {
+      long[] unscaled = new long[count];
+      for (int at = 0; at < count; at++) {
+        unscaled[at] = numbers[at] == nothing ? NumberList.NULL : numbers[at];
+      }
+      return new NumberList(unscaled, scale);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The totals of numbers. */
 public enum NumberCombiner implements Combiner<BigDecimal> {
@@ -32,7 +33,7 @@ public enum NumberCombiner implements Combiner<BigDecimal> {
 
   @Override
   public Ledger<BigDecimal> ledger(
-      Scratch scratch, Cells<BigDecimal> cells, List<BigDecimal> visitors) {
+      Scratch scratch, Cells<BigDecimal> cells, List<@Nullable BigDecimal> visitors) {
     Ledger<BigDecimal> ledger =
         cells.values() instanceof NumberCells numbers
             ? numbers.ledger(scratch, sign(), cells.valid(), visitors)
@@ -47,13 +48,21 @@ public enum NumberCombiner implements Combiner<BigDecimal> {
   public Cells<BigDecimal> inParts(
       Scratch scratch,
       Cells<BigDecimal> cells,
-      List<BigDecimal> visitors,
-      BiFunction<Cells<BigDecimal>, List<BigDecimal>, Cells<BigDecimal>> work) {
+      List<@Nullable BigDecimal> visitors,
+      BiFunction<Cells<BigDecimal>, List<@Nullable BigDecimal>, Cells<BigDecimal>> work) {
     return this == SUM
             && cells.values() instanceof NumberCells numbers
             && numbers.align(scratch, 0, cells.valid(), visitors) == null
         ? numbers.sumByTerms(scratch, cells.valid(), visitors, work)
         : work.apply(cells, visitors);
+  }
+
+  @Override
+  public List<@Nullable BigDecimal> overlay(
+      List<@Nullable BigDecimal> near, List<@Nullable BigDecimal> far, int shift, int size) {
+    return NumberList.overlay(sign(), near, far, shift, size) instanceof NumberList both
+        ? both
+        : Combiner.super.overlay(near, far, shift, size);
   }
 
   @Override

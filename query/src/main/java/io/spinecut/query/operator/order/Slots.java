@@ -159,6 +159,11 @@ final class Slots {
     return lastTop;
   }
 
+  /** Whether every row's axis starts at the bottom of the stack. */
+  boolean hasNoFloor() {
+    return floorMask == 0;
+  }
+
   /** The first slot of a row's axis. */
   int floor(int row) {
     return floors[row] & floorMask;

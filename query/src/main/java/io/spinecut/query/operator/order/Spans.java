@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** Totals a ledger's entries over runs of a stack's slots. */
 abstract class Spans {
+  /** Below this width, doubling takes no more steps than blocks do. */
+  private static final int WIDE = 16;
+
   final Slots slots;
 
   private Spans(Slots slots) {
@@ -13,9 +16,24 @@ abstract class Spans {
   }
 
   static Spans of(Slots slots, Ledger<?> ledger, int width, boolean idempotent, Scratch scratch) {
-    return ledger instanceof Ledger.Integers<?> integers && integers.sign() == 0
-        ? new Sums(slots, scratch)
+    // A deferred total would recurse as deep as a block is long.
+    return width >= WIDE
+            && slots.hasNoFloor()
+            && !isSum(ledger)
+            && !(ledger instanceof Ledger.Deferred)
+        ? new Blocks(slots, ledger, width, scratch)
+        : reversible(slots, ledger, width, idempotent, scratch);
+  }
+
+  static Reversible reversible(
+      Slots slots, Ledger<?> ledger, int width, boolean idempotent, Scratch scratch) {
+    return isSum(ledger)
+        ? new Sums(slots, ledger, scratch)
         : new Doubled(slots, ledger, width, idempotent, scratch);
+  }
+
+  private static boolean isSum(Ledger<?> ledger) {
+    return ledger instanceof Ledger.Integers<?> integers && integers.sign() == 0;
   }
 
   /** Puts an entry in a slot, and lets go of those above it. */
@@ -24,12 +42,53 @@ abstract class Spans {
   /** Visits the rows of some steps, replacing the entry of each by the total over its window. */
   abstract void visit(int firstStep, int endStep, long[] entries);
 
+  /**
+   * Can also run with every flow turned round, to give each slot the total of those that see it.
+   */
+  abstract static class Reversible extends Spans {
+    final long nothing;
+
+    private Reversible(Slots slots, Ledger<?> ledger) {
+      super(slots);
+      nothing = ledger.nothing();
+    }
+
+    /** Prepares for the methods below. */
+    abstract void clear();
+
+    /** Gives an entry to each slot of a run. */
+    abstract void give(int from, int to, long entry);
+
+    /** Takes all that the top slot has been given. */
+    abstract long pop(int slot);
+
+    /** Drops some slots at the top, and leaves to the others what they share with them. */
+    final void pop(int from, int to) {
+      for (int slot = to - 1; slot >= from; slot--) {
+        var _ = pop(slot);
+      }
+    }
+
+    /** Goes back over some steps, replacing each row's entry by the total of those that see it. */
+    final void visitBack(int firstStep, int endStep, long[] entries) {
+      for (int step = endStep - 1; step >= firstStep; step--) {
+        int row = slots.row(step);
+        if (entries[row] != nothing) {
+          int floor = slots.floor(row);
+          int top = slots.top(row);
+          give(slots.from(floor, top), slots.to(floor, top), entries[row]);
+        }
+        entries[row] = slots.pushes(row) != 0 ? pop(slots.slot(row)) : nothing;
+      }
+    }
+  }
+
   /** A sum is the difference of two running sums, whatever its width. */
-  private static final class Sums extends Spans {
+  private static final class Sums extends Reversible {
     private final long[] below;
 
-    Sums(Slots slots, Scratch scratch) {
-      super(slots);
+    Sums(Slots slots, Ledger<?> ledger, Scratch scratch) {
+      super(slots, ledger);
       below = scratch.stack(slots.size());
       below[0] = 0;
     }
@@ -50,20 +109,116 @@ abstract class Spans {
         entries[row] = below[slots.to(floor, top)] - below[slots.from(floor, top)];
       }
     }
+
+    @Override
+    void clear() {
+      Arrays.fill(below, 0, slots.size(), 0);
+    }
+
+    @Override
+    void give(int from, int to, long entry) {
+      if (from < to) {
+        below[to] += entry;
+        below[from] -= entry;
+      }
+    }
+
+    @Override
+    long pop(int slot) {
+      long total = below[slot + 1];
+      below[slot + 1] = 0;
+      below[slot] += total;
+      return total;
+    }
+  }
+
+  /**
+   * For windows that have their full width or start at the bottom. One is the end of a block, up to
+   * three whole blocks and the start of another. A block's ends are totalled only once the stack
+   * has grown past the next, which pays for it however the stack rises and falls.
+   */
+  private static final class Blocks extends Spans {
+    private static final int OWN = 0;
+    private static final int UP_TO = 1;
+    private static final int FROM = 2;
+    private static final int CELLS = 3;
+
+    private final Ledger<?> ledger;
+    private final int bits;
+    private final int length;
+    private final long[] table;
+    private final boolean[] hasEnds;
+
+    Blocks(Slots slots, Ledger<?> ledger, int width, Scratch scratch) {
+      super(slots);
+      this.ledger = ledger;
+      this.length = Integer.highestOneBit(width) / 2;
+      this.bits = Integer.numberOfTrailingZeros(length);
+      this.table = scratch.stack(CELLS * slots.size());
+      this.hasEnds = new boolean[(slots.size() >> bits) + 1];
+    }
+
+    @Override
+    void push(int slot, long entry) {
+      table[CELLS * slot + OWN] = entry;
+      table[CELLS * slot + UP_TO] =
+          (slot & length - 1) == 0 ? entry : ledger.combine(entry, before(slot));
+      hasEnds[slot >> bits] = false;
+    }
+
+    /** The total from the start of a block to the slot before this one. */
+    private long before(int slot) {
+      return table[CELLS * (slot - 1) + UP_TO];
+    }
+
+    @Override
+    void visit(int firstStep, int endStep, long[] entries) {
+      for (int step = firstStep; step < endStep; step++) {
+        int row = slots.row(step);
+        if (slots.pushes(row) != 0) {
+          push(slots.slot(row), entries[row]);
+        }
+        int top = slots.top(row);
+        entries[row] = total(slots.from(0, top), slots.to(0, top));
+      }
+    }
+
+    private long total(int from, int to) {
+      if (from == to) {
+        return ledger.nothing();
+      }
+      long total = before(to);
+      int start = to - 1 & -length;
+      for (; start - length >= from; start -= length) {
+        total = ledger.combine(total, before(start));
+      }
+      return start > from ? ledger.combine(total, end(from)) : total;
+    }
+
+    /** The total from a slot to the end of its block. */
+    private long end(int from) {
+      if (!hasEnds[from >> bits]) {
+        hasEnds[from >> bits] = true;
+        long total = ledger.nothing();
+        for (int slot = from | length - 1; slot >= (from & -length); slot--) {
+          total = ledger.combine(total, table[CELLS * slot + OWN]);
+          table[CELLS * slot + FROM] = total;
+        }
+      }
+      return table[CELLS * from + FROM];
+    }
   }
 
   /** Each slot has the totals of the 1, 2, 4 and so on slots that end with it. */
-  static final class Doubled extends Spans {
+  private static final class Doubled extends Reversible {
     private final Ledger<?> ledger;
-    private final long nothing;
     private final boolean idempotent;
     private final int levels;
     private final long[] table;
 
     Doubled(Slots slots, Ledger<?> ledger, int width, boolean idempotent, Scratch scratch) {
-      super(slots);
+      super(slots, ledger);
       this.ledger = ledger;
-      this.nothing = ledger.nothing();
       this.idempotent = idempotent;
       this.levels = level(width) + 1;
       this.table = scratch.stack(levels * slots.size());
@@ -118,12 +273,12 @@ abstract class Spans {
       return total;
     }
 
-    /** Prepares for the methods below, which are those above with every flow turned round. */
+    @Override
     void clear() {
       Arrays.fill(table, 0, levels * slots.size(), nothing);
     }
 
-    /** Gives an entry to each slot of a run. */
+    @Override
     void give(int from, int to, long entry) {
       for (int end = to; end > from; ) {
         int level = level(end - from);
@@ -132,8 +287,8 @@ abstract class Spans {
       }
     }
 
-    /** Takes all that the top slot has been given. */
-    private long pop(int slot) {
+    @Override
+    long pop(int slot) {
       long total = nothing;
       for (int level = Math.min(levels - 1, level(slot + 1)); level >= 0; level--) {
         total = ledger.combine(total, table[cell(slot + 1, level)]);
@@ -145,28 +300,8 @@ abstract class Spans {
       return total;
     }
 
-    /** Drops some slots at the top, and leaves to the others what they share with them. */
-    void pop(int from, int to) {
-      for (int slot = to - 1; slot >= from; slot--) {
-        var _ = pop(slot);
-      }
-    }
-
     private void add(int cell, long entry) {
       table[cell] = ledger.combine(table[cell], entry);
-    }
-
-    /** Goes back over some steps, replacing each row's entry by the total of those that see it. */
-    void visitBack(int firstStep, int endStep, long[] entries) {
-      for (int step = endStep - 1; step >= firstStep; step--) {
-        int row = slots.row(step);
-        if (entries[row] != nothing) {
-          int floor = slots.floor(row);
-          int top = slots.top(row);
-          give(slots.from(floor, top), slots.to(floor, top), entries[row]);
-        }
-        entries[row] = slots.pushes(row) != 0 ? pop(slots.slot(row)) : nothing;
-      }
     }
   }
 }

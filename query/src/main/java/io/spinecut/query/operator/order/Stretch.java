@@ -3,11 +3,9 @@ package io.spinecut.query.operator.order;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.plan.Wire;
-import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +33,6 @@ record Stretch<V>(int count, List<@Nullable V> totals) {
     return count == 0 && totals.isEmpty();
   }
 
-  @Nullable V get(int distance) {
-    return distance < totals.size() ? totals.get(distance) : null;
-  }
-
   /** These rows, and then others behind them. */
   Stretch<V> then(Stretch<V> behind, Combiner<V> combiner, int reach) {
     if (isEmpty() || behind.isEmpty() || count == reach) {
@@ -57,21 +51,7 @@ record Stretch<V>(int count, List<@Nullable V> totals) {
 
   private Stretch<V> with(Stretch<V> others, int shift, int both, Combiner<V> combiner, int reach) {
     int size = Math.max(totals.size(), Math.min(reach, shift + others.totals.size()));
-    Heap.expect((long) Long.BYTES * size);
-    List<@Nullable V> merged = new ArrayList<>(size);
-    merged.addAll(totals);
-    while (merged.size() < Math.min(size, shift)) {
-      merged.add(null);
-    }
-    int end = Math.min(size, shift + others.totals.size());
-    int shared = Math.min(end, merged.size());
-    for (int at = shift; at < shared; at++) {
-      merged.set(at, combiner.merge(merged.get(at), others.totals.get(at - shift)));
-    }
-    if (shared < end) {
-      merged.addAll(others.totals.subList(shared - shift, end - shift));
-    }
-    return trimmed(both, merged);
+    return trimmed(both, combiner.overlay(totals, others.totals, shift, size));
   }
 
   void write(Combiner<V> combiner, DataOutput out) throws IOException {

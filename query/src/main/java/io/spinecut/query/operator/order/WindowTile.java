@@ -12,11 +12,8 @@ import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link WindowScan} does on one tile. */
@@ -67,7 +64,7 @@ final class WindowTile<V> {
       long[] wanted,
       Slots slots,
       Cells<V> cells,
-      List<V> visitors,
+      List<@Nullable V> visitors,
       Stretch<V> outside,
       Stretch<V> inside) {
     Ledger<V> eager = combiner.ledger(scratch, cells, visitors);
@@ -79,12 +76,12 @@ final class WindowTile<V> {
     long[] entries = slots.entries(ledger, cells.valid(), scratch);
     boolean idempotent = combiner.isIdempotent() || !(ledger instanceof Ledger.Deferred);
     Spans spans = Spans.of(slots, ledger, window.width(), idempotent, scratch);
-    Iterator<V> visiting = visitors.iterator();
-    push(outside, visiting, 0, spans, ledger);
+    long[] entered = ledger.enterAll(visitors);
+    push(outside, entered, 0, 0, spans, ledger);
     spans.visit(0, slots.holeStep(), entries);
     if (slots.holeStep() < slots.steps()) {
       spans.visit(slots.holeStep(), slots.holeStep() + 1, entries);
-      push(inside, visiting, slots.slot(shape.hole()), spans, ledger);
+      push(inside, entered, outside.totals().size(), slots.slot(shape.hole()), spans, ledger);
       spans.visit(slots.holeStep() + 1, slots.steps(), entries);
     }
     return column(ledger, entries, wanted);
@@ -95,14 +92,14 @@ final class WindowTile<V> {
     return new Cells<>(scratch.and(cells.valid(), rows), cells.values());
   }
 
+  /** Pushes a stretch, whose totals have their entries from some index on, from some slot on. */
   private void push(
-      Stretch<V> targets, Iterator<V> visiting, int first, Spans spans, Ledger<V> ledger) {
-    long[] entries = new long[targets.count()];
-    for (int at = 0; at < entries.length; at++) {
-      entries[at] = targets.get(at) == null ? ledger.nothing() : ledger.enter(visiting.next());
-    }
-    for (int at = 0; at < entries.length; at++) {
-      spans.push(first + at, entries[line == Line.LAST_DESCENDANTS ? at : entries.length - 1 - at]);
+      Stretch<V> targets, long[] entered, int from, int first, Spans spans, Ledger<V> ledger) {
+    int known = targets.totals().size();
+    long nothing = ledger.nothing();
+    for (int at = 0, count = targets.count(); at < count; at++) {
+      int distance = line == Line.LAST_DESCENDANTS ? at : count - 1 - at;
+      spans.push(first + at, distance < known ? entered[from + distance] : nothing);
     }
   }
 
@@ -112,7 +109,7 @@ final class WindowTile<V> {
     Ledger<V> ledger = combiner.ledger(scratch, cells, visitors(outside, inside));
     Slots slots = new Slots(window, shape, scratch.all(), counted, 0, inside.count());
     long[] entries = slots.entries(ledger, cells.valid(), scratch);
-    var spans = new Spans.Doubled(slots, ledger, window.width(), false, scratch);
+    var spans = Spans.reversible(slots, ledger, window.width(), false, scratch);
     spans.clear();
     give(outside, 0, slots.lastTop(), spans, ledger);
     if (shape.hole() >= 0) {
@@ -126,24 +123,28 @@ final class WindowTile<V> {
   }
 
   /** Gives the slots from a floor to a top what they get from starts beyond them. */
-  private void give(Stretch<V> starts, int floor, int top, Spans.Doubled spans, Ledger<V> ledger) {
+  private void give(
+      Stretch<V> starts, int floor, int top, Spans.Reversible spans, Ledger<V> ledger) {
     boolean fromFloor = line == Line.LAST_DESCENDANTS;
-    for (int distance = 0; distance < starts.totals().size(); distance++) {
-      if (starts.get(distance) instanceof V value) {
+    long[] entered = ledger.enterAll(starts.totals());
+    for (int distance = 0; distance < entered.length; distance++) {
+      if (entered[distance] != ledger.nothing()) {
         int itsFloor = fromFloor ? floor - distance : floor;
         int itsTop = fromFloor ? top : top + distance;
         spans.give(
             Math.max(floor, spans.slots.from(itsFloor, itsTop)),
             Math.min(top, spans.slots.to(itsFloor, itsTop)),
-            ledger.enter(value));
+            entered[distance]);
       }
     }
   }
 
-  private List<V> visitors(Stretch<V> outside, Stretch<V> inside) {
-    return Stream.concat(outside.totals().stream(), inside.totals().stream())
-        .filter(Objects::nonNull)
-        .toList();
+  private List<@Nullable V> visitors(Stretch<V> outside, Stretch<V> inside) {
+    int shift = outside.totals().size();
+    return inside.totals().isEmpty()
+        ? outside.totals()
+        : combiner.overlay(
+            outside.totals(), inside.totals(), shift, shift + inside.totals().size());
   }
 
   private Cells<V> column(Ledger<V> ledger, long[] entries, long[] rows) {
@@ -161,11 +162,17 @@ final class WindowTile<V> {
     int all = Bits.list(scratch.and(rows, counted), shape.rows(), listed);
     int count = Math.min(all, window.high());
     boolean ascending = line.onward == Axis.AFTER || line.onward == Axis.FOLLOWING_SIBLING;
-    List<@Nullable V> totals = Cells.slots(count);
-    for (int at = 0; at < count; at++) {
-      totals.set(at, detached(frame.get(values).get(listed[ascending ? at : all - 1 - at])));
+    if (count == 0) {
+      return Stretch.ofCount(0);
     }
-    return Stretch.trimmed(count, totals);
+    Cells<V> cells = valuesOn(rows);
+    Ledger<V> ledger = combiner.ledger(scratch, cells, List.of());
+    long[] entries = scratch.longs();
+    for (int at = 0; at < count; at++) {
+      int row = listed[ascending ? at : all - 1 - at];
+      entries[at] = Bits.get(cells.valid(), row) ? ledger.ofRow(row) : ledger.nothing();
+    }
+    return Stretch.trimmed(count, ledger.export(entries, count, combiner));
   }
 
   /** The starts whose windows may reach out of the tile without passing its hole. */
@@ -220,14 +227,6 @@ final class WindowTile<V> {
         sums[between] = ledger.combine(sums[between], ledger.ofRow(listed[at]));
       }
     }
-    List<@Nullable V> totals = Cells.slots(reach);
-    for (int at = 0; at < reach; at++) {
-      totals.set(at, sums[at] == ledger.nothing() ? null : detached(ledger.value(sums[at])));
-    }
-    return totals;
-  }
-
-  private @Nullable V detached(@Nullable V value) {
-    return value == null ? null : combiner.detach(value);
+    return ledger.export(sums, reach, combiner);
   }
 }

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first or last of some {@link Picks}, as objects. Values are read only for the node that wins.
@@ -122,11 +123,13 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
 
   @Override
   public Ledger<Candidate> ledger(
-      Scratch scratch, Cells<Candidate> cells, List<Candidate> visitors) {
+      Scratch scratch, Cells<Candidate> cells, List<@Nullable Candidate> visitors) {
     if (cells.values() instanceof PickCells(Picks picks)
         && picks.positionsOn(scratch, cells.valid()) instanceof Narrow positions) {
       Map<Long, Candidate> byPosition = new HashMap<>();
-      visitors.forEach(visitor -> byPosition.put(visitor.position, visitor));
+      visitors.stream()
+          .filter(Objects::nonNull)
+          .forEach(visitor -> byPosition.put(visitor.position, visitor));
       return Ledger.Integers.of(
           this == LAST ? 1 : -1, positions.values(), new ByPosition(scratch, picks, byPosition));
     }
