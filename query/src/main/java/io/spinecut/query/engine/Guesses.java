@@ -221,7 +221,10 @@ final class Guesses {
         frame.enter(world & relevant);
         Object outcome;
         if (at >= scans.length) {
-          outcome = frame.lacksPrerequisite(id) || frame.isAbsent(id) ? NOTHING : outcome(frame, id, mayPutOff);
+          outcome =
+              frame.lacksPrerequisite(id) || frame.isAbsent(id)
+                  ? NOTHING
+                  : outcome(frame, id, mayPutOff);
         } else {
           outcome =
               shifted.get(id)

@@ -51,7 +51,7 @@ final class SubtreeTexts {
     int depth = 0;
     for (int position = opening; position == opening || depth > 0; position++) {
       if (depth > 0 && runs.isFilled(position)) {
-        visitRun(runs.runOf[gap++], path[depth - 1]);
+        visitRun(runs.runOf()[gap++], path[depth - 1]);
       }
       if (Bits.get(parentheses, position)) {
         visitRow(row);
