@@ -77,7 +77,37 @@ public final class Numeral {
     if (start < end && (bytes[start] & 0xFF) > '9') {
       return Form.NOT_A_NUMBER;
     }
-    return scanShortInteger(bytes, start, end) ? Form.NARROW : scanAnyForm(bytes, start, end);
+    return scanShortInteger(bytes, start, end) || scanShortDecimal(bytes, start, end)
+        ? Form.NARROW
+        : scanAnyForm(bytes, start, end);
+  }
+
+  /** Reads up to eight bytes of digits with a point among them, as one word. */
+  private boolean scanShortDecimal(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length < 3 || length > 8 || start + 8 > bytes.length) {
+      return false;
+    }
+    long values = Bytes.getLong(bytes, start) ^ 0x3030303030303030L;
+    int point = Long.numberOfTrailingZeros(nonDigits(values)) >>> 3;
+    if (point == 0 || point >= length - 1 || bytes[start + point] != '.') {
+      return false;
+    }
+    long whole = (1L << (8 * point)) - 1;
+    long joined = ((values & whole) | (values >>> 8 & ~whole)) << (8 * (9 - length));
+    if (nonDigits(joined) != 0) {
+      return false;
+    }
+    unscaled = eightDigits(joined);
+    scale = length - point - 1;
+    pieces = 1;
+    spelling = Spellings.of(bytes, start, start + point, end, end, 0, unscaled == 0);
+    return true;
+  }
+
+  /** Flags at least the first byte that is over 9, and none before it. */
+  private static long nonDigits(long values) {
+    return ((values + 0x7676767676767676L) | values) & 0x8080808080808080L;
   }
 
   /** Reads a plain integer of up to eight bytes as one word, with no branch on sign or length. */
@@ -90,9 +120,7 @@ public final class Numeral {
     int sign = ((((int) word & 0xFF) ^ '-') - 1) >>> 31;
     long unsigned = (word ^ 0x3030303030303030L) >>> (8 * sign);
     long digits = unsigned << (64 - 8 * (length - sign));
-    if ((((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L) != 0
-        || length == sign
-        || ((unsigned & 0xFF) == 0 && length > 1)) {
+    if (nonDigits(digits) != 0 || length == sign || ((unsigned & 0xFF) == 0 && length > 1)) {
       return false;
     }
     unscaled = (eightDigits(digits) ^ -sign) + sign;
@@ -230,8 +258,7 @@ public final class Numeral {
     int at = start;
     while (at < end) {
       long values = Bytes.word(bytes, at) ^ 0x3030303030303030L;
-      long others = ((values + 0x7676767676767676L) | values) & 0x8080808080808080L;
-      int run = Math.min(Long.numberOfTrailingZeros(others) >>> 3, end - at);
+      int run = Math.min(Long.numberOfTrailingZeros(nonDigits(values)) >>> 3, end - at);
       if (run == 0) {
         break;
       }

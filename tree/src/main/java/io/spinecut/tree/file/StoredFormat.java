@@ -13,25 +13,32 @@ import java.util.function.Consumer;
  * the rest, four magic letters, a 32-bit version and a body.
  */
 public enum StoredFormat {
-  DRAFT("SPdr", 4),
-  RUN("SPru", 3),
-  CHUNK("SPch", 3),
+  DRAFT("SPdr", 5, 4),
+  RUN("SPru", 4, 3),
+  CHUNK("SPch", 3, 1),
   DRAFT_REPORT("SPdp", 2),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp", 2),
-  MANIFEST("SPma", 2);
+  MANIFEST("SPma", 2, 1);
 
   private static final int BODY = 12;
 
   private final int magic;
   private final int version;
+  private final int oldest;
 
   StoredFormat(String letters) {
     this(letters, 1);
   }
 
   StoredFormat(String letters, int version) {
+    this(letters, version, version);
+  }
+
+  /** It reads every version from the oldest on. */
+  StoredFormat(String letters, int version, int oldest) {
     this.version = version;
+    this.oldest = oldest;
     magic = Bytes.getInt(letters.getBytes(StandardCharsets.US_ASCII), 0);
   }
 
@@ -59,7 +66,7 @@ public enum StoredFormat {
     return out.toArray();
   }
 
-  /** Checks a message, and returns a reader of its body. Chunks and manifests may be older. */
+  /** Checks a message, and returns a reader of its body. */
   public ByteReader read(byte[] message) {
     if (message.length < BODY
         || Bytes.getInt(message, 0) != Bytes.checksum(message, 4, message.length)) {
@@ -69,8 +76,7 @@ public enum StoredFormat {
       throw corrupt("it is something else");
     }
     int found = Bytes.getInt(message, 8);
-    if (found != version
-        && !((this == CHUNK || this == MANIFEST) && found >= 1 && found < version)) {
+    if (found < oldest || found > version) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL,
           "UNSUPPORTED_FORMAT_VERSION",

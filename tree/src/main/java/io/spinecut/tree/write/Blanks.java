@@ -32,10 +32,12 @@ final class Blanks {
       return -1;
     }
     int slot = (int) (word * ByteTable.MULTIPLIER >>> -RECENT_BITS);
+    if (recentWords[slot] == word && (length == 0 || Cells.isIndent(word))) {
+      return recentNumbers[slot];
+    }
     int start = length == 0 ? 0 : rows.textBefore(cell);
     if (recentWords[slot] == word
-        && (length == 0
-            || table.matches(recentNumbers[slot], 0, rows.text.array(), start, start + length))) {
+        && table.matches(recentNumbers[slot], 0, rows.text.array(), start, start + length)) {
       return recentNumbers[slot];
     }
     int number = length == 0 ? findInline(Cells.key(word)) : find(rows.text.array(), start, length);

@@ -15,6 +15,7 @@ final class BlockReader {
 
   private final ByteWriter bytes = new ByteWriter();
   private final ByteWriter unpacked = new ByteWriter();
+  private final RepeatedWords words = new RepeatedWords();
   private final PackedColumns columns = new PackedColumns();
   private int[] ids = {};
 
@@ -28,7 +29,7 @@ final class BlockReader {
     block.file().read(block.blob(), bytes);
     ByteReader in = Packing.unpack(bytes.array(), 0, this::room);
     clear();
-    boolean closing = in.readBoolean();
+    int flags = in.readCount();
     int levelCount = in.readCount();
     int count = in.readCount();
     int cells = in.readCount();
@@ -43,8 +44,12 @@ final class BlockReader {
     columns.readSteps(in, count, rows.weightsBefore);
     columns.read(in, cells, rows.cellLabels);
     columns.readSteps(in, cells, rows.cellRows);
-    columns.read(in, cells, rows.cellValues);
-    if (closing) {
+    if ((flags & BlockWriter.REPEATED_WORDS) != 0) {
+      words.read(in, cells, columns, rows.cellValues);
+    } else {
+      columns.read(in, cells, rows.cellValues);
+    }
+    if ((flags & BlockWriter.CLOSING) != 0) {
       levels.count = levelCount;
       columns.read(in, levelCount, levels.labels);
     }

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * copies and syncs each draft three times.
  */
 final class BlockWriter {
+  // The flags that a structure starts with.
+  static final int CLOSING = 1;
+  static final int REPEATED_WORDS = 2;
+
   /** A table this small is written whole, so that its ids need no codes. */
   private static final int FEW_LABELS = 32;
 
@@ -27,6 +31,7 @@ final class BlockWriter {
   record Place(BlobFile file, Blob blob) {}
 
   private final PackedColumns columns = new PackedColumns();
+  private final RepeatedWords words = new RepeatedWords();
   private final ByteWriter structure = new ByteWriter();
   private final ByteWriter packed = new ByteWriter();
   private final LabelCodes codes = new LabelCodes();
@@ -87,7 +92,8 @@ final class BlockWriter {
     int cells = rows.firstCell(to) - firstCell;
     int count = to - from;
     structure.clear();
-    structure.writeBoolean(closes != null);
+    boolean hasWords = RepeatedWords.suits(rows.cellValues, firstCell, cells);
+    structure.writeVarint((closes != null ? CLOSING : 0) | (hasWords ? REPEATED_WORDS : 0));
     for (int number : new int[] {levels, count, cells, rows.weight(from, to)}) {
       structure.writeVarint(number);
     }
@@ -102,7 +108,11 @@ final class BlockWriter {
     writeLabels(rows.cellLabels, firstCell, cells);
     int firstOwner = cells == 0 ? 0 : rows.cellRows[firstCell] - from;
     columns.writeSteps(rows.cellRows, firstCell, cells, firstOwner, structure);
-    columns.write(rows.cellValues, firstCell, cells, structure);
+    if (hasWords) {
+      words.write(rows.cellValues, firstCell, cells, columns, structure);
+    } else {
+      columns.write(rows.cellValues, firstCell, cells, structure);
+    }
     if (closes != null) {
       writeLabels(closes.labels, level, levels);
     }

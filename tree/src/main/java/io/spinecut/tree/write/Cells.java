@@ -1,6 +1,7 @@
 package io.spinecut.tree.write;
 
 import io.spinecut.tree.Numeral;
+import io.spinecut.tree.bits.Bytes;
 
 /**
  * A cell's value as one word, so that most values are never copied or parsed again.
@@ -9,14 +10,23 @@ import io.spinecut.tree.Numeral;
  *   <li>An <i>integer</i>, spelled plainly in at most seven bytes, is even: twice the number.
  *   <li>Any other value of that length is <i>short</i>, and odd: above the lowest bit stands its
  *       {@linkplain Bytes#key key}.
- *   <li>A <i>long</i> value is odd and negative. The word holds its length, and its bytes lie in
- *       {@link Rows#text}.
+ *   <li>A <i>long</i> value is odd and negative. The word holds its length and a hint, which spares
+ *       a look at bytes that have left the cache, and its bytes lie in {@link Rows#text}.
  * </ul>
  */
 final class Cells {
   static final int LONGEST_INLINE = 7;
 
   private static final long ZEROS = 0x3030303030303030L;
+
+  private static final long ONES = 0x0101010101010101L;
+
+  /** A long value's hint lies above its length. None need be given. */
+  private static final int HINT_SHIFT = 33;
+
+  private static final int SPACES = 1;
+  private static final int TABS = 2;
+  private static final int WORDY = 4;
 
   private Cells() {}
 
@@ -51,8 +61,33 @@ final class Cells {
     return ((((int) word & 0xFF) ^ '-') - 1) >>> 31;
   }
 
-  static long ofLength(int length) {
-    return ~(2L * length);
+  /** The word for a long value. */
+  static long ofLong(byte[] bytes, int start, int length) {
+    int lead = bytes[start] & 0xFF;
+    long hint = lead == '\n' ? indentOf(bytes, start, length) : ('9' - lead) >> 31 & WORDY;
+    return ~(2L * length | hint << HINT_SHIFT);
+  }
+
+  /** The hint for a value that starts with a line feed. */
+  private static int indentOf(byte[] bytes, int start, int length) {
+    int filler = bytes[start + 1];
+    long filled = filler * ONES;
+    int last = start + length - Long.BYTES;
+    long differing = (Bytes.getLong(bytes, start) ^ filled) >>> Byte.SIZE;
+    for (int at = last; at > start && differing == 0; at -= Long.BYTES) {
+      differing = Bytes.getLong(bytes, at) ^ filled;
+    }
+    return differing != 0 ? 0 : filler == ' ' ? SPACES : filler == '\t' ? TABS : 0;
+  }
+
+  /** Whether a long value's word says all of it: a line feed and then only spaces, or only tabs. */
+  static boolean isIndent(long value) {
+    return (~value >>> HINT_SHIFT & (SPACES | TABS)) != 0;
+  }
+
+  /** Whether a long value is known by its first byte to be neither a number nor blank. */
+  static boolean isWordy(long value) {
+    return (~value >>> HINT_SHIFT & WORDY) != 0;
   }
 
   static boolean isInteger(long value) {

@@ -47,6 +47,7 @@ final class ColumnEncoder {
     if (numericSlots.length < Bits.words(count) + 2) {
       numericSlots = new long[2 * Bits.words(count) + 2];
     }
+    cells.select(first, count);
     text.load(first, count);
     numbers = 0;
     hasOtherText = false;

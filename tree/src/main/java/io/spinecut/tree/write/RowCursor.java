@@ -105,7 +105,7 @@ public final class RowCursor extends Rows {
   public int label(int tag, long shortName) {
     long key = ByteTable.shortKey(tag, shortName);
     int slot = 2 * (int) (key * ByteTable.MULTIPLIER >>> -RECENT_BITS);
-    return recent[slot] == key ? (int) recent[slot + 1] : remember(slot, key);
+    return recent[slot] == key ? (int) recent[slot + 1] : remember(slot, key, shortName);
   }
 
   /** The label of a name of eight bytes or more. */
@@ -237,13 +237,13 @@ public final class RowCursor extends Rows {
     return true;
   }
 
-  private int remember(int slot, long key) {
+  private int remember(int slot, long key, long shortName) {
     int label = table.findShort(key);
     if (label == UNKNOWN) {
       return UNKNOWN;
     }
-    for (int at = table.start(label); at < table.end(label); at++) {
-      if (table.bytes()[at] == '\\' || (table.bytes()[at] & 0xFF) < ' ') {
+    for (long rest = shortName; rest != 1; rest >>>= Byte.SIZE) {
+      if ((rest & 0xFF) == '\\' || (rest & 0xFF) < ' ') {
         return UNKNOWN;
       }
     }

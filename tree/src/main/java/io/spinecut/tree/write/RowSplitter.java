@@ -135,7 +135,8 @@ final class RowSplitter {
     for (int row = forest.from(), end = forest.to(); row < end; row++) {
       int depth = source.depths[row] - top;
       int owner = holderAt[depth];
-      if (owner >= 0 && depth != depthOfText && fieldOf[source.labels[row]] != STAYS) {
+      boolean isLeaf = source.depths[row + 1] <= source.depths[row];
+      if (isLeaf && owner >= 0 && depth != depthOfText && fieldOf[source.labels[row]] != STAYS) {
         int next = foldRun(source, row, owner, policy);
         if (next > row) {
           runs.addGap(2 * kept.count - depth, owner, folded);

@@ -81,7 +81,7 @@ sealed class Rows permits RowCursor {
     }
     text.write(bytes, start, end);
     weight += TEXT_BYTE_WEIGHT * length;
-    return Cells.ofLength(length);
+    return Cells.ofLong(bytes, start, length);
   }
 
   /** As {@link #value}, for bytes that already follow the text. */
@@ -91,7 +91,7 @@ sealed class Rows permits RowCursor {
     }
     text.resize(text.size() + length);
     weight += TEXT_BYTE_WEIGHT * length;
-    return Cells.ofLength(length);
+    return Cells.ofLong(text.array(), text.size() - length, length);
   }
 
   void addHole(int depth, TileForest tiles) {

@@ -142,7 +142,7 @@ final class TileColumns {
     for (int column = 0; column < groups; column++) {
       starts[column + 1] += starts[column];
     }
-    sorted.fill(tile, starts);
+    sorted.fill(tile, starts, columns);
   }
 
   /** Makes the mask of a column's rows. */

@@ -67,8 +67,9 @@ final class TileSizer {
       return;
     }
     int found = deepest;
-    for (int row = watched; row < buffer.count; row++) {
-      found = Math.max(found, buffer.depths[row]);
+    int[] depths = buffer.depths;
+    for (int row = watched, end = buffer.count; row < end; row++) {
+      found = Math.max(found, depths[row]);
     }
     deepest = found;
     // The last row may yet become an own value, and make way for another.
