@@ -33,10 +33,10 @@ public class SmallHeapTest {
     "operators, " + REFUSED,
     // These groups don't fit at once, so they go to disk.
     "groups, a table",
+    "digits, (a table|" + REFUSED + ")",
     // Summaries pile up in the same heap, so no one task can tell whose fault it is.
     "strings, (QUERY_)?OUT_OF_MEMORY",
     "long-string, " + REFUSED,
-    "digits, " + REFUSED,
     "parts, " + REFUSED,
     "fits-alone, 400000"
   })

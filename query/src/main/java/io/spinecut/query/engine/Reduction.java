@@ -73,7 +73,7 @@ public final class Reduction {
     if (!outboxes.isAgain()) {
       for (GroupTable table : tables.values()) {
         Wire.writeLong(out, table.size());
-        Wire.writeLong(out, table.keyBytes(0));
+        Wire.writeLong(out, table.keyBytes());
       }
     }
     IntFunction<Object> results =

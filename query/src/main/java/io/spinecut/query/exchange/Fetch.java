@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A request to a holder for one partition of some of its lots, which are all of one sink. */
-record Fetch(long exchange, Buckets buckets, List<Fetch.Lot> lots) {
+record Fetch(long exchange, Buckets buckets, int expectedGroups, List<Fetch.Lot> lots) {
   /** The runs are counted, since a holder may have dropped the first while a task made the rest. */
   record Lot(long number, int runs) {}
 
@@ -25,11 +25,12 @@ record Fetch(long exchange, Buckets buckets, List<Fetch.Lot> lots) {
     });
   }
 
-  static byte[] encode(long exchange, Buckets buckets, byte[] lots) {
+  static byte[] encode(long exchange, Buckets buckets, int expectedGroups, byte[] lots) {
     return Wire.encode(out -> {
       out.writeLong(exchange);
       Wire.writeLong(out, buckets.from());
       Wire.writeLong(out, buckets.to());
+      Wire.writeLong(out, expectedGroups);
       out.write(lots);
     });
   }
@@ -37,12 +38,13 @@ record Fetch(long exchange, Buckets buckets, List<Fetch.Lot> lots) {
   static Fetch read(DataInput in) throws IOException {
     long exchange = in.readLong();
     Buckets buckets = new Buckets(Wire.readInt(in), Wire.readInt(in));
+    int expectedGroups = Wire.readInt(in);
     List<Lot> lots = new ArrayList<>();
     long number = 0;
     for (int left = Wire.readInt(in); left > 0; left--) {
       number += Wire.readLong(in);
       lots.add(new Lot(number, Wire.readInt(in)));
     }
-    return new Fetch(exchange, buckets, lots);
+    return new Fetch(exchange, buckets, expectedGroups, lots);
   }
 }

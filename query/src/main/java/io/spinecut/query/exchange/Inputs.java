@@ -30,13 +30,17 @@ public final class Inputs {
   private static final int MOST_IN_FLIGHT = 32;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Holder(String name, String address, byte[] lots) {}
+  private record Holder(String name, String address, byte[] lots, int groups) {}
 
   private record Reply(Holder holder, CompletableFuture<byte[]> bytes) {}
 
   private final Ticket ticket;
   private final Site site;
   private final List<Holder> holders = new ArrayList<>();
+
+  /** About how many a partition has. */
+  private final int groups;
+
   private final int window;
 
   /** So that the superstep's other tasks here don't wait for a silent holder in their turn. */
@@ -47,8 +51,9 @@ public final class Inputs {
     this.ticket = ticket;
     this.site = site;
     for (int left = Wire.readInt(in); left > 0; left--) {
-      holders.add(new Holder(Wire.readString(in), Wire.readString(in), Wire.readBytes(in)));
+      holders.add(new Holder(Wire.readString(in), Wire.readString(in), Wire.readBytes(in), Wire.readInt(in)));
     }
+    groups = Wire.readInt(in);
     window = Math.clamp(BYTES_IN_FLIGHT / (Wire.readLong(in) + 1), 2, MOST_IN_FLIGHT);
   }
 
@@ -65,6 +70,7 @@ public final class Inputs {
     BlockingQueue<Reply> arrived = new LinkedBlockingQueue<>();
     try {
       ask(unasked, buckets, awaited, arrived);
+      table.expect(groups);
       for (Holder holder : holders) {
         if (holder.name.equals(site.name())) {
           Fetch own = Wire.decode(request(holder, buckets), Fetch::read);
@@ -98,7 +104,7 @@ public final class Inputs {
   }
 
   private byte[] request(Holder holder, Buckets buckets) {
-    return Fetch.encode(ticket.exchange(), buckets, holder.lots);
+    return Fetch.encode(ticket.exchange(), buckets, holder.groups, holder.lots);
   }
 
   private static Reply next(BlockingQueue<Reply> arrived, BooleanSupplier cancelled) {

@@ -119,6 +119,7 @@ public final class RunStore implements AutoCloseable {
     }
     keep(fetch.exchange());
     GroupTable table = into != null ? into : wanted.getFirst().sink.start();
+    table.expect(fetch.expectedGroups());
     var reader = new GroupRun.Reader(table, fetch.buckets());
     try {
       wanted.forEach(lot -> lot.runs.forEach(run -> reader.add(run.get())));

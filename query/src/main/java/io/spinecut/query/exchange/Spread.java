@@ -131,9 +131,11 @@ public final class Spread {
                   .map(Slot::lot)
                   .sorted(Comparator.comparingLong(Fetch.Lot::number))
                   .toList()));
-      long own = holder.getValue().stream().mapToLong(Slot::groups).sum();
-      most = Math.max(most, Math.min(own, distinct));
+      long own = Math.min(distinct, holder.getValue().stream().mapToLong(Slot::groups).sum());
+      Wire.writeLong(out, own / partitions);
+      most = Math.max(most, own);
     }
+    Wire.writeLong(out, distinct / partitions);
     Wire.writeLong(out, most * Math.ceilDiv(footprint, Math.max(1, groups)) / partitions);
   }
 

@@ -31,6 +31,9 @@ public final class GroupRun {
   private static final int COLUMN_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int GROUPS_A_BIN = 4;
 
+  /** Records are dealt to the bins, whose ends must stay in the cache. */
+  private static final int MAX_BIN_BITS = 12;
+
   /** A column's longs, without the bits that they all share. */
   private record Packing(long varying, long shared, int width) {
     Packing(long varying, long shared) {
@@ -73,7 +76,7 @@ public final class GroupRun {
       this.hashes = hashes;
       keys = table.keyCount();
       int size = table.size();
-      binBits = Math.min(Buckets.BITS, 31 - Integer.numberOfLeadingZeros(size / GROUPS_A_BIN + 1));
+      binBits = Math.min(MAX_BIN_BITS, 31 - Integer.numberOfLeadingZeros(size / GROUPS_A_BIN + 1));
       ids = new int[keys][];
       columns = new long[keys + table.totalCount()][];
       packings = new Packing[columns.length];
@@ -94,51 +97,55 @@ public final class GroupRun {
     }
 
     byte[] write() {
-      int[] ends = new int[1 << binBits];
-      int[] order = orderByBin(ends);
+      int shift = Buckets.BITS - binBits;
+      int[] lengths = recordLengths();
+      long[] binBytes = new long[1 << binBits];
+      int longest = 0;
+      for (int group = 0; group < lengths.length; group++) {
+        binBytes[hashes.bucket(group) >>> shift] += lengths[group];
+        longest = Math.max(longest, lengths[group]);
+      }
       int index = HEAD_BYTES + COLUMN_BYTES * columns.length;
-      int at = index + Integer.BYTES * (ends.length + 1);
-      long length = at + recordBytes() + Long.BYTES;
+      int start = index + Integer.BYTES * (binBytes.length + 1);
+      long length = start + Arrays.stream(binBytes).sum();
       if (length > Integer.MAX_VALUE - Long.BYTES) {
         throw Heap.tooLarge();
       }
       byte[] run = Heap.bytes((int) length);
       writeHead(run);
-      Bytes.setInt(run, index, at);
-      for (int bin = 0, place = 0; bin < ends.length; bin++) {
-        for (; place < ends[bin]; place++) {
-          at = writeRecord(order[place], run, at);
-        }
-        Bytes.setInt(run, index + Integer.BYTES * (bin + 1), at);
+      int[] places = new int[binBytes.length];
+      for (int bin = 0; bin < places.length; bin++) {
+        Bytes.setInt(run, index + Integer.BYTES * bin, start);
+        places[bin] = start;
+        start += (int) binBytes[bin];
+      }
+      Bytes.setInt(run, index + Integer.BYTES * places.length, start);
+      // A record is written a word at a time, which in the run would spoil the one after it.
+      byte[] record = Heap.bytes(longest + Long.BYTES);
+      for (int group = 0; group < lengths.length; group++) {
+        writeRecord(group, record);
+        int bin = hashes.bucket(group) >>> shift;
+        System.arraycopy(record, 0, run, places[bin], lengths[group]);
+        places[bin] += lengths[group];
       }
       return run;
     }
 
-    private int[] orderByBin(int[] places) {
-      int shift = Buckets.BITS - binBits;
+    private int[] recordLengths() {
       Heap.expect((long) Integer.BYTES * table.size());
-      int[] order = new int[table.size()];
-      for (int group = 0; group < order.length; group++) {
-        places[hashes.bucket(group) >>> shift]++;
+      int[] lengths = new int[table.size()];
+      Arrays.fill(lengths, Short.BYTES + Arrays.stream(packings).mapToInt(Packing::width).sum());
+      for (int key = 0; key < keys; key++) {
+        KeyList values = table.values(key);
+        for (int group = 0; values.longBytes() > 0 && group < lengths.length; group++) {
+          int id = ids[key][group];
+          lengths[group] += columns[key][id] < 0 ? Integer.BYTES + values.length(id) : 0;
+        }
       }
-      for (int bin = 0, next = 0; bin < places.length; bin++) {
-        int own = places[bin];
-        places[bin] = next;
-        next += own;
+      for (int group = 0; extras != null && group < lengths.length; group++) {
+        lengths[group] += Integer.BYTES + extras[group].length;
       }
-      for (int group = 0; group < order.length; group++) {
-        order[places[hashes.bucket(group) >>> shift]++] = group;
-      }
-      return order;
-    }
-
-    private long recordBytes() {
-      long fixed = Short.BYTES + Arrays.stream(packings).mapToInt(Packing::width).sum();
-      long bytes = fixed * table.size() + table.keyBytes(Integer.BYTES);
-      for (int group = 0; extras != null && group < extras.length; group++) {
-        bytes += Integer.BYTES + extras[group].length;
-      }
-      return bytes;
+      return lengths;
     }
 
     private void writeHead(byte[] run) {
@@ -153,25 +160,23 @@ public final class GroupRun {
       }
     }
 
-    private int writeRecord(int group, byte[] run, int start) {
-      Bytes.setInt(run, start, hashes.bucket(group));
-      int at = start + Short.BYTES;
+    private void writeRecord(int group, byte[] record) {
+      Bytes.setInt(record, 0, hashes.bucket(group));
+      int at = Short.BYTES;
       for (int key = 0; key < keys; key++) {
         int id = ids[key][group];
-        at = packings[key].put(columns[key][id], run, at);
+        at = packings[key].put(columns[key][id], record, at);
         if (columns[key][id] < 0) {
-          at = table.values(key).copySized(id, run, at);
+          at = table.values(key).copySized(id, record, at);
         }
       }
       for (int column = keys; column < columns.length; column++) {
-        at = packings[column].put(columns[column][group], run, at);
+        at = packings[column].put(columns[column][group], record, at);
       }
       if (extras != null) {
-        Bytes.setInt(run, at, extras[group].length);
-        System.arraycopy(extras[group], 0, run, at + Integer.BYTES, extras[group].length);
-        at += Integer.BYTES + extras[group].length;
+        Bytes.setInt(record, at, extras[group].length);
+        System.arraycopy(extras[group], 0, record, at + Integer.BYTES, extras[group].length);
       }
-      return at;
     }
   }
 

@@ -281,6 +281,14 @@ public final class GroupTable {
     return (GroupObjects<V>) requireNonNull(objects);
   }
 
+  /** Makes room for about so many groups, so that the table need not grow on the way. */
+  public void expect(int groups) {
+    (pairs.length == 0 ? keys[0] : pairs[pairs.length - 1]).expect(groups);
+    for (GroupTotals each : totals) {
+      each.makeRoom(groups);
+    }
+  }
+
   public int keyCount() {
     return keys.length;
   }
@@ -296,17 +304,20 @@ public final class GroupTable {
     for (KeyIndex key : keys) {
       bytes += key.values().longBytes();
     }
+    for (GroupTotals total : totals) {
+      bytes += total.wideBytes();
+    }
     return bytes;
   }
 
-  /** The bytes of each group's long values, and so many more for each of them, all added up. */
-  public long keyBytes(int more) {
+  /** The bytes of each group's long values, all added up. */
+  public long keyBytes() {
     long bytes = 0;
     for (int key = 0; key < keys.length; key++) {
       KeyList values = values(key);
       for (int group = 0; values.longBytes() > 0 && group < size(); group++) {
         int id = value(key, group);
-        bytes += values.words()[id] < 0 ? more + values.length(id) : 0;
+        bytes += values.words()[id] < 0 ? values.length(id) : 0;
       }
     }
     return bytes;

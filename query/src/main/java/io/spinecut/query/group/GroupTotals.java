@@ -33,6 +33,7 @@ public final class GroupTotals {
 
   private long[] unscaled = {};
   private int scale;
+  private long wideBytes;
 
   private @Nullable BigDecimal @Nullable [] wide;
 
@@ -134,6 +135,7 @@ public final class GroupTotals {
     }
     if (wide[group] == null) {
       Heap.expect(NumberMath.footprint(value));
+      wideBytes += NumberMath.footprint(value);
     }
     wide[group] = NumberTotals.combine(sign, wide[group], value);
   }
@@ -184,6 +186,11 @@ public final class GroupTotals {
 
   int scale() {
     return scale;
+  }
+
+  /** About what the totals that were set aside take. */
+  long wideBytes() {
+    return wideBytes;
   }
 
   boolean hasWide() {

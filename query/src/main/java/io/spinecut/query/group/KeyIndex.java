@@ -51,8 +51,7 @@ final class KeyIndex {
                     + (long) misses
                         * Math.min(ids.length - from, AHEAD)
                         / Math.min(ids.length - from, BLOCK));
-        makeRoom(expected);
-        values.expect(expected);
+        expect(expected);
       }
       for (int miss = 0; miss < misses; miss++) {
         int at = missed[miss];
@@ -138,6 +137,12 @@ final class KeyIndex {
 
   private int firstSlot(long word) {
     return (int) (ByteTable.hash(word) >>> shift);
+  }
+
+  /** Makes room for so many values in all. */
+  void expect(int count) {
+    makeRoom(count);
+    values.expect(count);
   }
 
   private void makeRoom(int count) {
