@@ -26,13 +26,16 @@ public final class LocalExecutor implements ExchangeExecutor {
   private final TaskRunner runner;
 
   public LocalExecutor(List<? extends Chunk> chunks) {
-    this(chunks, ExchangeSettings.fromSystemProperties(), ExchangeSettings.memoryBytes());
+    this(
+        chunks,
+        ExchangeSettings.fromSystemProperties(),
+        Site.alone(ExchangeSettings.memoryBytes()));
   }
 
-  public LocalExecutor(List<? extends Chunk> chunks, ExchangeSettings settings, long memoryBytes) {
+  public LocalExecutor(List<? extends Chunk> chunks, ExchangeSettings settings, Site site) {
     this.chunks = chunks;
     this.settings = settings;
-    this.site = Site.alone(memoryBytes);
+    this.site = site;
     this.runner = new TaskRunner(FolderShelf::open, site);
   }
 
@@ -51,7 +54,8 @@ public final class LocalExecutor implements ExchangeExecutor {
   }
 
   @Override
-  public void streamAvoiding(Set<String> holders, Superstep superstep, Receiver receiver) {
+  public void streamAvoiding(
+      Set<String> holders, Superstep superstep, boolean again, Receiver receiver) {
     stream(superstep, receiver);
   }
 
@@ -114,13 +118,15 @@ public final class LocalExecutor implements ExchangeExecutor {
     return Heap.blame();
   }
 
-  /** A receiver that has thrown is recorded before the next thread can call it. */
+  /**
+   * A receiver that has thrown is recorded before the next thread can call it, and ends all tasks.
+   */
   private static void receive(
       Receiver receiver, int task, byte[] output, Map<Integer, RuntimeException> failures) {
     try {
       receiver.accept(task, output);
     } catch (RuntimeException e) {
-      failures.put(task, e);
+      failures.put(-1, e);
     }
   }
 }

@@ -30,9 +30,11 @@ final class ExchangingExecutor implements ExchangeExecutor {
   }
 
   @Override
-  public void streamAvoiding(Set<String> holders, Superstep superstep, Receiver receiver) {
+  public void streamAvoiding(
+      Set<String> holders, Superstep superstep, boolean again, Receiver receiver) {
+    awaitPin.run();
     Locations others = new Avoiding(executor.locations(), Set.copyOf(holders));
-    executor.streamOn(others, superstep, superstep.tasks().size(), receiver);
+    executor.streamOn(others, superstep, again ? superstep.tasks().size() : 0, receiver);
   }
 
   @Override

@@ -2,14 +2,12 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Wire;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Layout;
@@ -39,7 +37,6 @@ public final class Driver implements AutoCloseable {
   private final Places places;
   private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
   private final @Nullable Object[] results;
-  private final byte[] recipe;
   private final SuperstepExecutor executor;
   private final Exchange exchange;
   private final Results whole;
@@ -50,7 +47,6 @@ public final class Driver implements AutoCloseable {
   /** Workers make the same plan from the recipe. Its supersteps follow so many others. */
   public Driver(
       Plan plan, byte[] recipe, Layout layout, SuperstepExecutor executor, int supersteps) {
-    this.recipe = recipe;
     this.executor = executor;
     this.supersteps = supersteps;
     this.plan = plan;
@@ -71,14 +67,9 @@ public final class Driver implements AutoCloseable {
       List<Superstep.Task> tasks = tasks(pass, wanted);
       Solving solving = new Solving(pass, wanted, tasks);
       if (!tasks.isEmpty()) {
-        int number = index;
-        byte[] shared = shared(index, false);
-        var superstep = new Superstep(nextSuperstep(), shared, tasks, solving.mergeable);
-        solving.stage =
-            exchange.concerns(pass.collected())
-                ? exchange.stageOf(superstep, () -> shared(number, true))
-                : null;
-        executor.stream(superstep, solving);
+        SentPass sent = new SentPass(plan, index, tasks, exchange, whole);
+        solving.stage = sent.hasReceipts() ? sent : null;
+        sent.send(executor, solving.mergeable, solving);
       }
       solving.finish();
     }
@@ -108,18 +99,6 @@ public final class Driver implements AutoCloseable {
   /** Once it has run with a shelf, puts the rows of a table in order, or throws the error. */
   public @Nullable StoredTable store() {
     return plan.store(constants);
-  }
-
-  private byte[] shared(int index, boolean again) {
-    Pass pass = plan.passes().get(index);
-    return Messages.encode(out -> {
-      Wire.writeBytes(out, recipe);
-      Wire.writeLong(out, index);
-      Ticket.write(exchange.concerns(pass.collected()) ? exchange.ticket(again) : null, out);
-      for (int id : pass.results()) {
-        graph.sink(id).write(whole.get(id), out);
-      }
-    });
   }
 
   /** How many supersteps have run. */
@@ -197,7 +176,7 @@ public final class Driver implements AutoCloseable {
     private final Object[][][] outcomes;
 
     /** Null unless its tasks return receipts. */
-    Exchange.@Nullable Stage stage;
+    @Nullable SentPass stage;
 
     Solving(Pass pass, IntPredicate wanted, List<Superstep.Task> tasks) {
       this.pass = pass;
@@ -257,7 +236,7 @@ public final class Driver implements AutoCloseable {
         throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
       }
       small.forEach(this::readOutput);
-      exchange.finish(pass.collected());
+      IntStream.of(pass.collected()).forEach(exchange::finish);
       for (int at = 0; at < summaries.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
         for (int piece = 0; piece < skeleton.size(); piece++) {

@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.exchange.Inquiries;
 import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Spread;
+import io.spinecut.query.exchange.TableKind;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
 import io.spinecut.query.plan.Wire;
@@ -19,6 +20,8 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,15 +32,12 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The driver's half of one query's exchange. It counts receipts, sends out the rounds that merge
- * partitions, and has the tasks whose runs were lost run again. Its other half is a {@link
- * Reduction}.
+ * The driver's half of one query's exchange. It knows where each sink's groups are, starts the
+ * {@link Round}s that merge them, and has the tasks whose runs were lost run again.
  */
 final class Exchange implements AutoCloseable {
   /** How long a holder may be silent. It doubles with each loss, in case all are merely slow. */
@@ -45,15 +45,8 @@ final class Exchange implements AutoCloseable {
 
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
 
-  /** How often one round is sent before the query fails, to be retried. */
+  /** How often the same tasks are sent before the query fails, to be retried. */
   private static final int MAX_ATTEMPTS = 12;
-
-  /** Tasks that may have left runs. */
-  @FunctionalInterface
-  interface Stage {
-    /** Runs these tasks again, and gives each one's output to {@link Exchange#replace}. */
-    void runAgain(Set<Integer> tasks);
-  }
 
   /** Reads what a task gave, unless it lost an input. */
   @FunctionalInterface
@@ -67,12 +60,15 @@ final class Exchange implements AutoCloseable {
   private final @Nullable ExchangeExecutor executor;
   private final IntSupplier nextSuperstep;
   private final long id = ThreadLocalRandom.current().nextLong();
+  private final List<Spread> all = new ArrayList<>();
+
+  /** By sink. */
   private final Map<Integer, Spread> spreads = new HashMap<>();
-  private final Map<Integer, Stage> stages = new HashMap<>();
 
   /** Small tables that go along with spread ones. */
   private final Map<Integer, Spread> unspread = new HashMap<>();
 
+  private final Map<Integer, List<Spread>> answers = new HashMap<>();
   private final Map<Integer, Integer> partitionsBySource = new HashMap<>();
   private final Set<String> lostHolders = new HashSet<>();
   private Duration patience = FIRST_PATIENCE;
@@ -93,17 +89,43 @@ final class Exchange implements AutoCloseable {
   }
 
   boolean isUsed() {
-    return !spreads.isEmpty();
+    return !all.isEmpty();
   }
 
   boolean isSpread(int sink) {
     return spreads.containsKey(sink);
   }
 
-  /** Whether tasks that collect these sinks are given a ticket, and so return receipts. */
+  boolean isTooLargeToSend(int sink) {
+    return spreads.get(sink) instanceof Spread spread
+        && !graph.sink(sink).isSmall()
+        && spread.footprint() > executor().settings().broadcastBytes();
+  }
+
+  /** Whether tasks that collect these sinks may keep groups. */
   boolean concerns(int[] sinks) {
     return executor != null
         && IntStream.of(sinks).anyMatch(sink -> graph.operator(sink) instanceof Partitioned);
+  }
+
+  ExchangeExecutor executor() {
+    return requireNonNull(executor);
+  }
+
+  Set<String> lostHolders() {
+    return Set.copyOf(lostHolders);
+  }
+
+  int nextSuperstep() {
+    return nextSuperstep.getAsInt();
+  }
+
+  /** A superstep's shared bytes: the recipe, and then the rest. */
+  byte[] shared(Wire.Writer rest) {
+    return Wire.encode(out -> {
+      Wire.writeBytes(out, recipe);
+      rest.write(out);
+    });
   }
 
   Ticket ticket(boolean again) {
@@ -116,11 +138,10 @@ final class Exchange implements AutoCloseable {
   }
 
   /** Counts the receipts that end a task's output. */
-  void count(DataInput in, Stage stage) throws IOException {
+  void count(DataInput in, Spread.Stage stage) throws IOException {
     for (Receipt receipt : Receipt.readAll(in)) {
-      Spread spread = spreads.computeIfAbsent(receipt.sink(), this::newSpread);
+      Spread spread = spreads.computeIfAbsent(receipt.sink(), sink -> spread(sink(sink), stage));
       spread.add(receipt);
-      stages.put(receipt.sink(), stage);
       ExchangeSettings settings = executor().settings();
       if (spread.isFarOver(settings.maxGroups())) {
         settings.requireWithinLimits(spread.estimate(), 0);
@@ -128,34 +149,20 @@ final class Exchange implements AutoCloseable {
     }
   }
 
-  /** All the tasks that collect these sinks have counted. */
-  void finish(int[] sinks) {
-    for (int sink : sinks) {
-      if (spreads.get(sink) instanceof Spread spread) {
-        spread.addRest((GroupTable) requireNonNull(known[sink]));
-      }
+  /** All the tasks that collect a sink have counted. */
+  void finish(int sink) {
+    if (spreads.get(sink) instanceof Spread spread) {
+      spread.addRest((GroupTable) requireNonNull(known[sink]));
     }
   }
 
   /** Takes the receipts of a task that ran again. */
-  void replace(DataInput in) throws IOException {
-    for (Receipt receipt : Receipt.readAll(in)) {
+  void replace(List<Receipt> receipts) {
+    for (Receipt receipt : receipts) {
       if (spreads.get(receipt.sink()) instanceof Spread spread) {
         spread.replace(receipt);
       }
     }
-  }
-
-  /** The stage of a pass, which has its shared bytes written anew with another ticket. */
-  Stage stageOf(Superstep pass, Supplier<byte[]> sharedAgain) {
-    return chunks -> {
-      var tasks = pass.tasks().stream().filter(task -> chunks.contains(task.chunk())).toList();
-      executor()
-          .streamAvoiding(
-              lostHolders,
-              new Superstep(pass.number(), sharedAgain.get(), tasks),
-              (task, output) -> read(task, Wire.reader(output), (_, in) -> replace(in)));
-    };
   }
 
   /** All of a spread sink's groups, in one table. */
@@ -163,30 +170,90 @@ final class Exchange implements AutoCloseable {
     if (spreadOf(sink).isFarOver(GroupTable.MAX_GROUPS)) {
       throw GroupTable.tooMany(GroupTable.MAX_GROUPS, GroupTable.MAX_KEY_BYTES);
     }
-    int[] only = {sink};
-    return new Round(only, Map.of(), only, partitions(only)).run()[0];
+    List<Integer> only = List.of(sink);
+    return collect(only, Map.of(), only, partitions(List.of(spreadOf(sink))))[0];
   }
 
   /** Collects some sinks over a source's groups. Each is then known, or spread. */
-  void reduce(int source, int[] parted, Map<Integer, Object> whole, int[] targets) {
-    int partitions = partitionsBySource.computeIfAbsent(source, _ -> partitions(parted));
-    Object[] results = new Round(parted, whole, targets, partitions).run();
-    for (int at = 0; at < targets.length; at++) {
-      known[targets[at]] = results[at];
+  void reduce(int source, List<Integer> parted, Map<Integer, Object> whole, List<Integer> targets) {
+    int partitions = partitionsBySource.computeIfAbsent(source, _ -> partitions(spreadsOf(parted)));
+    Object[] results = collect(parted, whole, targets, partitions);
+    for (int at = 0; at < results.length; at++) {
+      known[targets.get(at)] = results[at];
+      finish(targets.get(at));
     }
-    finish(targets);
+  }
+
+  private Object[] collect(
+      List<Integer> parted, Map<Integer, Object> whole, List<Integer> targets, int partitions) {
+    Object[] results = targets.stream().map(sink -> graph.sink(sink).start()).toArray();
+    List<Size> sizes = parted.stream().map(_ -> new Size()).toList();
+    Wire.Writer work = Reduction.collecting(graph, parted, whole, targets);
+    Round round = new Round(this, spreadsOf(parted), partitions, work, this::replace);
+    round.run((_, in) -> {
+      for (Size size : sizes) {
+        size.add(in);
+      }
+      for (int at = 0; at < results.length; at++) {
+        results[at] = graph.sink(targets.get(at)).absorb(results[at], in);
+      }
+      count(in, round);
+    });
+    return results;
+  }
+
+  /** A table's exact size, as its partitions come. */
+  private final class Size {
+    private long groups;
+    private long keyBytes;
+
+    void add(DataInput in) throws IOException {
+      groups += Wire.readLong(in);
+      keyBytes += Wire.readLong(in);
+      executor().settings().requireWithinLimits(groups, keyBytes);
+    }
+  }
+
+  /** Those that are lost aren't made again: a task that finds no answer asks once more. */
+  Spread newQuestions(int sink) {
+    return spread(Inquiries.questions(sink(sink)), Spread.Stage.NONE);
+  }
+
+  /** Adds a batch to the {@link #answers}. */
+  void answer(int sink, Spread questions) {
+    List<Spread> parted = List.of(spreadOf(sink), questions);
+    Spread batch = spread(Inquiries.answers(sink(sink)), Spread.Stage.NONE);
+    Round round =
+        new Round(
+            this,
+            parted,
+            partitions(parted),
+            Reduction.answering(sink),
+            receipts -> receipts.forEach(batch::replace));
+    batch.tryAgainWith(round);
+    Size size = new Size();
+    round.run((_, in) -> {
+      size.add(in);
+      Receipt.readAll(in).forEach(batch::add);
+    });
+    answers(sink).add(batch);
+  }
+
+  /** What a sink's table has for the keys that chunks have asked for so far. */
+  List<Spread> answers(int sink) {
+    return answers.computeIfAbsent(sink, _ -> new ArrayList<>());
   }
 
   /** As few as keep the workers busy, unless those would be too large. */
-  private int partitions(int[] parted) {
-    long footprint = 0;
-    long useful = 0;
-    for (int sink : parted) {
-      footprint += spreadOf(sink).footprint();
-      useful += spreadOf(sink).usefulReducers();
-    }
+  private int partitions(List<Spread> parted) {
+    long footprint = parted.stream().mapToLong(Spread::footprint).sum();
+    long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
     long small = Math.ceilDiv(footprint, executor().settings().partitionBytes());
     return Math.clamp(Math.max(small, Math.min(useful, executor().reducers())), 1, Buckets.COUNT);
+  }
+
+  private List<Spread> spreadsOf(List<Integer> sinks) {
+    return sinks.stream().map(this::spreadOf).toList();
   }
 
   private Spread spreadOf(int sink) {
@@ -196,14 +263,19 @@ final class Exchange implements AutoCloseable {
     return unspread.computeIfAbsent(
         sink,
         _ -> {
-          Spread spread = newSpread(sink);
+          Spread spread = spread(sink(sink), Spread.Stage.NONE);
           spread.addRest((GroupTable) requireNonNull(known[sink]));
           return spread;
         });
   }
 
-  private Spread newSpread(int sink) {
-    return new Spread((Partitioned) graph.operator(sink), id);
+  private Spread spread(TableKind kind, Spread.Stage stage) {
+    all.add(new Spread(kind, id, stage));
+    return all.getLast();
+  }
+
+  private Partitioned sink(int id) {
+    return (Partitioned) graph.operator(id);
   }
 
   /** The output of a task that fetches: what it writes, or else the holder that it lost. */
@@ -221,140 +293,47 @@ final class Exchange implements AutoCloseable {
     }
   }
 
-  /** Sends tasks that fetch from some tables, until each has had all of its inputs. */
-  private void untilDone(
-      int[] tables, Set<Integer> tasks, BiConsumer<List<Integer>, Receiver> send, Outputs outputs) {
+  /** Sends tasks that fetch from some tables, until each has had all of its inputs once. */
+  void untilDone(
+      List<Spread> tables,
+      Collection<Integer> tasks,
+      BiConsumer<List<Integer>, Receiver> send,
+      Outputs outputs) {
     Set<Integer> left = new TreeSet<>(tasks);
     for (int attempt = 1; !left.isEmpty(); attempt++) {
       if (attempt > MAX_ATTEMPTS) {
         throw LostInput.error("workers keep losing the query's groups: " + lostHolders);
       }
-      IntStream.of(tables).forEach(this::restore);
+      // Making one table's runs again may show that some of another's are lost.
+      for (int tries = 0; tables.stream().anyMatch(Spread::hasLost); tries++) {
+        if (tries == MAX_ATTEMPTS) {
+          throw LostInput.error("the query's groups were lost, and can't be made again");
+        }
+        tables.forEach(Spread::restore);
+      }
       List<Integer> sent = List.copyOf(left);
       Set<String> lost = new HashSet<>();
-      Outputs unlessLost =
-          (task, in) -> {
-            if (in.readBoolean()) {
-              lost.add(Wire.readString(in));
-            } else {
-              left.remove(task);
-              outputs.read(task, in);
+      send.accept(
+          sent,
+          (at, output) -> {
+            DataInput in = Wire.reader(output);
+            try {
+              if (in.readBoolean()) {
+                lost.add(Wire.readString(in));
+              } else {
+                left.remove(sent.get(at));
+                outputs.read(sent.get(at), in);
+              }
+            } catch (IOException e) {
+              throw new UncheckedIOException("a task's output is malformed", e);
             }
-          };
-      send.accept(sent, (at, output) -> read(sent.get(at), Wire.reader(output), unlessLost));
+          });
       if (!lost.isEmpty()) {
         lostHolders.addAll(lost);
-        spreads.values().forEach(spread -> lost.forEach(spread::lose));
+        all.forEach(spread -> lost.forEach(spread::lose));
         patience = Collections.min(List.of(patience.multipliedBy(2), LONGEST_PATIENCE));
       }
     }
-  }
-
-  private void restore(int sink) {
-    Spread spread = spreadOf(sink);
-    while (!spread.lost().isEmpty()) {
-      Set<Integer> lost = spread.lost();
-      int before = lostHolders.size();
-      requireNonNull(stages.get(sink)).runAgain(lost);
-      if (lostHolders.size() == before && spread.lost().containsAll(lost)) {
-        throw LostInput.error("the query's groups were lost, and weren't made again");
-      }
-    }
-  }
-
-  private static void read(int task, DataInput in, Outputs outputs) {
-    try {
-      outputs.read(task, in);
-    } catch (IOException e) {
-      throw new UncheckedIOException("a task's output is malformed", e);
-    }
-  }
-
-  /** One task for each partition of some tables. */
-  private final class Round implements Stage {
-    private final int[] parted;
-    private final Map<Integer, Object> whole;
-    private final int[] targets;
-    private final int partitions;
-    private final int number = nextSuperstep.getAsInt();
-
-    Round(int[] parted, Map<Integer, Object> whole, int[] targets, int partitions) {
-      this.parted = parted;
-      this.whole = whole;
-      this.targets = targets;
-      this.partitions = partitions;
-    }
-
-    Object[] run() {
-      Object[] results = IntStream.of(targets).mapToObj(id -> graph.sink(id).start()).toArray();
-      long[] groups = new long[parted.length];
-      long[] keyBytes = new long[parted.length];
-      untilDone(
-          parted,
-          IntStream.range(0, partitions).boxed().collect(Collectors.toSet()),
-          (tasks, receiver) -> send(tasks, false, receiver),
-          (_, in) -> {
-            for (int at = 0; at < parted.length; at++) {
-              groups[at] += Wire.readLong(in);
-              keyBytes[at] += Wire.readLong(in);
-              executor().settings().requireWithinLimits(groups[at], keyBytes[at]);
-            }
-            for (int at = 0; at < targets.length; at++) {
-              results[at] = graph.sink(targets[at]).absorb(results[at], in);
-            }
-            count(in, this);
-          });
-      return results;
-    }
-
-    @Override
-    public void runAgain(Set<Integer> lost) {
-      untilDone(
-          parted, lost, (tasks, receiver) -> send(tasks, true, receiver), (_, in) -> replace(in));
-    }
-
-    private void send(List<Integer> wanted, boolean again, Receiver receiver) {
-      List<Superstep.Task> tasks =
-          wanted.stream()
-              .map(partition -> new Superstep.Task(partition, input(partition)))
-              .toList();
-      executor()
-          .streamPartitions(lostHolders, new Superstep(number, shared(again), tasks), receiver);
-    }
-
-    private byte[] shared(boolean again) {
-      return Wire.encode(out -> {
-        Wire.writeBytes(out, recipe);
-        Ticket.write(ticket(again), out);
-        Wire.writeLong(out, partitions);
-        Wire.writeLong(out, parted.length);
-        for (int sink : parted) {
-          Wire.writeLong(out, sink);
-          spreadOf(sink).writeHolders(partitions, executor().addresses(), out);
-        }
-        Wire.writeLong(out, whole.size());
-        for (var result : whole.entrySet()) {
-          Wire.writeLong(out, result.getKey());
-          graph.sink(result.getKey()).write(result.getValue(), out);
-        }
-        Wire.writeLong(out, targets.length);
-        for (int sink : targets) {
-          Wire.writeLong(out, sink);
-        }
-      });
-    }
-
-    private byte[] input(int partition) {
-      return Wire.encode(out -> {
-        for (int sink : parted) {
-          spreadOf(sink).rest(Buckets.partition(partition, partitions)).write(out);
-        }
-      });
-    }
-  }
-
-  private ExchangeExecutor executor() {
-    return requireNonNull(executor);
   }
 
   @Override

@@ -85,7 +85,7 @@ final class GroupSources {
   boolean suitsPartitions(int source) {
     return over(source)
         .flatMap(id -> requireNonNull(needs.get(id)).whole.stream())
-        .noneMatch(id -> graph.operator(id) instanceof Partitioned);
+        .noneMatch(id -> graph.operator(id) instanceof Partitioned table && !table.isSmall());
   }
 
   /** The sinks that one is computed from, directly or not. */

@@ -3,42 +3,54 @@ package io.spinecut.query.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.exchange.Inputs;
+import io.spinecut.query.exchange.Inquiries;
 import io.spinecut.query.exchange.Outboxes;
+import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.exchange.Site;
+import io.spinecut.query.exchange.TableKind;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.group.Buckets;
+import io.spinecut.query.group.GroupAnswers;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /**
- * One round of an {@link Exchange} as a worker runs it: a task merges one partition of some tables,
- * and collects sinks over its groups. It is safe to share between threads.
+ * One {@link Round} as a worker runs it: a task merges one partition of some tables, and then
+ * collects sinks over its groups or answers questions about them. Threads may share it.
  *
  * <ul>
- *   <li>Shared: the recipe, the ticket, the number of partitions, each parted table's holders, the
- *       results that are needed whole, and the targets.
- *   <li>A task's input: the driver's own groups of each parted table.
- *   <li>Its output: a holder that was lost, or else each table's size, each target's partial result
- *       and the receipts. A target that is one of the tables is that table's partition.
+ *   <li>Shared: the recipe, the ticket, the number of partitions, each table's holders, and the
+ *       work.
+ *   <li>A task's input: the driver's own groups of each table.
+ *   <li>Its output: a holder that was lost, or else what the work writes, and the receipts.
  * </ul>
  */
 public final class Reduction {
   private final Graph graph;
   private final Outboxes outboxes;
   private final int partitions;
-  private final Map<Integer, Inputs> parted = new LinkedHashMap<>();
-  private final Map<Integer, Object> whole = new HashMap<>();
-  private final List<Integer> targets = new ArrayList<>();
+  private final List<Inputs> inputs = new ArrayList<>();
+  private final Work work;
+
+  private interface Work {
+    /** Of the tables, in order. */
+    List<? extends TableKind> kinds();
+
+    void run(List<GroupTable> tables, int partition, Outboxes.Outbox outbox, DataOutput out)
+        throws IOException;
+  }
 
   /** Reads what follows the recipe. */
   public Reduction(Plan plan, Site site, DataInput shared) throws IOException {
@@ -47,48 +59,129 @@ public final class Reduction {
     outboxes = new Outboxes(ticket, site);
     partitions = Wire.readInt(shared);
     for (int left = Wire.readInt(shared); left > 0; left--) {
-      parted.put(Wire.readInt(shared), new Inputs(ticket, site, shared));
+      inputs.add(new Inputs(ticket, site, shared));
     }
-    for (int left = Wire.readInt(shared); left > 0; left--) {
-      int id = Wire.readInt(shared);
-      whole.put(id, graph.sink(id).read(shared));
-    }
-    for (int left = Wire.readInt(shared); left > 0; left--) {
-      targets.add(Wire.readInt(shared));
-    }
+    work = shared.readBoolean() ? new Answering(Wire.readInt(shared)) : new Collecting(shared);
   }
 
   public byte[] run(int partition, byte[] input, BooleanSupplier cancelled) {
-    return Exchange.output(out -> run(partition, cancelled, Wire.reader(input), out));
+    return Exchange.output(out -> {
+      DataInput in = Wire.reader(input);
+      List<GroupTable> tables = new ArrayList<>();
+      for (TableKind kind : work.kinds()) {
+        GroupTable table = kind.start();
+        table.addAll(in);
+        inputs.get(tables.size()).addTo(table, Buckets.partition(partition, partitions), cancelled);
+        tables.add(table);
+      }
+      Outboxes.Outbox outbox = outboxes.open(partition);
+      DataOutput counted =
+          outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
+      work.run(tables, partition, outbox, counted);
+      outbox.write(out);
+    });
   }
 
-  private void run(int partition, BooleanSupplier cancelled, DataInput in, DataOutput out)
-      throws IOException {
-    Map<Integer, GroupTable> tables = new LinkedHashMap<>();
-    for (var inputs : parted.entrySet()) {
-      var table = (GroupTable) graph.sink(inputs.getKey()).read(in);
-      inputs.getValue().addTo(table, Buckets.partition(partition, partitions), cancelled);
-      tables.put(inputs.getKey(), table);
+  /** The work of answering: its tables are a sink's and the questions about it. */
+  static Wire.Writer answering(int sink) {
+    return out -> {
+      out.writeBoolean(true);
+      Wire.writeLong(out, sink);
+    };
+  }
+
+  private final class Answering implements Work {
+    private final int id;
+    private final Partitioned sink;
+
+    Answering(int id) {
+      this.id = id;
+      this.sink = (Partitioned) graph.operator(id);
     }
-    if (!outboxes.isAgain()) {
-      for (GroupTable table : tables.values()) {
-        Wire.writeLong(out, table.size());
-        Wire.writeLong(out, table.keyBytes());
+
+    @Override
+    public List<TableKind> kinds() {
+      return List.of(sink, Inquiries.questions(sink));
+    }
+
+    @Override
+    public void run(List<GroupTable> tables, int partition, Outboxes.Outbox outbox, DataOutput out)
+        throws IOException {
+      writeSize(tables.getFirst(), out);
+      outbox.keep(
+          id, Inquiries.answers(sink), GroupAnswers.to(tables.getLast(), tables.getFirst()));
+    }
+  }
+
+  /**
+   * The work of collecting. It writes each table's size, and each target's partial result. For a
+   * target that is one of the tables, that is the partition.
+   */
+  static Wire.Writer collecting(
+      Graph graph, List<Integer> parted, Map<Integer, Object> whole, List<Integer> targets) {
+    return out -> {
+      out.writeBoolean(false);
+      for (List<Integer> sinks : List.of(parted, targets, List.copyOf(whole.keySet()))) {
+        Wire.writeLong(out, sinks.size());
+        for (int sink : sinks) {
+          Wire.writeLong(out, sink);
+        }
+      }
+      for (var result : whole.entrySet()) {
+        graph.sink(result.getKey()).write(result.getValue(), out);
+      }
+    };
+  }
+
+  private final class Collecting implements Work {
+    private final List<Integer> parted;
+    private final List<Integer> targets;
+    private final Map<Integer, Object> whole = new HashMap<>();
+
+    Collecting(DataInput shared) throws IOException {
+      parted = readSinks(shared);
+      targets = readSinks(shared);
+      for (int id : readSinks(shared)) {
+        whole.put(id, graph.sink(id).read(shared));
       }
     }
-    IntFunction<Object> results =
-        id -> requireNonNull(tables.containsKey(id) ? tables.get(id) : whole.get(id));
-    Outboxes.Outbox outbox = outboxes.open(partition);
-    for (int id : targets) {
-      Object result = tables.get(id);
-      if (result == null) {
-        Object partial = DriverFrame.collect(graph, id, results, partition + 1L << Integer.SIZE);
-        result = outbox.finish(id, graph.sink(id), partial);
+
+    private static List<Integer> readSinks(DataInput in) throws IOException {
+      List<Integer> sinks = new ArrayList<>();
+      for (int left = Wire.readInt(in); left > 0; left--) {
+        sinks.add(Wire.readInt(in));
       }
-      if (!outboxes.isAgain()) {
-        graph.sink(id).write(result, out);
+      return sinks;
+    }
+
+    @Override
+    public List<Partitioned> kinds() {
+      return parted.stream().map(id -> (Partitioned) graph.operator(id)).toList();
+    }
+
+    @Override
+    public void run(List<GroupTable> tables, int partition, Outboxes.Outbox outbox, DataOutput out)
+        throws IOException {
+      for (GroupTable table : tables) {
+        writeSize(table, out);
+      }
+      IntFunction<Object> results =
+          id -> whole.containsKey(id) ? whole.get(id) : tables.get(parted.indexOf(id));
+      for (int id : targets) {
+        Sink<Object> sink = graph.sink(id);
+        if (parted.contains(id)) {
+          sink.write(results.apply(id), out);
+        } else {
+          long firstGroup = (partition + 1L) << Integer.SIZE;
+          sink.write(
+              outbox.finish(id, sink, DriverFrame.collect(graph, id, results, firstGroup)), out);
+        }
       }
     }
-    outbox.write(out);
+  }
+
+  private static void writeSize(GroupTable table, DataOutput out) throws IOException {
+    Wire.writeLong(out, table.size());
+    Wire.writeLong(out, table.keyBytes());
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,8 @@ final class Results {
     if (known[asked] != null) {
       return;
     }
-    int[] targets = sources().over(source).filter(id -> id == asked || isReady(id)).toArray();
+    List<Integer> targets =
+        sources().over(source).filter(id -> id == asked || isReady(id)).boxed().toList();
     BitSet parted = new BitSet();
     Map<Integer, Object> whole = new TreeMap<>();
     for (int id : targets) {
@@ -85,7 +87,7 @@ final class Results {
       needs.whole().stream().forEach(each -> whole.put(each, get(each)));
     }
     parted.stream().forEach(this::compute);
-    exchange.reduce(source, parted.stream().toArray(), whole, targets);
+    exchange.reduce(source, parted.stream().boxed().toList(), whole, targets);
   }
 
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */

@@ -1,5 +1,7 @@
 package io.spinecut.query.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Site;
@@ -43,16 +45,25 @@ public final class Sweep {
   private final Outboxes outboxes;
   private final @Nullable Object[] results;
 
+  /** Null unless some of the results stay on other workers. */
+  private @Nullable Asking asking;
+
   /** Reads what follows the recipe and the pass's number in a superstep's shared bytes. */
   public Sweep(Plan plan, int pass, @Nullable Site site, DataInput shared) throws IOException {
     this.plan = plan;
     this.graph = plan.graph();
     this.pass = plan.passes().get(pass);
-    this.outboxes = new Outboxes(Ticket.read(shared), site);
+    Ticket ticket = Ticket.read(shared);
+    this.outboxes = new Outboxes(ticket, site);
     this.results = new Object[graph.size()];
     this.never = new byte[graph.size()];
     for (int id : this.pass.results()) {
-      results[id] = graph.sink(id).read(shared);
+      if (shared.readBoolean()) {
+        asking = asking != null ? asking : new Asking(graph, requireNonNull(ticket), site);
+        asking.add(id, shared);
+      } else {
+        results[id] = graph.sink(id).read(shared);
+      }
     }
   }
 
@@ -76,12 +87,35 @@ public final class Sweep {
       DataInput in,
       DataOutput out)
       throws IOException {
+    if (asking == null) {
+      TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch, never);
+      run(number, chunk, kept, frame, cancelled, in, out);
+      return;
+    }
+    // What it works out may rest on a guess, so none of it is kept.
+    Asking.Task task =
+        (own, output) -> {
+          TileFrame frame =
+              new TileFrame(graph, pass.guesses(), own, scratch, new byte[graph.size()]);
+          run(number, chunk, new TileSummaries(), frame, cancelled, in, output);
+        };
+    out.write(asking.run(number, results, cancelled, task));
+  }
+
+  private void run(
+      int number,
+      Chunk chunk,
+      TileSummaries kept,
+      TileFrame frame,
+      BooleanSupplier cancelled,
+      DataInput in,
+      DataOutput out)
+      throws IOException {
     Object[] partials = startPartials();
     Outboxes.Outbox outbox = outboxes.open(number);
     DataOutput counted =
         outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
     Reading reading = Reading.NONE;
-    TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch, never);
     for (int left = Wire.readInt(in); left > 0; left--) {
       int slot = Wire.readInt(in);
       int lineage = Wire.readInt(in);

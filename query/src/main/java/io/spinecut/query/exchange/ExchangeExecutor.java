@@ -20,8 +20,11 @@ public interface ExchangeExecutor extends SuperstepExecutor.Streaming {
     return UnaryOperator.identity();
   }
 
-  /** As {@link #stream}, on workers other than these holders wherever a chunk has another copy. */
-  void streamAvoiding(Set<String> holders, Superstep superstep, Receiver receiver);
+  /**
+   * As {@link #stream}, on workers other than these holders wherever a chunk has another copy.
+   * Tasks that run {@code again} have counted before.
+   */
+  void streamAvoiding(Set<String> holders, Superstep superstep, boolean again, Receiver receiver);
 
   /** The same for tasks that have a partition's number in place of a chunk's, and run anywhere. */
   void streamPartitions(Set<String> avoided, Superstep superstep, Receiver receiver);

@@ -9,11 +9,17 @@ import io.spinecut.tree.error.SpinecutException;
  *     distinct ones than this
  * @param runBytes a task's table is put away once it takes this much heap
  * @param partitionBytes about what one partition's table is to take
+ * @param broadcastBytes a larger table is not sent to every worker: tasks ask for their keys
  * @param maxGroups the most groups or distinct values of a query
  * @param maxKeyBytes the most bytes in all their keys, of which those of under eight take none
  */
 public record ExchangeSettings(
-    int inlineGroups, long runBytes, long partitionBytes, long maxGroups, long maxKeyBytes) {
+    int inlineGroups,
+    long runBytes,
+    long partitionBytes,
+    long broadcastBytes,
+    long maxGroups,
+    long maxKeyBytes) {
   public static final long MAX_GROUPS = 2_000_000_000L;
   public static final long MAX_KEY_BYTES = 100_000_000_000L;
 
@@ -23,6 +29,7 @@ public record ExchangeSettings(
         (int) number("inlineGroups", 10_000),
         number("runBytes", 4 << 20),
         number("partitionBytes", 2 << 20),
+        number("broadcastBytes", 16 << 20),
         MAX_GROUPS,
         MAX_KEY_BYTES);
   }

@@ -51,7 +51,9 @@ public final class Inputs {
     this.ticket = ticket;
     this.site = site;
     for (int left = Wire.readInt(in); left > 0; left--) {
-      holders.add(new Holder(Wire.readString(in), Wire.readString(in), Wire.readBytes(in), Wire.readInt(in)));
+      holders.add(
+          new Holder(
+              Wire.readString(in), Wire.readString(in), Wire.readBytes(in), Wire.readInt(in)));
     }
     groups = Wire.readInt(in);
     window = Math.clamp(BYTES_IN_FLIGHT / (Wire.readLong(in) + 1), 2, MOST_IN_FLIGHT);

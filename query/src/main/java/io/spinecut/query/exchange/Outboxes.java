@@ -65,14 +65,28 @@ public final class Outboxes {
 
     /** The partial result to go on with, which is a new one if this has grown too large. */
     public Object trim(int id, Sink<?> sink, Object partial) {
-      if (ticket != null
-          && site != null
-          && sink instanceof Partitioned groups
-          && partial instanceof GroupTable table
-          && table.footprint() > ticket.runBytes()) {
-        return hold(id, groups, table, groups.hashes(table, ticket.exchange()));
+      return ticket != null && site != null && sink instanceof Partitioned kind
+          ? keepIfLarge(id, kind, (GroupTable) partial)
+          : partial;
+    }
+
+    GroupTable keepIfLarge(int id, TableKind kind, GroupTable table) {
+      if (table.footprint() <= requireNonNull(ticket).runBytes()) {
+        return table;
       }
-      return partial;
+      keep(id, kind, table);
+      return kind.start();
+    }
+
+    /** Holds a table here, however few groups it has. */
+    public void keep(int id, TableKind kind, GroupTable table) {
+      if (table.size() > 0) {
+        hold(id, kind, table, kind.hashes(table, requireNonNull(ticket).exchange()));
+      }
+    }
+
+    public boolean isEmpty() {
+      return receipts.isEmpty();
     }
 
     /** What is left of a task's last partial result for the driver. */
@@ -97,22 +111,25 @@ public final class Outboxes {
           stays = all.sketch.estimate() > ticket.inlineGroups();
         }
       }
-      return stays ? hold(id, groups, table, hashes) : partial;
+      if (!stays) {
+        return partial;
+      }
+      hold(id, groups, table, hashes);
+      return groups.start();
     }
 
-    private GroupTable hold(int id, Partitioned sink, GroupTable table, GroupHashes hashes) {
+    private void hold(int id, TableKind kind, GroupTable table, GroupHashes hashes) {
       Site here = requireNonNull(site);
       seen(id).many = true;
       Receipt receipt =
           receipts.computeIfAbsent(
               id, _ -> new Receipt(id, task, here.name(), here.runs().newLot(), new KeySketch()));
       here.runs()
-          .put(requireNonNull(ticket).exchange(), receipt.lot, sink, GroupRun.write(table, hashes));
+          .put(requireNonNull(ticket).exchange(), receipt.lot, kind, GroupRun.write(table, hashes));
       receipt.sketch.add(hashes);
       receipt.runs++;
       receipt.groups += table.size();
       receipt.footprint += table.footprint();
-      return sink.start();
     }
 
     /**

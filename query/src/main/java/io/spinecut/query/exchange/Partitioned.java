@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** A sink of groups, which may stay on the workers and be merged there, a partition at a time. */
-public abstract class Partitioned extends Sink<GroupTable> {
+public abstract class Partitioned extends Sink<GroupTable> implements TableKind {
   protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
     super(name, parameters, inputs);
   }
@@ -23,7 +23,8 @@ public abstract class Partitioned extends Sink<GroupTable> {
     return table.keyCount();
   }
 
-  final GroupHashes hashes(GroupTable table, long seed) {
+  @Override
+  public final GroupHashes hashes(GroupTable table, long seed) {
     return new GroupHashes(table, bucketKeys(table), seed);
   }
 

@@ -29,7 +29,7 @@ public final class RunStore implements AutoCloseable {
   /** What it holds now, and how much it has ever written to disk. */
   public record Usage(int exchanges, long heapBytes, long diskBytes, long spilledBytes) {}
 
-  private record Lot(Partitioned sink, List<Supplier<MemorySegment>> runs) {}
+  private record Lot(TableKind kind, List<Supplier<MemorySegment>> runs) {}
 
   private static final class Held {
     final Map<Long, Lot> lots = new ConcurrentHashMap<>();
@@ -60,7 +60,7 @@ public final class RunStore implements AutoCloseable {
   }
 
   /** Adds a run to a lot, which only one thread fills. Throws a retryable error if it can't. */
-  void put(long exchange, long lot, Partitioned sink, byte[] run) {
+  void put(long exchange, long lot, TableKind kind, byte[] run) {
     Held held;
     SpillFile file = null;
     try {
@@ -77,7 +77,7 @@ public final class RunStore implements AutoCloseable {
       MemorySegment inHeap = MemorySegment.ofArray(run);
       Supplier<MemorySegment> kept = file == null ? () -> inHeap : spill(file, run);
       held.lots
-          .computeIfAbsent(lot, _ -> new Lot(sink, new CopyOnWriteArrayList<>()))
+          .computeIfAbsent(lot, _ -> new Lot(kind, new CopyOnWriteArrayList<>()))
           .runs
           .add(kept);
     } catch (IOException e) {
@@ -118,7 +118,7 @@ public final class RunStore implements AutoCloseable {
       wanted.add(lot);
     }
     keep(fetch.exchange());
-    GroupTable table = into != null ? into : wanted.getFirst().sink.start();
+    GroupTable table = into != null ? into : wanted.getFirst().kind.start();
     table.expect(fetch.expectedGroups());
     var reader = new GroupRun.Reader(table, fetch.buckets());
     try {

@@ -19,9 +19,13 @@ public record Site(String name, RunStore runs, Peers peers) {
   /** The only worker, whose runs spill into the temporary folder. */
   public static Site alone(long memoryBytes) {
     Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+    return alone(new RunStore(folder, memoryBytes, () -> Long.MAX_VALUE));
+  }
+
+  public static Site alone(RunStore runs) {
     return new Site(
         "",
-        new RunStore(folder, memoryBytes, () -> Long.MAX_VALUE),
+        runs,
         (holder, _, _) -> CompletableFuture.failedFuture(LostInput.error(holder + " is unknown")));
   }
 }

@@ -1,7 +1,5 @@
 package io.spinecut.query.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupRun;
@@ -32,7 +30,19 @@ public final class Spread {
 
   private record Slot(String holder, Fetch.Lot lot, long groups) {}
 
-  private final Partitioned sink;
+  /** The tasks that made the runs. */
+  @FunctionalInterface
+  public interface Stage {
+    /** For runs that the query can do without. */
+    Stage NONE = _ -> {};
+
+    /** Runs these tasks again, and has their receipts {@linkplain #replace replace} the lost. */
+    void runAgain(Set<Integer> tasks);
+  }
+
+  private final TableKind kind;
+  private final boolean dispensable;
+  private Stage stage;
   private final long exchange;
   private final Map<Integer, Slot> slots = new HashMap<>();
   private final Set<Integer> lost = new TreeSet<>();
@@ -43,8 +53,10 @@ public final class Spread {
   /** The run of the groups that came to the driver. */
   private @Nullable MemorySegment rest;
 
-  public Spread(Partitioned sink, long exchange) {
-    this.sink = sink;
+  public Spread(TableKind kind, long exchange, Stage stage) {
+    this.stage = stage;
+    this.dispensable = stage.equals(Stage.NONE);
+    this.kind = kind;
     this.exchange = exchange;
   }
 
@@ -72,7 +84,7 @@ public final class Spread {
 
   /** Takes, once all tasks have counted, the groups of those that kept none. */
   public void addRest(GroupTable table) {
-    GroupHashes hashes = sink.hashes(table, exchange);
+    GroupHashes hashes = kind.hashes(table, exchange);
     rest = MemorySegment.ofArray(GroupRun.write(table, hashes));
     sketch.add(hashes);
     groups += table.size();
@@ -87,9 +99,25 @@ public final class Spread {
     });
   }
 
-  /** The tasks that have to run again before any more is fetched. */
-  public Set<Integer> lost() {
-    return Set.copyOf(lost);
+  /** Runs that the query can do without are still worth making again by these tasks. */
+  public void tryAgainWith(Stage stage) {
+    this.stage = stage;
+  }
+
+  /** If so, nothing may be fetched. */
+  public boolean hasLost() {
+    return !lost.isEmpty();
+  }
+
+  /** Has the tasks whose runs were lost run again. More may be lost meanwhile. */
+  public void restore() {
+    if (hasLost()) {
+      stage.runAgain(Set.copyOf(lost));
+    }
+    if (dispensable) {
+      slots.keySet().removeAll(lost);
+      lost.clear();
+    }
   }
 
   /** About how many distinct groups there are. */
@@ -141,8 +169,10 @@ public final class Spread {
 
   /** One partition of the groups that came to the driver. */
   public GroupTable rest(Buckets buckets) {
-    GroupTable table = sink.start();
-    new GroupRun.Reader(table, buckets).add(requireNonNull(rest));
+    GroupTable table = kind.start();
+    if (rest != null) {
+      new GroupRun.Reader(table, buckets).add(rest);
+    }
     return table;
   }
 }

@@ -2,30 +2,24 @@ package io.spinecut.query.group;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.memory.Heap;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each group, a range of {@link Magnitudes} that holds its quantile, and in the end the
- * quantile. Each histogram of the numbers within the ranges narrows them to one bucket, or to the
- * two that hold a median's numbers.
+ * Narrows, for each group, the range of {@link Magnitudes} that holds its quantile. A histogram of
+ * the numbers within the range narrows it to one bucket, or to the two that hold a median's
+ * numbers.
  *
  * <p>A histogram is a table whose keys are the group's and then the bucket. Its totals are the
- * count, and the least and the greatest magnitude.
+ * count, and the least and the greatest magnitude. What comes of it is two tables by group: the
+ * quantiles that it settles, and the <i>open</i> brackets of the others. Where groups have no keys,
+ * those have one, which is empty.
  */
 public final class Brackets {
-  /** In place of a shift: each number is a bucket of its own. */
-  public static final int EXACT = -1;
-
   /**
    * The first histogram has 256 buckets for each power of ten, and each later one 2^15 a bucket.
    */
@@ -33,13 +27,22 @@ public final class Brackets {
 
   private static final int STEP = 15;
 
-  /** The most histograms that it takes, the exact one included. */
+  /** The most histograms that it takes. In the last, each number is a bucket of its own. */
   public static final int ROUNDS = FIRST_SHIFT / STEP + 2;
 
-  /** So few numbers, and so many more for each group, cost less to list than a further pass. */
+  /** So few numbers cost less to list than a further pass: in all, or of one group among many. */
   private static final int FEW = 100_000;
 
-  private static final int FEW_A_GROUP = 8;
+  private static final int FEW_A_GROUP = 20_000;
+
+  private static final BigDecimal HALF = new BigDecimal("0.5");
+
+  // The totals of an open bracket. The ranks are of the numbers sought, among those in the range.
+  private static final int LOW = 0;
+  private static final int HIGH = 1;
+  private static final int LOWER_RANK = 2;
+  private static final int UPPER_RANK = 3;
+  private static final int EXACT = 4;
 
   /** Which numbers are sought: the one with a share at or below it, or if null the middle ones. */
   public record Target(@Nullable BigDecimal share) {
@@ -58,173 +61,159 @@ public final class Brackets {
     }
   }
 
+  private final GroupTable histogram;
+  private final GroupTotals counts;
   private final int keyCount;
+  private final int round;
 
-  /** With no keys, there is one group. */
-  private final GroupTable groups;
+  // By group. The buckets are those of the numbers sought, and the ranks are within them.
+  private final int[] lowers;
+  private final int[] uppers;
+  private final long[] lowerRanks;
+  private final long[] upperRanks;
+  private final BitSet exact = new BitSet();
 
-  private int shift = FIRST_SHIFT;
-  private long[] lows = {};
-  private long[] highs = {};
-
-  /** Null until they are all known. */
-  private BigDecimal @Nullable [] quantiles;
-
-  /** The ranks of the numbers sought among those in the range. Workers don't have them. */
-  private long[] lowerRanks = {};
-
-  private long[] upperRanks = {};
-
-  /** Before the first histogram. */
-  public Brackets(int keyCount) {
-    this(keyCount, new GroupTable(Math.max(keyCount, 1), new int[0]));
-  }
-
-  private Brackets(int keyCount, GroupTable groups) {
-    this.keyCount = keyCount;
-    this.groups = groups;
-  }
-
-  public boolean isDone() {
-    return quantiles != null;
-  }
-
-  /** What a magnitude is shifted by to give its bucket in the next histogram, or {@link #EXACT}. */
-  public int shift() {
-    return shift;
-  }
-
-  /** The group of each of so many rows, or {@link GroupTable#ABSENT} if it has no numbers. */
-  public int[] find(int count, GroupTable.KeyReader keys) {
-    if (keyCount > 0) {
-      return groups.find(count, keys);
+  /** {@code before} has the brackets that the round before left open, and is null in the first. */
+  public Brackets(GroupTable histogram, int round, @Nullable GroupTable before, Target target) {
+    this.histogram = histogram;
+    this.counts = histogram.totals(0);
+    this.keyCount = histogram.keyCount() - 1;
+    this.round = round;
+    int[] buckets = histogram.sortedWithinFirstKeys();
+    int groups = keys().size();
+    Heap.expect(24L * groups);
+    lowers = new int[groups];
+    uppers = new int[groups];
+    lowerRanks = new long[groups];
+    upperRanks = new long[groups];
+    int[] earlier = before == null ? new int[0] : before.find(groups, keys().allKeys());
+    for (int start = 0, end = 0, group = 0; group < groups; start = end, group++) {
+      long total = 0;
+      for (;
+          end < buckets.length && (keyCount == 0 || histogram.ofFirstKeys(buckets[end]) == group);
+          end++) {
+        total += counts.narrow(buckets[end]);
+      }
+      if (before == null) {
+        place(group, buckets, start, target.rank(total, false), target.rank(total, true));
+      } else {
+        exact.set(group, isExact(before, earlier[group]));
+        place(
+            group,
+            buckets,
+            start,
+            before.totals(LOWER_RANK).narrow(earlier[group]),
+            before.totals(UPPER_RANK).narrow(earlier[group]));
+      }
     }
-    int[] only = new int[count];
-    Arrays.fill(only, lows.length == 0 ? GroupTable.ABSENT : 0);
+  }
+
+  private void place(int group, int[] buckets, int start, long lowerRank, long upperRank) {
+    int at = start;
+    long passed = 0;
+    for (; passed + counts.narrow(buckets[at]) < lowerRank; at++) {
+      passed += counts.narrow(buckets[at]);
+    }
+    lowers[group] = buckets[at];
+    uppers[group] = buckets[upperRank - passed <= counts.narrow(buckets[at]) ? at : at + 1];
+    lowerRanks[group] = lowerRank - passed;
+    upperRanks[group] = upperRank - passed;
+  }
+
+  /** The groups, with one total that none has yet. */
+  private GroupTable keys() {
+    if (keyCount > 0) {
+      return histogram.firstKeys(1);
+    }
+    GroupTable only = noQuantiles(0);
+    if (histogram.size() > 0) {
+      var _ = only.add(1, noKeys(1));
+    }
     return only;
   }
 
-  public boolean holds(int group, long magnitude) {
-    return group != GroupTable.ABSENT && lows[group] <= magnitude && magnitude <= highs[group];
+  /** Reads the one key of so many rows where groups have none. */
+  public static GroupTable.KeyReader noKeys(int count) {
+    return (_, into) -> {
+      into.addEmpty();
+      return new int[count];
+    };
   }
 
-  public @Nullable BigDecimal quantile(int group) {
-    return group == GroupTable.ABSENT ? null : requireNonNull(quantiles)[group];
+  public static GroupTable noQuantiles(int keyCount) {
+    return new GroupTable(Math.max(1, keyCount), new int[] {1});
   }
 
-  /** What is known once the next histogram is. */
-  public Brackets narrowed(GroupTable histogram, Target target) {
-    int[] buckets = histogram.sorted();
-    int[] starts = starts(histogram);
-    int count = starts.length - 1;
-    boolean first = shift == FIRST_SHIFT;
-    Brackets next = first ? new Brackets(keyCount) : new Brackets(keyCount, groups);
-    var keys = histogram.keysOf(Arrays.stream(starts, 0, count).map(at -> buckets[at]).toArray());
-    int[] ids =
-        keyCount == 0 ? new int[count] : first ? next.groups.add(count, keys) : find(count, keys);
-    Heap.expect(100L * count);
-    next.lows = new long[count];
-    next.highs = new long[count];
-    next.lowerRanks = new long[count];
-    next.upperRanks = new long[count];
-    BigDecimal[] found = new BigDecimal[count];
-    GroupTotals counts = histogram.totals(0);
-    long undecided = 0;
-    for (int run = 0; run < count; run++) {
-      int id = ids[run];
-      long total = 0;
-      for (int at = starts[run]; first && at < starts[run + 1]; at++) {
-        total += counts.narrow(buckets[at]);
-      }
-      long lowerRank = first ? target.rank(total, false) : lowerRanks[id];
-      long upperRank = first ? target.rank(total, true) : upperRanks[id];
-      int at = starts[run];
-      for (; counts.narrow(buckets[at]) < lowerRank; at++) {
-        lowerRank -= counts.narrow(buckets[at]);
-        upperRank -= counts.narrow(buckets[at]);
-      }
-      int lower = buckets[at];
-      int upper = upperRank <= counts.narrow(lower) ? lower : buckets[at + 1];
-      next.lows[id] = histogram.totals(1).narrow(lower);
-      next.highs[id] = histogram.totals(2).narrow(upper);
-      next.lowerRanks[id] = lowerRank;
-      next.upperRanks[id] = upperRank;
-      if (onlyNumber(histogram, lower) instanceof BigDecimal one
-          && onlyNumber(histogram, upper) instanceof BigDecimal other) {
-        found[id] = lower == upper ? one : one.add(other).divide(BigDecimal.TWO);
-      } else {
-        undecided += counts.narrow(lower) + (lower == upper ? 0 : counts.narrow(upper));
+  public static GroupTable noneOpen(int keyCount) {
+    return new GroupTable(Math.max(1, keyCount), new int[] {1, 1, 1, 1, 1});
+  }
+
+  /** Its one total is the quantile, which a group that is still open lacks. */
+  public GroupTable quantiles() {
+    GroupTable quantiles = keys();
+    for (int group = 0; group < lowers.length; group++) {
+      if (isSettled(group)) {
+        BigDecimal lower = onlyNumber(group, lowers[group]);
+        quantiles
+            .totals(0)
+            .add(
+                group,
+                lowers[group] == uppers[group]
+                    ? lower
+                    : lower.add(onlyNumber(group, uppers[group])).multiply(HALF));
       }
     }
-    next.quantiles = undecided == 0 ? found : null;
-    next.shift =
-        shift < STEP || undecided <= FEW + (long) FEW_A_GROUP * count ? EXACT : shift - STEP;
-    return next;
+    return quantiles;
   }
 
-  /** Where each group's buckets start among the sorted ones, and then where they end. */
-  private int[] starts(GroupTable histogram) {
-    int[] buckets = histogram.sorted();
-    return IntStream.rangeClosed(0, buckets.length)
-        .filter(at ->
-            at == 0 || at == buckets.length || differ(histogram, buckets[at - 1], buckets[at]))
-        .toArray();
-  }
-
-  private boolean differ(GroupTable histogram, int bucket, int other) {
-    for (int key = 0; key < keyCount; key++) {
-      if (histogram.value(key, bucket) != histogram.value(key, other)) {
-        return true;
-      }
+  public GroupTable open() {
+    int[] unsettled = IntStream.range(0, lowers.length).filter(it -> !isSettled(it)).toArray();
+    GroupTable open = noneOpen(keyCount);
+    int[] ids = open.add(unsettled.length, keys().keysOf(unsettled));
+    for (int at = 0; at < unsettled.length; at++) {
+      int group = unsettled[at];
+      int lower = lowers[group];
+      int upper = uppers[group];
+      long numbers = counts.narrow(lower) + (lower == upper ? 0 : counts.narrow(upper));
+      boolean listed = round + 2 == ROUNDS || numbers <= (keyCount == 0 ? FEW : FEW_A_GROUP);
+      open.totals(LOW).add(ids[at], histogram.totals(1).narrow(lower));
+      open.totals(HIGH).add(ids[at], histogram.totals(2).narrow(upper));
+      open.totals(LOWER_RANK).add(ids[at], lowerRanks[group]);
+      open.totals(UPPER_RANK).add(ids[at], upperRanks[group]);
+      open.totals(EXACT).add(ids[at], listed ? 1 : 0);
     }
-    return false;
+    return open;
   }
 
-  /** Null unless all the bucket's numbers are known to be equal. */
-  private @Nullable BigDecimal onlyNumber(GroupTable histogram, int bucket) {
-    if (shift == EXACT) {
-      return histogram.values(keyCount).number(histogram.value(keyCount, bucket));
-    }
+  private boolean isSettled(int group) {
+    return exact.get(group) || (hasOneNumber(lowers[group]) && hasOneNumber(uppers[group]));
+  }
+
+  private boolean hasOneNumber(int bucket) {
     long least = histogram.totals(1).narrow(bucket);
-    return least == histogram.totals(2).narrow(bucket) && Magnitudes.isExact(least)
-        ? Magnitudes.number(least)
-        : null;
+    return least == histogram.totals(2).narrow(bucket) && Magnitudes.isExact(least);
   }
 
-  public void write(DataOutput out) throws IOException {
-    groups.write(out);
-    Wire.writeLong(out, shift);
-    PackedLongs.write(lows, lows.length, out);
-    PackedLongs.write(highs, highs.length, out);
-    out.writeBoolean(quantiles != null);
-    for (int id = 0; quantiles != null && id < quantiles.length; id++) {
-      Wire.writeNumber(out, quantiles[id]);
-    }
+  private BigDecimal onlyNumber(int group, int bucket) {
+    return exact.get(group)
+        ? requireNonNull(histogram.values(keyCount).number(histogram.value(keyCount, bucket)))
+        : Magnitudes.number(histogram.totals(1).narrow(bucket));
   }
 
-  public static Brackets read(int keyCount, DataInput in) throws IOException {
-    Brackets brackets = new Brackets(keyCount);
-    int[] ids = brackets.groups.addWritten(in);
-    IntUnaryOperator idOf = written -> keyCount == 0 ? 0 : ids[written];
-    brackets.shift = Wire.readInt(in);
-    brackets.lows = readLongs(in, idOf);
-    brackets.highs = readLongs(in, idOf);
-    if (in.readBoolean()) {
-      BigDecimal[] quantiles = new BigDecimal[brackets.lows.length];
-      for (int id = 0; id < quantiles.length; id++) {
-        quantiles[idOf.applyAsInt(id)] = Wire.readNumber(in);
-      }
-      brackets.quantiles = quantiles;
-    }
-    return brackets;
+  /** What a magnitude is shifted by to give its bucket in a round, unless that is exact. */
+  public static int shift(int round) {
+    return Math.max(0, FIRST_SHIFT - STEP * round);
   }
 
-  private static long[] readLongs(DataInput in, IntUnaryOperator idOf) throws IOException {
-    long[] written = PackedLongs.read(in);
-    long[] byId = new long[written.length];
-    for (int at = 0; at < written.length; at++) {
-      byId[idOf.applyAsInt(at)] = written[at];
-    }
-    return byId;
+  /** Whether a magnitude is within an open bracket. */
+  public static boolean holds(GroupTable open, int group, long magnitude) {
+    return group != GroupTable.ABSENT
+        && open.totals(LOW).narrow(group) <= magnitude
+        && magnitude <= open.totals(HIGH).narrow(group);
+  }
+
+  /** Whether each number within an open bracket is to be a bucket of its own. */
+  public static boolean isExact(GroupTable open, int group) {
+    return open.totals(EXACT).narrow(group) != 0;
   }
 }

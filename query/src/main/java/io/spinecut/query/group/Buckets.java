@@ -14,6 +14,16 @@ public record Buckets(int from, int to) {
     return (int) ((long) index * COUNT / partitions);
   }
 
+  /** The one bucket of a small number. Those that follow each other are far apart. */
+  public static Buckets ofNumber(int number) {
+    int bucket = bucketOf(number);
+    return new Buckets(bucket, bucket + 1);
+  }
+
+  static int bucketOf(int number) {
+    return Integer.reverse(number) >>> Integer.SIZE - BITS;
+  }
+
   static int of(long hash) {
     return (int) (hash >>> Long.SIZE - BITS);
   }

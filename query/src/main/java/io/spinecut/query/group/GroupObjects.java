@@ -9,45 +9,60 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** One total for each group that is no number, such as a set or the least of some strings. */
+/** A total for each group that is no number, such as a set or the least of some strings. */
 public final class GroupObjects<V> {
   /** About what a total takes. */
   static final int FOOTPRINT = 200;
 
   private final BinaryOperator<V> combine;
   private final Codec<V> codec;
-  private final List<V> totals = new ArrayList<>();
+  private final List<@Nullable V> totals = new ArrayList<>();
 
   public GroupObjects(BinaryOperator<V> combine, Codec<V> codec) {
     this.combine = combine;
     this.codec = codec;
   }
 
-  public V get(int group) {
-    return totals.get(group);
+  /** Empty, and for values that are all equal within a group. */
+  GroupObjects<V> keepingAny() {
+    return new GroupObjects<>((any, _) -> any, codec);
   }
 
-  /** Adds the n-th value to the n-th of the groups. Every new group must get one. */
-  public void add(int[] groups, int count, IntFunction<V> values) {
-    int known = totals.size();
+  /** Null for a group that has none, or is {@linkplain GroupTable#ABSENT absent}. */
+  public @Nullable V get(int group) {
+    return group >= 0 && group < totals.size() ? totals.get(group) : null;
+  }
+
+  /** Adds the n-th value, if there is one, to the n-th of the groups. */
+  public void add(int[] groups, int count, IntFunction<? extends @Nullable V> values) {
     for (int at = 0; at < count; at++) {
-      while (totals.size() <= groups[at]) {
-        totals.add(null);
-      }
-      V value = values.apply(at);
-      V total = totals.get(groups[at]);
-      totals.set(groups[at], total == null ? value : combine.apply(total, value));
+      add(groups[at], values.apply(at));
     }
-    Heap.expect((long) FOOTPRINT * (totals.size() - known));
+  }
+
+  private void add(int group, @Nullable V value) {
+    if (value == null) {
+      return;
+    }
+    while (totals.size() <= group) {
+      Heap.expect(FOOTPRINT);
+      totals.add(null);
+    }
+    V total = totals.get(group);
+    totals.set(group, total == null ? value : combine.apply(total, value));
   }
 
   void write(int group, DataOutput out) throws IOException {
-    codec.write(totals.get(group), out);
+    V total = get(group);
+    out.writeBoolean(total != null);
+    if (total != null) {
+      codec.write(total, out);
+    }
   }
 
-  void add(int group, DataInput in) throws IOException {
-    V value = codec.read(in);
-    add(new int[] {group}, 1, _ -> value);
+  void read(int group, DataInput in) throws IOException {
+    add(group, in.readBoolean() ? codec.read(in) : null);
   }
 }

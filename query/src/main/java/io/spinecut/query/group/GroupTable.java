@@ -38,6 +38,7 @@ public final class GroupTable {
   private final KeyIndex[] pairs;
   private final GroupTotals[] totals;
   private @Nullable GroupObjects<?> objects;
+  private @Nullable Finder elsewhere;
   private final KeyList arriving = new KeyList();
   private int @Nullable [] sorted;
 
@@ -46,6 +47,16 @@ public final class GroupTable {
   public interface KeyReader {
     /** Adds to an empty list values that some row has, and returns each row's place in it. */
     int[] read(int key, KeyList into);
+  }
+
+  /** The group of each of some rows, or {@link #ABSENT}, in a table that has their totals. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Found(GroupTable table, int[] groups) {}
+
+  /** Looks keys up in a table that is elsewhere. */
+  @FunctionalInterface
+  public interface Finder {
+    Found lookUp(int count, KeyReader reader);
   }
 
   private GroupTable(KeyIndex[] keys, KeyIndex[] pairs, GroupTotals... totals) {
@@ -64,6 +75,9 @@ public final class GroupTable {
   }
 
   public int size() {
+    if (elsewhere != null) {
+      throw new IllegalStateException("this table is on other workers, and can only be asked");
+    }
     return pairs.length == 0 ? keys[0].size() : pairs[pairs.length - 1].size();
   }
 
@@ -94,6 +108,20 @@ public final class GroupTable {
   /** The group of each of so many rows, or {@link #ABSENT}. This changes nothing. */
   public int[] find(int count, KeyReader reader) {
     return number(count, reader, new KeyList(), false);
+  }
+
+  /** The same for the document's rows, whose task may have only a stand-in for the table. */
+  public Found lookUp(int count, KeyReader reader) {
+    return elsewhere != null
+        ? elsewhere.lookUp(count, reader)
+        : new Found(this, find(count, reader));
+  }
+
+  /** A table that is good only to {@link #lookUp} keys. */
+  public static GroupTable standingFor(Finder elsewhere) {
+    GroupTable table = new GroupTable(1, new int[0]);
+    table.elsewhere = elsewhere;
+    return table;
   }
 
   private int[] number(int count, KeyReader reader, KeyList list, boolean adds) {
@@ -199,7 +227,7 @@ public final class GroupTable {
 
   /** Adds another table, in which every group has all its totals, and they are small integers. */
   public void addAll(GroupTable other) {
-    int[] groups = add(other.size(), other.keysOf(IntStream.range(0, other.size()).toArray()));
+    int[] groups = add(other.size(), other.allKeys());
     for (int at = 0; at < totals.length; at++) {
       totals[at].addAll(other.totals[at], groups, other.size());
     }
@@ -207,14 +235,53 @@ public final class GroupTable {
 
   /** A finished table of all keys but the last, whose total is how many groups here have them. */
   public GroupTable countsByFirstKeys() {
-    int last = pairs.length - 1;
-    GroupTotals counts = new GroupTotals(0);
-    var first = new GroupTable(Arrays.copyOf(keys, last + 1), Arrays.copyOf(pairs, last), counts);
-    counts.makeRoom(first.size());
+    GroupTable first = firstKeys(0);
     for (int group = 0; group < size(); group++) {
-      counts.add(pairs[last].values().left(group), 1);
+      first.totals(0).add(ofFirstKeys(group), 1);
     }
     return first;
+  }
+
+  /** A table of all keys but the last, to which no group may be added, with one total of a sign. */
+  GroupTable firstKeys(int sign) {
+    int last = pairs.length - 1;
+    GroupTotals total = new GroupTotals(sign);
+    var first = new GroupTable(Arrays.copyOf(keys, last + 1), Arrays.copyOf(pairs, last), total);
+    total.makeRoom(first.size());
+    return first;
+  }
+
+  /** A group's number in {@link #firstKeys}. */
+  int ofFirstKeys(int group) {
+    return pairs[pairs.length - 1].values().left(group);
+  }
+
+  /** The groups in the order of {@link #ofFirstKeys}, and then of their last key. */
+  int[] sortedWithinFirstKeys() {
+    if (pairs.length == 0) {
+      return sorted();
+    }
+    int[] asNumbered = IntStream.range(0, firstKeys(0).size()).toArray();
+    return KeyOrder.sorted(
+        pairs[pairs.length - 1].values(), asNumbered, KeyOrder.sorted(values(pairs.length)));
+  }
+
+  /** This empty table's totals, for the groups of another. No more may be added to either. */
+  GroupTable withKeysOf(GroupTable other) {
+    GroupTable table = new GroupTable(other.keys, other.pairs, totals);
+    table.objects = objects;
+    table.admitNewGroups();
+    return table;
+  }
+
+  /** Reads the keys of every group. Each value is listed once. */
+  KeyReader allKeys() {
+    return (key, into) -> {
+      for (int id = 0; id < values(key).size(); id++) {
+        into.add(values(key), id);
+      }
+      return valueIds(key);
+    };
   }
 
   /** Reads the keys of some groups. */
@@ -263,7 +330,7 @@ public final class GroupTable {
       each.addAll(in, groups);
     }
     for (int at = 0; objects != null && at < groups.length; at++) {
-      objects.add(groups[at], in);
+      objects.read(groups[at], in);
     }
     return groups;
   }
@@ -273,6 +340,14 @@ public final class GroupTable {
     GroupTable table = new GroupTable(keyCount, new int[0]);
     table.objects = objects;
     return table;
+  }
+
+  boolean hasObjects() {
+    return objects != null;
+  }
+
+  void setObjects(GroupObjects<?> objects) {
+    this.objects = objects;
   }
 
   /** Of the type that the table was made with. */
@@ -371,7 +446,7 @@ public final class GroupTable {
         each.addWide(group, in);
       }
       if (objects != null) {
-        objects.add(group, in);
+        objects.read(group, in);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("a run is malformed", e);

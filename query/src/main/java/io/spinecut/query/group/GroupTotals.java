@@ -1,5 +1,7 @@
 package io.spinecut.query.group;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
@@ -119,6 +121,25 @@ public final class GroupTotals {
     unscaled[group] = sum;
   }
 
+  void add(int group, BigDecimal value) {
+    if (value.scale() < 0 || value.scale() > MAX_SCALE || value.precision() > MAX_SCALE) {
+      addWide(group, value);
+    } else {
+      raiseScale(value.scale());
+      add(group, value.scaleByPowerOfTen(value.scale()).longValue(), value.scale());
+    }
+  }
+
+  /** Adds one of another's totals. */
+  void add(int group, GroupTotals other, int otherGroup) {
+    if (other.wide != null && other.wide[otherGroup] != null) {
+      addWide(group, requireNonNull(other.get(otherGroup)));
+    } else if (other.unscaled[otherGroup] != NONE) {
+      raiseScale(other.scale);
+      add(group, other.narrow(otherGroup), other.scale);
+    }
+  }
+
   private void add(int group, long value, int ownScale) {
     long factor = ownScale == scale ? 1 : Math.powExact(10L, scale - ownScale);
     if (factor == 1 || Math.abs(value) < Narrow.LIMIT / factor) {
@@ -159,16 +180,19 @@ public final class GroupTotals {
     return unscaled[group] * (sign | 1);
   }
 
-  /** The totals of the groups given, one a row, and valid where a group has a number. */
+  /** The totals of the groups given, one a row, and valid where there is one with a number. */
   public Numbers column(Scratch scratch, int[] groups) {
     if (wide != null) {
-      return NumberMath.compute(scratch, scratch.all(), row -> get(groups[row]));
+      return NumberMath.compute(
+          scratch,
+          scratch.all(),
+          row -> groups[row] == GroupTable.ABSENT ? null : get(groups[row]));
     }
     long[] valid = scratch.emptyMask();
     long[] values = scratch.longs();
     long bound = 0;
-    for (int row = 0; row < groups.length; row++) {
-      if (unscaled[groups[row]] != NONE) {
+    for (int row = 0; row < scratch.rows(); row++) {
+      if (groups[row] != GroupTable.ABSENT && unscaled[groups[row]] != NONE) {
         Bits.set(valid, row);
         values[row] = narrow(groups[row]);
         bound = Math.max(bound, Math.abs(values[row]));
@@ -177,7 +201,7 @@ public final class GroupTotals {
     return Narrow.of(scratch, valid, values, scale, bound);
   }
 
-  private @Nullable BigDecimal get(int group) {
+  public @Nullable BigDecimal get(int group) {
     return NumberTotals.combine(
         sign,
         unscaled[group] == NONE ? null : BigDecimal.valueOf(narrow(group), scale),

@@ -57,7 +57,7 @@ final class ExchangeTest {
         "for $t in /f/t, $p in $t/p group by $id := $t/@id return count(distinct-values($p/@by))",
         "for $p in //p group by $a := $p/@by return [$a, median($p/@n), quantile($p/@x, 0.3)]",
         "for $p in //p group by $a := $p/@by return median(($p/@n, $p/@x))",
-        "median(//p/@x)",
+        "let $middle := median(//p/@x) return [$middle, count(//p[@x > $middle])]",
         "median(for $p in //p group by $a := $p/@by return count($p))",
         "for $p in //p group by $a := $p/@by return [string-join($p/@id, ' '), max($p/string(@day))]",
         "for $p in //p group by $a := $p/@by return $p[@n = max($p/@n)]",

@@ -45,6 +45,7 @@ final class FlakyWorkers implements ExchangeExecutor {
             random.nextInt(4),
             random.nextBoolean() ? 64 : 1 << 20,
             16L << random.nextInt(5),
+            random.nextBoolean() ? 0 : 1 << 20,
             ExchangeSettings.MAX_GROUPS,
             ExchangeSettings.MAX_KEY_BYTES);
     Path folder = Path.of(System.getProperty("java.io.tmpdir"));
@@ -82,8 +83,9 @@ final class FlakyWorkers implements ExchangeExecutor {
   }
 
   @Override
-  public void streamAvoiding(Set<String> holders, Superstep superstep, Receiver receiver) {
-    repeatedTasks += superstep.tasks().size();
+  public void streamAvoiding(
+      Set<String> holders, Superstep superstep, boolean again, Receiver receiver) {
+    repeatedTasks += again ? superstep.tasks().size() : 0;
     stream(superstep, receiver);
   }
 

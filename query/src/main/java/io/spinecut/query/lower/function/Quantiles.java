@@ -53,7 +53,9 @@ final class Quantiles {
     for (List<Tables.Flat> run : Flattening.runs(context.detach(), numbers)) {
       run.forEach(flat -> sources.add(source(flat.rows(), List.of(), flat.item())));
     }
-    return sources.isEmpty() ? Amounts.NONE : Amounts.of(Quantile.of(target, sources, List.of()));
+    return sources.isEmpty()
+        ? Amounts.NONE
+        : Amounts.of(Quantile.of(target, sources, List.of(), null));
   }
 
   private static Amounts byGroup(Context context, Value numbers, Brackets.Target target) {
@@ -74,7 +76,8 @@ final class Quantiles {
     }
     Groups groups = parts.getFirst().grouping();
     List<Field> keys = GroupMembers.fields(context, groups.keys());
-    return Amounts.of(Quantile.of(target, sources, keys)).where(parts.getFirst().groups());
+    return Amounts.of(Quantile.of(target, sources, keys, groups.sink()))
+        .where(parts.getFirst().groups());
   }
 
   private static void addMembers(Context context, Value numbers, List<Members> parts) {

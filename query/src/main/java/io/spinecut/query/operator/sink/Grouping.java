@@ -36,15 +36,27 @@ public final class Grouping extends Partitioned {
   private final Operator<long[]> mask;
   private final List<Field> keys;
   private final List<Aggregate> aggregates;
+  private final int bucketKeys;
 
   public Grouping(Operator<long[]> mask, List<Field> keys, List<Aggregate> aggregates) {
+    this(mask, keys, aggregates, keys.size());
+  }
+
+  /** Groups that share the first {@code bucketKeys} keys are in one partition. */
+  Grouping(Operator<long[]> mask, List<Field> keys, List<Aggregate> aggregates, int bucketKeys) {
     super(
-        "group",
+        bucketKeys == keys.size() ? "group" : "histogram",
         List.of(FieldReader.forms(keys), aggregates.stream().map(Aggregate::kind).toList()),
         inputs(mask, keys, aggregates));
     this.mask = mask;
     this.keys = keys;
     this.aggregates = new ArrayList<>(aggregates);
+    this.bucketKeys = bucketKeys;
+  }
+
+  @Override
+  public int bucketKeys(GroupTable table) {
+    return bucketKeys;
   }
 
   private static List<Operator<?>> inputs(
@@ -119,7 +131,7 @@ public final class Grouping extends Partitioned {
         inputs,
         (frame, rows) -> {
           RowKeys found = new RowKeys(frame, values, rows);
-          int[] groups = frame.get(this).find(found.count(), found);
+          int[] groups = frame.get(this).lookUp(found.count(), found).groups();
           for (int at = 0; at < found.count(); at++) {
             if (groups[at] == GroupTable.ABSENT) {
               Bits.clear(rows, found.rows()[at]);

@@ -44,15 +44,15 @@ public final class KeyCounts extends Partitioned implements ByPartition {
         FieldReader.inputs(keys, counted),
         frame -> {
           Scratch scratch = frame.scratch();
-          GroupTable table = frame.get(counted);
           RowKeys rows = new RowKeys(frame, keys, frame.real());
-          int[] groups = table.find(rows.count(), rows);
+          GroupTable.Found found = frame.get(counted).lookUp(rows.count(), rows);
+          int[] groups = found.groups();
           long[] valid = scratch.emptyMask();
           long[] counts = scratch.longs();
           for (int at = 0; at < rows.count(); at++) {
             if (groups[at] != GroupTable.ABSENT) {
               Bits.set(valid, rows.rows()[at]);
-              counts[rows.rows()[at]] = table.totals(0).narrow(groups[at]);
+              counts[rows.rows()[at]] = found.table().totals(0).narrow(groups[at]);
             }
           }
           return Narrow.of(scratch, valid, counts, 0, ExchangeSettings.MAX_GROUPS);

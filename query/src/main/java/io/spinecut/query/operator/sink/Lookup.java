@@ -53,19 +53,15 @@ public final class Lookup<V> extends Partitioned {
         FieldReader.forms(fields),
         with(fields, mask, table),
         frame -> {
-          GroupTable totals = frame.get(table);
-          GroupObjects<V> objects = totals.objects();
           long[] rows = Carrying.rows(frame, mask);
           RowKeys asked = new RowKeys(frame, fields, rows);
-          int[] groups = totals.find(asked.count(), asked);
+          GroupTable.Found found = frame.get(table).lookUp(asked.count(), asked);
+          GroupObjects<V> objects = found.table().objects();
           int[] groupOf = frame.scratch().ints();
           for (int at = 0; at < asked.count(); at++) {
-            groupOf[asked.rows()[at]] = groups[at];
+            groupOf[asked.rows()[at]] = found.groups()[at];
           }
-          return Cells.<V>compute(
-              frame.scratch(),
-              rows,
-              row -> groupOf[row] == GroupTable.ABSENT ? null : objects.get(groupOf[row]));
+          return Cells.<V>compute(frame.scratch(), rows, row -> objects.get(groupOf[row]));
         });
   }
 

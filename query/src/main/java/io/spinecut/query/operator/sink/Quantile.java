@@ -3,6 +3,8 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.exchange.ByPartition;
+import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.Brackets;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.Magnitudes;
@@ -14,76 +16,78 @@ import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.plan.Field;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
 import io.spinecut.query.plan.Support;
 import io.spinecut.tree.bits.Bits;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One round of the search for an exact quantile: it takes a histogram of the numbers within the
- * last round's {@link Brackets}, and narrows them. The rounds after the one that finds it have no
+ * The search for an exact quantile. Each round takes a histogram of the numbers within the {@link
+ * Brackets} that the last one left open. The rounds after the one that settles all groups have no
  * rows, and so take no pass.
  */
-public final class Quantile extends Sink<Brackets> {
+public final class Quantile {
   /** Numbers on some rows, and the keys of each row's group. Sources may differ in scope. */
   public record Source(Operator<long[]> rows, List<Field> keys, Operator<Numbers> numbers) {}
 
-  private final Brackets.Target target;
-  private final int keyCount;
-  private final @Nullable Quantile before;
-  private final List<Grouping> histograms;
-
-  private Quantile(
-      Brackets.Target target, int keyCount, @Nullable Quantile before, List<Grouping> histograms) {
-    super(
-        "brackets",
-        List.of(target),
-        Stream.concat(histograms.stream(), Stream.ofNullable(before)).toList());
-    this.target = target;
-    this.keyCount = keyCount;
-    this.before = before;
-    this.histograms = histograms;
-  }
+  private Quantile() {}
 
   /**
-   * On the rows where some fields give a group's keys, that group's quantile of the numbers of one
-   * or more sources. With no keys it is a constant.
+   * On the rows of some groups, whose keys some fields give, each one's quantile of the numbers of
+   * one or more sources. With no groups and no keys it is a constant.
    */
   public static Operator<Numbers> of(
-      Brackets.Target target, List<Source> sources, List<Field> keys) {
-    Quantile last = null;
-    for (int round = 0; last == null || round < Brackets.ROUNDS; round++) {
-      Quantile before = last;
-      List<Grouping> histograms = sources.stream().map(it -> histogram(it, before)).toList();
-      last = new Quantile(target, keys.size(), before, histograms);
+      Brackets.Target target, List<Source> sources, List<Field> keys, @Nullable Grouping owner) {
+    List<Operator<GroupTable>> settled = new ArrayList<>();
+    Narrowing open = null;
+    for (int round = 0; round < Brackets.ROUNDS; round++) {
+      List<Partitioned> tables = new ArrayList<>();
+      for (Source source : sources) {
+        tables.add(histogram(source, round, open));
+      }
+      if (open != null) {
+        tables.add(open);
+      }
+      Narrowing quantiles = new Narrowing(target, keys.size(), round, tables, false);
+      settled.add(owner == null ? quantiles : owner.alongside(quantiles));
+      open = new Narrowing(target, keys.size(), round, tables, true);
     }
-    return last.at(keys);
-  }
-
-  private Operator<Numbers> at(List<Field> keys) {
     return Operator.local(
         "quantile",
         FieldReader.forms(keys),
-        FieldReader.inputs(keys, this),
-        frame -> {
-          Brackets brackets = frame.get(this);
-          Scratch scratch = frame.scratch();
-          if (keys.isEmpty()) {
-            var quantile = brackets.quantile(brackets.find(1, (_, _) -> new int[0])[0]);
-            return quantile == null ? Numbers.none(scratch) : Numbers.constant(scratch, quantile);
-          }
-          int[] groups = brackets.find(scratch.rows(), new RowKeys(frame, keys, scratch.all()));
-          return NumberMath.compute(scratch, scratch.all(), row -> brackets.quantile(groups[row]));
-        });
+        FieldReader.inputs(keys, settled.toArray(Operator<?>[]::new)),
+        frame -> keys.isEmpty() ? constant(frame, settled) : byGroup(frame, keys, settled));
   }
 
-  private static Grouping histogram(Source source, @Nullable Quantile before) {
+  private static Numbers constant(Frame frame, List<Operator<GroupTable>> settled) {
+    for (Operator<GroupTable> round : settled) {
+      GroupTable table = frame.get(round);
+      if (table.size() > 0 && table.totals(0).get(0) instanceof BigDecimal quantile) {
+        return Numbers.constant(frame.scratch(), quantile);
+      }
+    }
+    return Numbers.none(frame.scratch());
+  }
+
+  private static Numbers byGroup(
+      Frame frame, List<Field> keys, List<Operator<GroupTable>> settled) {
+    Scratch scratch = frame.scratch();
+    Numbers all = Numbers.none(scratch);
+    for (Operator<GroupTable> round : settled) {
+      GroupTable table = frame.get(round);
+      if (table.size() > 0) {
+        int[] groups = table.find(scratch.rows(), new RowKeys(frame, keys, scratch.all()));
+        Numbers own = table.totals(0).column(scratch, groups);
+        all = NumberMath.choose(own.valid(), own, all);
+      }
+    }
+    return all;
+  }
+
+  private static Grouping histogram(Source source, int round, @Nullable Narrowing open) {
     Operator<Numbers> numbers = Arithmetic.where(source.rows, source.numbers);
     Operator<Numbers> magnitudes =
         Operator.local(
@@ -93,7 +97,7 @@ public final class Quantile extends Sink<Brackets> {
             Support.within(0),
             frame -> Magnitudes.of(frame.get(numbers), frame.scratch()));
     List<Operator<?>> inputs = FieldReader.inputs(source.keys, magnitudes, numbers);
-    inputs.addAll(Stream.ofNullable(before).toList());
+    inputs.addAll(Stream.ofNullable(open).toList());
     Operator<Numbers> buckets =
         Operator.local(
             "bucket",
@@ -102,52 +106,50 @@ public final class Quantile extends Sink<Brackets> {
             Support.within(0),
             frame -> {
               Narrow own = (Narrow) frame.get(magnitudes);
-              if (before == null) {
-                return shifted(own, new Brackets(0).shift(), frame.scratch());
-              }
-              Brackets brackets = frame.get(before);
-              long[] rows = within(brackets, frame, source.keys, own);
-              return brackets.shift() == Brackets.EXACT
-                  ? frame.get(numbers).where(rows)
-                  : shifted(own.where(rows), brackets.shift(), frame.scratch());
+              return open == null
+                  ? shifted(own, round, frame.scratch())
+                  : within(frame.get(open), frame, source.keys, own, frame.get(numbers), round);
             });
     Operator<long[]> counted = Logic.and(source.rows, Arithmetic.valid(buckets));
     List<Field> keys = new ArrayList<>(source.keys);
     keys.add(Field.of(new Field.NumberCase(Logic.TRUE, buckets)));
     return new Grouping(
-        before == null ? counted : Logic.and(before.isOpen(), counted),
+        open == null ? counted : Logic.and(GroupCount.hasAny(open), counted),
         keys,
         List.of(
             new Grouping.Aggregate(NumberCombiner.SUM, Arithmetic.ONE),
             new Grouping.Aggregate(NumberCombiner.MIN, magnitudes),
-            new Grouping.Aggregate(NumberCombiner.MAX, magnitudes)));
+            new Grouping.Aggregate(NumberCombiner.MAX, magnitudes)),
+        source.keys.size());
   }
 
-  private Operator<long[]> isOpen() {
-    return Operator.cheap(
-        Scope.CONSTANT,
-        "still open",
-        List.of(),
-        List.of(this),
-        frame -> frame.get(this).isDone() ? frame.scratch().none() : frame.scratch().all());
-  }
-
-  private static long[] within(
-      Brackets brackets, Frame frame, List<Field> keys, Narrow magnitudes) {
-    long[] rows = frame.scratch().emptyMask();
-    RowKeys listed =
-        new RowKeys(frame, keys, frame.scratch().and(magnitudes.valid(), frame.real()));
-    int[] groups = brackets.find(listed.count(), listed);
+  /** The buckets of the numbers within open brackets. */
+  private static Numbers within(
+      GroupTable open,
+      Frame frame,
+      List<Field> keys,
+      Narrow magnitudes,
+      Numbers numbers,
+      int round) {
+    Scratch scratch = frame.scratch();
+    RowKeys listed = new RowKeys(frame, keys, scratch.and(magnitudes.valid(), frame.real()));
+    GroupTable.Found found =
+        open.lookUp(listed.count(), keys.isEmpty() ? Brackets.noKeys(listed.count()) : listed);
     long[] values = magnitudes.values();
+    long[] exact = scratch.emptyMask();
+    long[] coarse = scratch.emptyMask();
     for (int at = 0; at < listed.count(); at++) {
-      if (brackets.holds(groups[at], values[listed.rows()[at]])) {
-        Bits.set(rows, listed.rows()[at]);
+      int row = listed.rows()[at];
+      if (Brackets.holds(found.table(), found.groups()[at], values[row])) {
+        Bits.set(Brackets.isExact(found.table(), found.groups()[at]) ? exact : coarse, row);
       }
     }
-    return rows;
+    return NumberMath.choose(
+        exact, numbers.where(exact), shifted(magnitudes.where(coarse), round, scratch));
   }
 
-  private static Numbers shifted(Narrow magnitudes, int shift, Scratch scratch) {
+  private static Numbers shifted(Narrow magnitudes, int round, Scratch scratch) {
+    int shift = Brackets.shift(round);
     long[] values = magnitudes.values();
     long[] buckets = scratch.longs();
     for (int row = 0; row < scratch.rows(); row++) {
@@ -156,34 +158,60 @@ public final class Quantile extends Sink<Brackets> {
     return Narrow.of(scratch, magnitudes.valid(), buckets, 0, (magnitudes.bound() >> shift) + 1);
   }
 
-  @Override
-  public Brackets start() {
-    return new Brackets(keyCount);
-  }
+  /** One round's open brackets or its quantiles, from its histograms and the brackets before. */
+  private static final class Narrowing extends Partitioned implements ByPartition {
+    private final Brackets.Target target;
+    private final int keyCount;
+    private final int round;
+    private final List<Partitioned> tables;
+    private final boolean open;
 
-  @Override
-  public Brackets collect(Brackets first, Frame frame) {
-    Brackets known = before == null ? first : frame.get(before);
-    if (known.isDone()) {
-      return known;
+    Narrowing(
+        Brackets.Target target, int keyCount, int round, List<Partitioned> tables, boolean open) {
+      super(open ? "open brackets" : "quantiles", List.of(target), tables);
+      this.target = target;
+      this.keyCount = keyCount;
+      this.round = round;
+      this.tables = tables;
+      this.open = open;
     }
-    return known.narrowed(
-        histograms.size() == 1 ? frame.get(histograms.getFirst()) : merged(frame), target);
-  }
 
-  private GroupTable merged(Frame frame) {
-    GroupTable all = histograms.getFirst().start();
-    histograms.forEach(histogram -> all.addAll(frame.get(histogram)));
-    return all;
-  }
+    @Override
+    public List<Partitioned> tables() {
+      return tables;
+    }
 
-  @Override
-  public void write(Brackets brackets, DataOutput out) throws IOException {
-    brackets.write(out);
-  }
+    @Override
+    public int bucketKeys(GroupTable table) {
+      return keyCount;
+    }
 
-  @Override
-  public Brackets read(DataInput in) throws IOException {
-    return Brackets.read(keyCount, in);
+    @Override
+    public boolean isSmall() {
+      return keyCount == 0;
+    }
+
+    @Override
+    public GroupTable start() {
+      return open ? Brackets.noneOpen(keyCount) : Brackets.noQuantiles(keyCount);
+    }
+
+    @Override
+    public GroupTable collect(GroupTable none, Frame frame) {
+      List<Partitioned> histograms = tables.subList(0, tables.size() - Math.min(round, 1));
+      GroupTable histogram = frame.get(histograms.getFirst());
+      if (histograms.size() > 1) {
+        histogram = histograms.getFirst().start();
+        for (Partitioned each : histograms) {
+          histogram.addAll(frame.get(each));
+        }
+      }
+      if (histogram.size() == 0) {
+        return none;
+      }
+      GroupTable before = round == 0 ? null : frame.get(tables.getLast());
+      Brackets brackets = new Brackets(histogram, round, before, target);
+      return open ? brackets.open() : brackets.quantiles();
+    }
   }
 }

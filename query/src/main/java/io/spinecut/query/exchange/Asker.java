@@ -1,0 +1,105 @@
+package io.spinecut.query.exchange;
+
+import io.spinecut.query.group.Buckets;
+import io.spinecut.query.group.GroupAnswers;
+import io.spinecut.query.group.GroupTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands, in one task, for a table that is spread over the workers. It knows the keys that its
+ * chunk has asked for before. Any other it notes as a question and takes to be absent, and then the
+ * task's output is worthless: the task runs again once there are answers.
+ */
+public final class Asker implements GroupTable.Finder {
+  private final int id;
+  private final Partitioned sink;
+  private final List<Inputs> batches;
+  private final int chunk;
+  private final Outboxes.Outbox outbox;
+  private final BooleanSupplier cancelled;
+  private final TableKind kind;
+  private @Nullable GroupTable answers;
+  private GroupTable questions;
+
+  /** Each batch has the answers to one round of questions. */
+  public Asker(
+      int id,
+      Partitioned sink,
+      List<Inputs> batches,
+      int chunk,
+      Outboxes.Outbox outbox,
+      BooleanSupplier cancelled) {
+    this.id = id;
+    this.sink = sink;
+    this.batches = batches;
+    this.chunk = chunk;
+    this.outbox = outbox;
+    this.cancelled = cancelled;
+    kind = Inquiries.questions(sink);
+    questions = kind.start();
+  }
+
+  @Override
+  public GroupTable.Found lookUp(int count, GroupTable.KeyReader keys) {
+    GroupTable known = answers();
+    GroupTable.KeyReader withChunk =
+        (key, into) -> {
+          if (key < known.keyCount() - 1) {
+            return keys.read(key, into);
+          }
+          into.addNumber(chunk, 0);
+          return new int[count];
+        };
+    int[] groups = known.size() == 0 ? absent(count) : known.find(count, withChunk);
+    int[] unasked = new int[count];
+    int asking = 0;
+    for (int at = 0; at < count; at++) {
+      if (groups[at] == GroupTable.ABSENT) {
+        unasked[asking++] = at;
+      } else if (!GroupAnswers.isFound(known, groups[at])) {
+        groups[at] = GroupTable.ABSENT;
+      }
+    }
+    if (asking > 0) {
+      ask(withChunk, unasked, asking);
+    }
+    return new GroupTable.Found(known, groups);
+  }
+
+  private static int[] absent(int count) {
+    int[] groups = new int[count];
+    Arrays.fill(groups, GroupTable.ABSENT);
+    return groups;
+  }
+
+  private GroupTable answers() {
+    if (answers == null) {
+      GroupTable table = Inquiries.answers(sink).start();
+      batches.forEach(batch -> batch.addTo(table, Buckets.ofNumber(chunk), cancelled));
+      answers = table;
+    }
+    return answers;
+  }
+
+  private void ask(GroupTable.KeyReader keys, int[] rows, int count) {
+    var _ =
+        questions.add(
+            count,
+            (key, into) -> {
+              int[] places = keys.read(key, into);
+              for (int at = 0; at < count; at++) {
+                places[at] = places[rows[at]];
+              }
+              return places;
+            });
+    questions = outbox.keepIfLarge(id, kind, questions);
+  }
+
+  /** Leaves the last questions in the outbox. */
+  public void finish() {
+    outbox.keep(id, kind, questions);
+  }
+}

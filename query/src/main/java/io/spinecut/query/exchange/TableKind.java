@@ -1,0 +1,12 @@
+package io.spinecut.query.exchange;
+
+import io.spinecut.query.group.GroupHashes;
+import io.spinecut.query.group.GroupTable;
+
+/** Tables that can be exchanged with each other: they have the same keys, totals and buckets. */
+public interface TableKind {
+  /** An empty one. */
+  GroupTable start();
+
+  GroupHashes hashes(GroupTable table, long seed);
+}

@@ -1,0 +1,118 @@
+package io.spinecut.query.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.LocalExecutor;
+import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.plan.Field;
+import io.spinecut.tree.error.SpinecutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The limits on groups and on disk, with smaller figures than the real ones. */
+class ExchangeLimitsTest {
+  private static final int KEYS = 30_000;
+  private static final int KEY_BYTES = 12;
+  private static final String DISTINCT = "count(distinct-values(/r/a/@k))";
+  private static final long ANY = Long.MAX_VALUE / 4;
+
+  /** Each key comes twice, in different chunks. */
+  private static final LocalDocument DOCUMENT =
+      LocalIngest.inMemory(
+          IntStream.range(0, 2 * KEYS)
+              .mapToObj(at -> "<a k='key %08d' n='%d'/>".formatted(at % KEYS, at % 50))
+              .collect(Collectors.joining("", "<r>", "</r>")),
+          IngestOptions.of(Format.XML).withChunkBytes(32 << 10));
+
+  @TempDir Path dir;
+
+  private static LocalExecutor limited(long groups, long keyBytes) {
+    var settings = new ExchangeSettings(1_000, 1 << 20, 100_000, 1 << 20, groups, keyBytes);
+    return new LocalExecutor(DOCUMENT.chunks(), settings, Site.alone(100_000));
+  }
+
+  private static Query.Result run(String query, SuperstepExecutor executor) {
+    return Query.parse(query).run(DOCUMENT.manifest(), Page.FIRST, executor);
+  }
+
+  private static String scalar(String query, SuperstepExecutor executor) {
+    return ((Answer.Scalar) run(query, executor).answer()).value().text();
+  }
+
+  private static SpinecutException refusal(SuperstepExecutor executor) {
+    return catchThrowableOfType(SpinecutException.class, () -> run(DISTINCT, executor));
+  }
+
+  @Test
+  void theLimitsAreExact() {
+    assertThat(scalar(DISTINCT, limited(KEYS, KEYS * KEY_BYTES))).isEqualTo("" + KEYS);
+    for (var executor : List.of(limited(KEYS - 1, ANY), limited(ANY, KEYS * KEY_BYTES - 1))) {
+      assertThat(refusal(executor).code()).isEqualTo("TOO_MANY_GROUPS");
+    }
+  }
+
+  @Test
+  void farTooManyAreRefusedBeforeTheDocumentIsRead() {
+    var settings = new ExchangeSettings(100, 1 << 20, 100_000, 1 << 20, 500, ANY);
+    RunStore runs = new RunStore(dir, 0, () -> Long.MAX_VALUE);
+    ForkJoinPool oneThread = new ForkJoinPool(1);
+    try (oneThread) {
+      var executor = new LocalExecutor(DOCUMENT.chunks(), settings, Site.alone(runs));
+      assertThat(oneThread.submit(() -> refusal(executor).code()).join())
+          .isEqualTo("TOO_MANY_GROUPS");
+    }
+    assertThat(runs.usage().spilledBytes()).isLessThan(KEYS * KEY_BYTES / 2);
+  }
+
+  @Test
+  void aFullDiskIsRetryableAndLeavesNothingBehind() {
+    AtomicLong free = new AtomicLong();
+    RunStore runs = new RunStore(dir, 100_000, free::get);
+    var executor =
+        new LocalExecutor(DOCUMENT.chunks(), limited(ANY, ANY).settings(), Site.alone(runs));
+    SpinecutException full = refusal(executor);
+    assertThat(full.code()).isEqualTo("DISK_FULL");
+    assertThat(full.retryable()).isTrue();
+    assertThat(runs.usage()).isEqualTo(new RunStore.Usage(0, 0, 0, 0));
+
+    free.set(Long.MAX_VALUE);
+    assertThat(scalar(DISTINCT, executor)).isEqualTo("" + KEYS);
+    assertThat(runs.usage().spilledBytes()).isPositive();
+    assertThat(runs.usage().exchanges()).isZero();
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void fewGroupsTakeNoFurtherRound() {
+    assertThat(run("count(distinct-values(/r/a/@n))", limited(ANY, ANY)).supersteps()).isEqualTo(2);
+    assertThat(run(DISTINCT, limited(ANY, ANY)).supersteps()).isEqualTo(4);
+  }
+
+  @Test
+  void runsThatNobodyKeepsAreDropped() {
+    RunStore runs = new RunStore(dir, 0, () -> Long.MAX_VALUE);
+    runs.put(
+        1, runs.newLot(), new Grouping(Logic.TRUE, List.of(Field.EMPTY), List.of()), new byte[9]);
+    runs.dropIdle(Duration.ofHours(1));
+    assertThat(runs.usage().diskBytes()).isEqualTo(9);
+    runs.dropIdle(Duration.ZERO);
+    assertThat(runs.usage().exchanges()).isZero();
+  }
+}
