@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Numeral {
   public static final int MAX_BYTES = 1024;
+
+  /** The room that {@link #formatWhole} needs. */
+  public static final int WHOLE_BYTES = 32;
+
+  private static final long EIGHT_DIGITS = 100_000_000;
   public static final int MAX_EXPONENT = 1000;
 
   /** The largest scale of a narrow number, and the most digits it may have. */
@@ -193,6 +198,27 @@ public final class Numeral {
     return Math.max(digits(Math.abs(unscaled)), scale + 1)
         + Integer.signum(scale)
         + (int) (unscaled >>> 63);
+  }
+
+  /** Points the slice at the digits of any long but the least, in an array of 32 bytes. */
+  public static Slice formatWhole(long number, byte[] room, Slice into) {
+    long magnitude = Math.abs(number);
+    long upper = magnitude / EIGHT_DIGITS;
+    Bytes.setLong(room, 8, spellEight(upper / EIGHT_DIGITS));
+    Bytes.setLong(room, 16, spellEight(upper % EIGHT_DIGITS));
+    Bytes.setLong(room, 24, spellEight(magnitude % EIGHT_DIGITS));
+    int length = Math.max(1, digits(magnitude));
+    room[WHOLE_BYTES - length - 1] = '-';
+    return into.set(room, WHOLE_BYTES - length - (int) (number >>> 63), WHOLE_BYTES);
+  }
+
+  /** Halves the digits three times, with all parts side by side in one word. */
+  private static long spellEight(long number) {
+    long fours = number / 10_000 | number % 10_000 << 32;
+    long hundreds = fours * 10_486 >>> 20 & 0x7F0000007FL;
+    long twos = hundreds | fours - 100 * hundreds << 16;
+    long tens = twos * 103 >>> 10 & 0x000F000F000F000FL;
+    return (tens | twos - 10 * tens << 8) + 0x3030303030303030L;
   }
 
   /** Writes a narrow number so that it ends at {@code end}, and returns where it starts. */

@@ -13,4 +13,13 @@ public interface StringSink {
     Bytes.setLong(bytes, 0, key);
     add(new Slice().set(bytes, 0, Bytes.keyLength(key)));
   }
+
+  /** The same for the digits of some longs, none of which is the least. */
+  default void addIntegers(long[] numbers, int count) {
+    byte[] room = new byte[Numeral.WHOLE_BYTES];
+    Slice digits = new Slice();
+    for (int at = 0; at < count; at++) {
+      add(Numeral.formatWhole(numbers[at], room, digits));
+    }
+  }
 }

@@ -156,21 +156,15 @@ public interface Tile {
     Bits.clearAll(into, rows());
   }
 
-  /** Takes the rows and the text of a subtree, in document order. */
-  interface TextVisitor {
-    void open(int row);
-
-    /** The bytes stay valid while the tile is in use. */
-    void text(Slice text);
-
-    void close(int row);
-  }
-
   /**
-   * For a tile with folded nodes: visits the subtrees of some rows, each row once, with the own
-   * values of the rows that pass a test and those of all folded nodes.
+   * For a tile with folded nodes: joins the text of the subtrees of some elements, which is the own
+   * values of elements, texts and their fragments, folded or not. The bytes stay valid while the
+   * tile is in use.
+   *
+   * @param starts gets where the text of each row of those subtrees starts, as {@code ends} does
+   *     where it ends
    */
-  default void visitText(long[] tops, LabelTest holders, TextVisitor visitor) {
+  default byte[] joinText(long[] tops, byte[] inHole, int[] starts, int[] ends) {
     throw new UnsupportedOperationException("this view has no folded nodes");
   }
 

@@ -51,7 +51,7 @@ public interface ValueColumn {
   /** Writes the length in bytes of the value of each given row that has one. */
   void lengths(long[] rows, int[] into);
 
-  /** Writes the length in code points of the value of each given row that has one. */
+  /** The same in code points. It may write those of other rows that have a value. */
   void characters(long[] rows, int[] into);
 
   /** False only if no value lies in the range. It reads the synopsis, and a filter at most. */

@@ -26,6 +26,12 @@ public final class ChosenTexts extends Texts {
   }
 
   @Override
+  public Texts forPrefix(int characters) {
+    return new ChosenTexts(
+        scratch, mask, chosen.forPrefix(characters), others.forPrefix(characters));
+  }
+
+  @Override
   public void retain(Predicate<Slice> test, long[] rows) {
     long[] rest = scratch.andNot(rows, mask);
     Bits.and(rows, mask, rows, scratch.rows());

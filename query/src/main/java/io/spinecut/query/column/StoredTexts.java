@@ -1,5 +1,6 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
@@ -91,7 +92,11 @@ public final class StoredTexts extends Texts {
     if (column != null) {
       column.characters(rows, lengths);
     }
-    return NumberMath.counts(scratch, rows, row -> lengths[row]);
+    int bound = 0;
+    for (int row = 0, end = scratch.rows(); row < end; row++) {
+      bound |= lengths[row];
+    }
+    return Narrow.of(scratch, rows, Integers.of(scratch, lengths, scratch.rows()), 0, bound);
   }
 
   @Override
@@ -107,6 +112,13 @@ public final class StoredTexts extends Texts {
 
   @Nullable Timestamps timestamps() {
     return column == null ? null : column.timestamps();
+  }
+
+  @Override
+  public Texts forPrefix(int characters) {
+    return characters <= TimestampStarts.MINUTE && timestamps() instanceof Timestamps stored
+        ? new TimestampStarts(this, stored, characters)
+        : this;
   }
 
   @Override

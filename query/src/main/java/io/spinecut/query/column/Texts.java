@@ -123,6 +123,14 @@ public abstract class Texts {
     return null;
   }
 
+  /**
+   * These strings for a use that looks only at so many characters of each. Rows with the same
+   * {@linkplain #codes code} may then differ after those.
+   */
+  public Texts forPrefix(int characters) {
+    return this;
+  }
+
   /** A function of each string. Tests and codes go through to this column. */
   public final Texts map(TextChange change) {
     Texts source = this;

@@ -7,6 +7,7 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
@@ -59,6 +60,22 @@ public final class GroupTotals {
     for (int at = 0; at < groups.length; at++) {
       add(groups[at], counts[at], 0);
     }
+  }
+
+  /** As the next, for numbers on just these rows, if they are small. It says whether they are. */
+  public boolean addPacked(Numbers numbers, Selection rows, int[] groups) {
+    if (!(numbers.narrow() instanceof Narrow own) || own.scale() > MAX_SCALE) {
+      return false;
+    }
+    raiseScale(own.scale());
+    if (!(own.atScale(scale) instanceof Narrow narrow) || narrow.bound() > LARGEST_ADDED) {
+      return false;
+    }
+    long[] values = narrow.values(rows).longs();
+    for (int at = 0, count = rows.count(); at < count; at++) {
+      add(groups[at], values[at]);
+    }
+    return true;
   }
 
   /** Adds the valid numbers, all on the listed rows, the n-th row's to the n-th of the groups. */

@@ -61,6 +61,8 @@ public final class KeyList implements StringSink {
   };
 
   private final Numeral numeral = new Numeral();
+  private final byte[] room = new byte[Numeral.WHOLE_BYTES];
+  private final Slice spelled = new Slice();
   private long[] words = new long[16];
   private int size;
 
@@ -134,6 +136,23 @@ public final class KeyList implements StringSink {
     }
   }
 
+  /** Takes strings as the numbers that they spell. */
+  public StringSink numerals() {
+    return new StringSink() {
+      @Override
+      public void add(Slice text) {
+        addNumeral(text);
+      }
+
+      @Override
+      public void addIntegers(long[] numbers, int count) {
+        for (int at = 0; at < count; at++) {
+          addNumber(numbers[at], 0);
+        }
+      }
+    };
+  }
+
   /** The scale is zero or more. */
   public void addNumber(long unscaled, int scale) {
     long digits = unscaled;
@@ -143,6 +162,8 @@ public final class KeyList implements StringSink {
     }
     if (places <= MAX_SHORT_SCALE && digits > -SHORT_DIGITS && digits < SHORT_DIGITS) {
       add(word(SHORT_NUMBER, (long) places << SCALE_SHIFT | (digits << 1 ^ digits >> 63)));
+    } else if (places == 0 && digits != Long.MIN_VALUE) {
+      addLong(LONG_NUMBER, Numeral.formatWhole(digits, room, spelled));
     } else {
       addLong(LONG_NUMBER, Slice.of(BigDecimal.valueOf(digits, places).toPlainString()));
     }
@@ -299,9 +320,9 @@ public final class KeyList implements StringSink {
   public void text(int at, Slice into) {
     switch (form(at)) {
       case SHORT_STRING -> {
-        byte[] spelled = new byte[Long.BYTES];
-        Bytes.setLong(spelled, 0, string(at));
-        into.set(spelled, 0, Bytes.keyLength(string(at)));
+        byte[] text = new byte[Long.BYTES];
+        Bytes.setLong(text, 0, string(at));
+        into.set(text, 0, Bytes.keyLength(string(at)));
       }
       case LONG_STRING, LONG_NUMBER -> into.set(bytes, starts[at], starts[at] + length(at));
       default -> {

@@ -182,10 +182,7 @@ public final class Scratch {
 
   /** Whether every row of the first mask is in the second. */
   public boolean isWithin(long[] inner, long[] outer) {
-    return inner == outer
-        || inner == none
-        || outer == all
-        || Bits.isEmpty(Bits.andNot(inner, outer, temporary, rows), rows);
+    return inner == outer || inner == none || outer == all || Bits.isWithin(inner, outer, rows);
   }
 
   public Selection everyRow() {

@@ -169,6 +169,37 @@ public final class Bits {
     }
   }
 
+  /** The same for so many places. Where few dense bits are set, or all, it takes fewer steps. */
+  public static void deposit(long[] dense, int count, long[] places, int rows, long[] into) {
+    int set = count(dense, count);
+    if (set == count) {
+      copy(places, into, rows);
+    } else if (set > words(rows) / 8) {
+      deposit(dense, places, rows, into);
+    } else {
+      clearAll(into, rows);
+      int word = 0;
+      int before = 0;
+      for (int at = next(dense, 0, count); at >= 0; at = next(dense, at + 1, count)) {
+        for (; before + Long.bitCount(places[word]) <= at; word++) {
+          before += Long.bitCount(places[word]);
+        }
+        into[word] |= Long.expand(1L << at - before, places[word]);
+      }
+    }
+  }
+
+  /** Whether every row of the first mask is in the second. */
+  public static boolean isWithin(long[] inner, long[] outer, int rows) {
+    long outside = 0;
+    for (int from = 0, words = words(rows); from < words && outside == 0; from += 128) {
+      for (int word = from, end = Math.min(words, from + 128); word < end; word++) {
+        outside |= inner[word] & ~outer[word];
+      }
+    }
+    return outside == 0;
+  }
+
   /** The inverse of {@link #deposit}. */
   public static void extract(long[] mask, long[] places, int rows, long[] dense) {
     int at = 0;

@@ -91,7 +91,7 @@ public final class Bytes {
   }
 
   /** Copies a short value as two words, whatever its length, so that no branch depends on it. */
-  static void copy(byte[] source, int start, byte[] target, int at, int length) {
+  public static void copy(byte[] source, int start, byte[] target, int at, int length) {
     if (length <= SLACK && start + SLACK <= source.length) {
       setLong(target, at, getLong(source, start));
       setLong(target, at + 8, getLong(source, start + 8));

@@ -31,11 +31,6 @@ public final class GrowingBytes extends OutputStream {
     return size;
   }
 
-  /** An array that starts with the bytes, until more are written. */
-  public byte[] array() {
-    return bytes;
-  }
-
   public void reset() {
     size = 0;
   }

@@ -140,7 +140,12 @@ public final class Strings {
 
   /** The characters between two offsets. */
   public static Operator<Texts> characters(Operator<Texts> text, int from, int to) {
-    return map("characters " + from + " to " + to, text, TextChanges.between(from, to));
+    TextChange between = TextChanges.between(from, to);
+    return Operator.local(
+        "characters " + from + " to " + to,
+        List.of("map"),
+        List.of(text),
+        frame -> frame.get(text).forPrefix(to).map(between));
   }
 
   /** The number of code points, valid on the rows of the guard. */

@@ -8,6 +8,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -25,10 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class PickedTexts extends Texts {
   private final Picks picks;
   private final boolean constant;
+  private final int prefix;
   private @Nullable Sources sources;
 
   PickedTexts(Frame frame, Picks picks, boolean constant) {
-    super(frame.scratch());
+    this(frame.scratch(), picks, constant, Integer.MAX_VALUE);
+  }
+
+  private PickedTexts(Scratch scratch, Picks picks, boolean constant, int prefix) {
+    super(scratch);
+    this.prefix = prefix;
     this.picks = picks;
     this.constant = constant;
   }
@@ -53,6 +60,11 @@ final class PickedTexts extends Texts {
   @Override
   public boolean isConstant() {
     return constant;
+  }
+
+  @Override
+  public Texts forPrefix(int characters) {
+    return new PickedTexts(scratch, picks, constant, characters);
   }
 
   @Override
@@ -152,7 +164,10 @@ final class PickedTexts extends Texts {
     if (sources == null && !constant && provenance != null) {
       IntUnaryOperator rows = Picking.sources(picks, provenance);
       sources =
-          rows == null ? null : new Sources(provenance.texts().get(), rows, provenance.visitors());
+          rows == null
+              ? null
+              : new Sources(
+                  provenance.texts().get().forPrefix(prefix), rows, provenance.visitors());
     }
     return sources;
   }

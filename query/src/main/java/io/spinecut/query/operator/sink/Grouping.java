@@ -241,7 +241,11 @@ public final class Grouping extends Partitioned {
     }
     int[] groupOf = groups.add(members.count(), members);
     for (int at = 0; at < aggregates.size(); at++) {
-      groups.totals(at).add(columns.get(at), members.rows(), groupOf, members.count());
+      Numbers numbers = columns.get(at);
+      if (!frame.scratch().isSame(numbers.valid(), rows)
+          || !groups.totals(at).addPacked(numbers, frame.scratch().exactly(rows), groupOf)) {
+        groups.totals(at).add(numbers, members.rows(), groupOf, members.count());
+      }
     }
     return groups;
   }

@@ -124,7 +124,7 @@ final class RowKeys implements GroupTable.KeyReader {
       if (coded == null && texts.numbers(chosen) instanceof Narrow numbers) {
         readNumbers(numbers, chosen);
       } else {
-        readTexts(texts, coded, chosen, values::addNumeral);
+        readTexts(texts, coded, chosen, values.numerals());
       }
     }
 

@@ -1,7 +1,5 @@
 package io.spinecut.query.operator.text;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
@@ -10,11 +8,9 @@ import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.Tile;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Characters;
-import io.spinecut.tree.memory.GrowingBytes;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -47,15 +43,16 @@ final class Concatenation extends TextScan<byte[], Texts> {
     return Texts.constant(scratch, NOTHING);
   }
 
+  /** Blanks that aren't squeezed as they are joined would be scanned for each row above them. */
   @Override
   boolean readsFoldedText() {
-    return source.stored() != null;
+    return source.isPlain() && !(abridgement instanceof Abridgement.Squeezed);
   }
 
   @Override
   Texts onWanted(Frame frame) {
     if (readsFoldedText() && (frame.tile().fields() > 0 || frame.tile().hasFoldedText())) {
-      return new Subtrees(frame);
+      return ofSubtrees(frame);
     }
     Shape shape = frame.shape();
     long[] rows = textRows(frame);
@@ -69,94 +66,57 @@ final class Concatenation extends TextScan<byte[], Texts> {
     return Texts.of(frame.scratch(), (row, into) -> joined.slice(row, shape.end(row), into), false);
   }
 
-  /** The wanted rows' values on a tile that stays folded, where only their subtrees are read. */
-  private final class Subtrees extends Texts implements Tile.TextVisitor {
-    private final long[] wanted;
-    private final int[] starts;
-    private final int[] ends;
-    private final int hole;
-    private final byte[] inHole;
-    private final Squeezer squeezer = new Squeezer();
-    private final GrowingBytes text = new GrowingBytes();
-
-    Subtrees(Frame frame) {
-      super(frame.scratch());
-      wanted = frame.among(frame.real(), source.wanted());
-      starts = scratch.ints();
-      ends = scratch.ints();
-      hole = frame.tile().hole();
-      inHole = frame.boundary(Concatenation.this).inside().before();
-      if (!scratch.isEmpty(wanted)) {
-        frame.tile().visitText(wanted, requireNonNull(source.stored()), this);
-      }
+  /** On a tile that stays folded, only the wanted rows' subtrees are read. */
+  private Texts ofSubtrees(Frame frame) {
+    Scratch scratch = frame.scratch();
+    long[] wanted = frame.among(frame.real(), source.wanted());
+    if (scratch.isEmpty(wanted)) {
+      return nowhere(scratch);
     }
-
-    @Override
-    public void open(int row) {
-      starts[row] = text.size();
-      if (row == hole) {
-        text.write(inHole, 0, inHole.length);
-        squeezer.afterBlank = false;
-      }
-    }
-
-    @Override
-    public void text(Slice value) {
-      squeezer.apply(value);
-      text.write(value.bytes(), value.start(), value.length());
-    }
-
-    @Override
-    public void close(int row) {
-      ends[row] = text.size();
-    }
-
-    @Override
-    public void read(int row, Slice into) {
-      if (Bits.get(wanted, row)) {
-        into.set(text.array(), starts[row], ends[row]);
-      } else {
-        into.clear();
-      }
-    }
-  }
-
-  /** A long run of blanks would be scanned again for each of the rows above it. */
-  private final class Squeezer {
-    private final boolean squeezes = abridgement instanceof Abridgement.Squeezed;
-    private boolean afterBlank;
-
-    /** Empties a value that adds nothing to those before it. */
-    void apply(Slice value) {
-      if (squeezes && afterBlank && Utf8.isBlank(value)) {
-        value.clear();
-      } else if (squeezes && value.length() > 0) {
-        afterBlank = Characters.isSpace(value.bytes()[value.end() - 1]);
-      }
-    }
+    int[] starts = scratch.ints();
+    int[] ends = scratch.ints();
+    byte[] text =
+        frame.tile().joinText(wanted, frame.boundary(this).inside().before(), starts, ends);
+    return Texts.of(
+        scratch,
+        (row, into) -> {
+          boolean isWanted = Bits.get(wanted, row);
+          into.set(text, isWanted ? starts[row] : 0, isWanted ? ends[row] : 0);
+        },
+        false);
   }
 
   /** It may stop reading once it has {@code enough} bytes. */
   private Joined join(Frame frame, long[] rows, byte[] inHole, long enough) {
     int hole = frame.shape().hole();
     Texts texts = frame.get(source.values());
-    Squeezer squeezer = new Squeezer();
+    boolean squeezes = abridgement instanceof Abridgement.Squeezed;
     // A tile seldom has much more than a fragment's worth of text.
-    if (!squeezer.squeezes
+    if (!squeezes
         && enough > TileLimits.DEFAULT.fragmentBytes()
         && Bits.count(rows, frame.scratch().rows()) > frame.scratch().rows() / SPARSE
         && texts.joinAtOnce(rows, hole, inHole.length) instanceof Joined all) {
       System.arraycopy(inHole, 0, all.bytes(), all.starts()[Math.max(hole, 0)], inHole.length);
       return all;
     }
-    Texts.Reader reader =
-        (row, value) -> {
-          if (row == hole) {
-            value.set(inHole, 0, inHole.length);
-            squeezer.afterBlank = false;
-          } else {
+    var reader =
+        new Texts.Reader() {
+          private boolean afterBlank;
+
+          @Override
+          public void read(int row, Slice value) {
+            if (row == hole) {
+              value.set(inHole, 0, inHole.length);
+              afterBlank = false;
+              return;
+            }
             texts.read(row, value);
-            squeezer.apply(value);
+            // A long run of blanks would be scanned again for each of the rows above it.
+            if (squeezes && afterBlank && Utf8.isBlank(value)) {
+              value.clear();
+            } else if (value.length() > 0) {
+              afterBlank = Characters.isSpace(value.bytes()[value.end() - 1]);
+            }
           }
         };
     return Joined.oneByOne(frame.scratch(), rows, reader, enough);

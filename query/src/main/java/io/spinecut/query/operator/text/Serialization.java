@@ -47,7 +47,11 @@ public final class Serialization extends TextScan<byte[], Texts> {
         "serialization",
         mostBytes,
         new Source(
-            Nodes.labelled(ROWS), Strings.EMPTY, wanted, Scans.any(Axis.ANCESTOR, wanted), null),
+            Nodes.labelled(ROWS),
+            Strings.EMPTY,
+            wanted,
+            Scans.any(Axis.ANCESTOR, wanted),
+            /* isPlain= */ false),
         NOTHING);
     this.mostBytes = mostBytes;
     this.mostRecorded = Recording.GROWTH * mostBytes;

@@ -150,7 +150,7 @@ public final class StringValues {
           values,
           wanted,
           covered,
-          worthwhile == Logic.TRUE && values == stored ? holders : null);
+          worthwhile == Logic.TRUE && values == stored && holders == TEXT_HOLDERS);
     }
   }
 

@@ -5,12 +5,10 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Operator;
-import io.spinecut.tree.LabelTest;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of the text below each wanted row, in document order. A summary stands for the text on
@@ -26,14 +24,14 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
    * @param holders the rows that have own values, of which it is made
    * @param values those values, or a function of each
    * @param covered the rows below a wanted one
-   * @param stored the holders' labels, if the text is all of their values and as they are stored
+   * @param isPlain whether the text is that of string values, whole and as it is stored
    */
   record Source(
       Operator<long[]> holders,
       Operator<Texts> values,
       Operator<long[]> wanted,
       Operator<long[]> covered,
-      @Nullable LabelTest stored) {}
+      boolean isPlain) {}
 
   final Source source;
   private final T nothing;

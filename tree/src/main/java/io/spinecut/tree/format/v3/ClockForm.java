@@ -93,6 +93,15 @@ public final class ClockForm {
     return new Slice().set(text, 0, length);
   }
 
+  /** The least ticks whose text starts like some bytes, if any does and its suffix isn't needed. */
+  long earliestStartingWith(byte[] start) {
+    Slice text = spell(0);
+    for (int at = 0; at < Math.min(start.length, suffixStart) && start[at] > 0; at++) {
+      text.bytes()[at] = start[at];
+    }
+    return parse(text.bytes(), 0, length);
+  }
+
   /** The ticks of a text, or {@link #NO_TICKS}. */
   public long parse(byte[] bytes, int start, int end) {
     if (end - start != length

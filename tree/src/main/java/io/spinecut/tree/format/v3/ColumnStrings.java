@@ -174,7 +174,11 @@ final class ColumnStrings {
   }
 
   void characters(long[] rows, int[] into) {
-    measure(rows, /* codePoints= */ true, into);
+    if (isPlain() && places.count == places.rows) {
+      list().measure(rows, /* codePoints= */ true, into);
+    } else {
+      measure(rows, /* codePoints= */ true, into);
+    }
   }
 
   private void measure(long[] rows, boolean codePoints, int[] into) {

@@ -48,6 +48,8 @@ final class Slots {
   void toSlots(long[] byRow, long[] into) {
     if (count == rows) {
       var _ = Bits.and(present, byRow, into, rows);
+    } else if (Bits.isWithin(present, byRow, rows)) {
+      Bits.fill(into, count);
     } else {
       Bits.extract(byRow, present, rows, into);
     }
@@ -58,7 +60,7 @@ final class Slots {
     if (count == rows) {
       var _ = Bits.and(present, bySlot, into, rows);
     } else {
-      Bits.deposit(bySlot, present, rows, into);
+      Bits.deposit(bySlot, count, present, rows, into);
     }
   }
 

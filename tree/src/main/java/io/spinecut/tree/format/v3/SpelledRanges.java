@@ -41,12 +41,13 @@ final class SpelledRanges {
   /** Clears from the mask the rows that don't have a timestamp in a range. */
   static void retain(TextRange range, ClockForm form, ColumnNumbers column, long[] rows) {
     Limb ticks = column.limbs().getFirst();
-    long low = firstWith(text -> !range.follows(text), form, ticks);
-    retainBetween(ticks, low, firstWith(range::precedes, form, ticks) - 1, column, rows);
+    long low = firstWith(text -> !range.follows(text), range.low(), form, ticks);
+    retainBetween(
+        ticks, low, firstWith(range::precedes, range.high(), form, ticks) - 1, column, rows);
   }
 
   /** The least ticks whose text passes a test that later ones pass too, or one past the most. */
-  private static long firstWith(Predicate<Slice> test, ClockForm form, Limb ticks) {
+  private static long firstWith(Predicate<Slice> test, byte[] bound, ClockForm form, Limb ticks) {
     long fails = ticks.minimum();
     long passes = ticks.maximum();
     if (test.test(form.spell(fails))) {
@@ -54,6 +55,17 @@ final class SpelledRanges {
     }
     if (!test.test(form.spell(passes))) {
       return passes + 1;
+    }
+    long guess = form.earliestStartingWith(bound);
+    for (long near = guess - 1; guess != ClockForm.NO_TICKS && near <= guess + 1; near++) {
+      if (near <= fails || near >= passes) {
+        continue;
+      }
+      if (test.test(form.spell(near))) {
+        passes = near;
+      } else {
+        fails = near;
+      }
     }
     while (passes - fails > 1) {
       long middle = fails + passes >> 1;

@@ -3,13 +3,16 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.Spellings;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.text.StringList;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -192,9 +195,43 @@ final class StoredColumn implements ValueColumn {
   public void list(long[] chosen, int count, StringSink into) {
     if (strings().isPlain()) {
       strings().list(chosen, into);
+    } else if (areAllLongs()) {
+      listLongs(chosen, into);
     } else {
       ValueColumn.super.list(chosen, count, into);
     }
+  }
+
+  /** Whether every value is an integer as it prints, and fits in a long. */
+  private boolean areAllLongs() {
+    int spelling = (int) header.spelling();
+    return header.texts() == 0
+        && !header.clock()
+        && header.spellings() == 1
+        && !Spellings.isScientific(spelling)
+        && Spellings.decimals(spelling) <= 0
+        && numbers.limbs().stream()
+            .allMatch(limb -> limb.scale() <= 0 && limb.scale() >= -Numeral.MAX_DIGITS)
+        && minimum().abs().max(maximum().abs()).compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0;
+  }
+
+  private void listLongs(long[] chosen, StringSink into) {
+    Scratch.Pool temporary = sections.scratch.temporary;
+    int mark = temporary.mark();
+    int[] listed = temporary.ints(rows);
+    int count = Bits.list(chosen, rows, listed);
+    long[] sums = temporary.longs(count);
+    long[] terms = temporary.longs(rows);
+    Arrays.fill(sums, 0, count, 0);
+    for (Limb limb : numbers.limbs()) {
+      limb.unscaled(terms);
+      long factor = Numeral.powerOfTen(-limb.scale());
+      for (int at = 0; at < count; at++) {
+        sums[at] += terms[listed[at]] * factor;
+      }
+    }
+    into.addIntegers(sums, count);
+    temporary.release(mark);
   }
 
   @Override

@@ -68,7 +68,7 @@ final class StoredLimb implements Limb {
       int mark = temporary.mark();
       long[] packed = temporary.mask(places);
       planes().between(from - minimum(), to - minimum(), packed);
-      Bits.deposit(packed, holders(), rows, into);
+      Bits.deposit(packed, places, holders(), rows, into);
       temporary.release(mark);
     }
   }

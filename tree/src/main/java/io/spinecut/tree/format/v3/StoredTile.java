@@ -257,8 +257,8 @@ final class StoredTile implements Tile {
   }
 
   @Override
-  public void visitText(long[] tops, LabelTest holders, TextVisitor visitor) {
-    new SubtreeTexts(this, holders, visitor).visit(tops);
+  public byte[] joinText(long[] tops, byte[] inHole, int[] starts, int[] ends) {
+    return new SubtreeTexts(this, inHole, starts, ends).join(tops);
   }
 
   @Override

@@ -1,34 +1,61 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.format.v3.TileHeader.Count;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the text below a few rows of a stored tile, at no cost for its other folded nodes. */
 final class SubtreeTexts {
+  private static final LabelTest FRAGMENTS = LabelTest.of(NodeKind.TEXT, NodeKind.TEXT_FRAGMENT);
+  private static final int FIRST_BYTES = 1 << 12;
+
   private final StoredTile tile;
-  private final LabelTest holders;
-  private final Tile.TextVisitor visitor;
+  private final Scratch.Pool kept;
+  private final byte[] inHole;
+  private final int[] starts;
+  private final int[] ends;
   private final FoldedRuns runs;
   private final long[] parentheses;
+
+  /** The rows that have text of their own. */
+  private final long[] holders;
+
   private final int[] codes;
   private final int[] path;
-  private final Slice value = new Slice();
 
-  SubtreeTexts(StoredTile tile, LabelTest holders, Tile.TextVisitor visitor) {
+  /** By member, once it has been met: the column of a field's values, or the whitespace. */
+  private final @Nullable StoredColumn[] fields;
+
+  private final @Nullable Slice[] blanks;
+  private final Slice value = new Slice();
+  private byte[] text;
+  private int size;
+
+  SubtreeTexts(StoredTile tile, byte[] inHole, int[] starts, int[] ends) {
     this.tile = tile;
-    this.holders = holders;
-    this.visitor = visitor;
+    this.inHole = inHole;
+    this.starts = starts;
+    this.ends = ends;
+    kept = tile.sections.scratch.kept;
     runs = tile.runs();
     parentheses = tile.parentheses();
-    codes = tile.sections.scratch.kept.ints(tile.rows());
-    path = tile.sections.scratch.kept.ints(tile.rows());
+    holders = kept.mask(tile.rows());
+    tile.select(FRAGMENTS, holders);
+    Bits.or(tile.textOwners(), holders, tile.rows());
+    codes = kept.ints(tile.rows());
     tile.labels(codes);
+    path = kept.ints(tile.rows());
+    fields = new StoredColumn[runs.firstBlank];
+    blanks = new Slice[tile.hasFoldedText() ? blankColumn().rows() : 0];
+    text = kept.bytes(FIRST_BYTES);
   }
 
-  void visit(long[] tops) {
+  byte[] join(long[] tops) {
     int rows = tile.rows();
     int word = 0;
     int opens = 0;
@@ -42,6 +69,7 @@ final class SubtreeTexts {
       int gap = gaps + Long.bitCount(runs.filledIn(word) << ~bit);
       row = Bits.next(tops, visitSubtree(row, word << 6 | bit, gap), rows);
     }
+    return text;
   }
 
   /** Takes a row, its opening parenthesis and the first gap after that. Returns the next row. */
@@ -57,19 +85,22 @@ final class SubtreeTexts {
         visitRow(row);
         path[depth++] = row++;
       } else {
-        visitor.close(path[--depth]);
+        ends[path[--depth]] = size;
       }
     }
     return row;
   }
 
   private void visitRow(int row) {
-    visitor.open(row);
-    int column = row == tile.hole() ? -1 : tile.labels.column(codes[row]);
-    if (column >= 0
-        && tile.column(column).has(row)
-        && holders.matches(tile.labels.get(codes[row]))) {
-      show(column, row);
+    starts[row] = size;
+    if (row == tile.hole()) {
+      append(value.set(inHole, 0, inHole.length));
+    } else if (Bits.get(holders, row)) {
+      int number = tile.labels.column(codes[row]);
+      if (number >= 0 && tile.column(number).has(row)) {
+        tile.column(number).read(row, value);
+        append(value);
+      }
     }
   }
 
@@ -77,15 +108,45 @@ final class SubtreeTexts {
     for (int at = runs.starts[run]; at < runs.starts[run + 1]; at++) {
       int member = runs.members[at];
       if (member >= runs.firstBlank) {
-        show(tile.header.get(Count.COLUMNS) - 1, member - runs.firstBlank);
+        append(blank(member - runs.firstBlank));
       } else if ((member & 1) != 0) {
-        show(tile.labels.column(tile.labels.firstField + (member >>> 1)), owner);
+        field(member).read(owner, value);
+        append(value);
       }
     }
   }
 
-  private void show(int column, int row) {
-    tile.column(column).read(row, value);
-    visitor.text(value);
+  private StoredColumn field(int member) {
+    StoredColumn column = fields[member];
+    if (column == null) {
+      column = tile.column(tile.labels.column(tile.labels.firstField + (member >>> 1)));
+      fields[member] = column;
+    }
+    return column;
+  }
+
+  private Slice blank(int number) {
+    Slice blank = blanks[number];
+    if (blank == null) {
+      blank = new Slice();
+      blankColumn().read(number, blank);
+      blanks[number] = blank;
+    }
+    return blank;
+  }
+
+  private StoredColumn blankColumn() {
+    return tile.column(tile.header.get(Count.COLUMNS) - 1);
+  }
+
+  private void append(Slice more) {
+    int length = more.length();
+    if (length > text.length - Bytes.SLACK - size) {
+      byte[] longer = kept.bytes(Math.addExact(size, length));
+      System.arraycopy(text, 0, longer, 0, size);
+      text = longer;
+    }
+    Bytes.copy(more.bytes(), more.start(), text, size, length);
+    size += length;
   }
 }
