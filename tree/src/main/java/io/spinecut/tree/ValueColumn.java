@@ -57,7 +57,7 @@ public interface ValueColumn {
   /** False only if no value lies in the range. It reads the synopsis, and a filter at most. */
   boolean mayHave(TextRange range);
 
-  /** False only if no value has more than so many bytes. It reads no section. */
+  /** False only if no value has more than so many bytes. It reads a directory at most. */
   default boolean mayBeLongerThan(int bytes) {
     return true;
   }

@@ -50,6 +50,12 @@ abstract sealed class BlockedStrings extends StringList permits PackedStrings, S
     return first(block + 1) - first(block);
   }
 
+  /** The planes have room for lengths in bytes. */
+  @Override
+  public final int longest() {
+    return (1 << lengthBits) - 1;
+  }
+
   final int partBytes(int block) {
     return partAt(block + 1) - partAt(block) - PartReader.CHECKSUM_BYTES;
   }

@@ -101,6 +101,11 @@ final class GridStrings extends StringList {
     return index / BLOCK_STRINGS;
   }
 
+  @Override
+  public int longest() {
+    return width;
+  }
+
   /** While reads are few and in ascending order, each takes only its own bytes. */
   @Override
   public void read(int index, Slice into) {

@@ -62,6 +62,9 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
 
   abstract int blockOf(int index);
 
+  /** No string has more bytes. */
+  public abstract int longest();
+
   /** It may leave arrays in the temporary pool as well. */
   abstract Block decode(int block, Scratch.Pool pool);
 

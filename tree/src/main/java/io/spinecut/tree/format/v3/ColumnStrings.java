@@ -134,6 +134,11 @@ final class ColumnStrings {
     return text.isComplete() && !header.dictionary();
   }
 
+  /** No string of the list has more bytes. */
+  int longest() {
+    return list().longest();
+  }
+
   /** For a {@linkplain #isPlain plain} column. */
   void list(long[] rows, StringSink into) {
     int mark = temporary.mark();

@@ -10,7 +10,6 @@ import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
-import io.spinecut.tree.text.StringList;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -142,13 +141,11 @@ final class StoredColumn implements ValueColumn {
     return header.texts() > 0 ? ColumnStrings.mayHave(sections, header, range) : maySpell(range);
   }
 
-  /** A number, an entry of a dictionary and a string of a grid are all within a number's limit. */
+  /** Numbers and the entries of a dictionary are within a number's limit. */
   @Override
   public boolean mayBeLongerThan(int bytes) {
     return bytes < Numeral.MAX_BYTES
-        || (header.texts() > 0
-            && !header.dictionary()
-            && TextHeader.read(sections.header()).form() != StringList.Form.GRID);
+        || (header.texts() > 0 && !header.dictionary() && strings().longest() > bytes);
   }
 
   /** The same for a column that has no text. */
