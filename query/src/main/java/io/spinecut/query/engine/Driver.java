@@ -16,6 +16,7 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -245,7 +246,12 @@ public final class Driver implements AutoCloseable {
           }
         }
         int id = pass.summarized()[at];
-        boundaries.put(id, Solver.solve(skeleton, scan, summaries[at], graph.alone(id)));
+        // Most scans that look for errors have nothing to carry, and solving a walk is dear.
+        boundaries.put(
+            id,
+            constants.isNever(scan)
+                ? Collections.nCopies(skeleton.size(), graph.alone(id))
+                : Solver.solve(skeleton, scan, summaries[at], graph.alone(id)));
       }
       if (wanted == EVERY_PIECE) {
         pass.guesses().storeResults(skeleton, outcomes, results);
