@@ -14,5 +14,9 @@
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-tree</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -10,6 +10,7 @@ import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.launch.TemporaryCluster;
 import io.spinecut.client.Answer;
 import io.spinecut.client.QueryRequest;
+import io.spinecut.client.Request;
 import io.spinecut.client.RowFormat;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.StoredRows;
@@ -205,11 +206,16 @@ class LargeResultTest {
           .containsExactly("" + ids.get(offset), "" + ids.get(offset + 1));
     }
     assertThat(storedRuns(request.id())).as("the first page, and the rest").isEqualTo(2);
+    long stored =
+        client
+            .call(new Request("GET", "queries", request.id(), "result").parameter("whole", false))
+            .number("bytes");
     var copies = files().stream().collect(Collectors.groupingBy(File::getName));
     assertThat(copies.values().stream().filter(each -> each.size() >= 3).map(List::getFirst))
         .as("the files with three copies")
         .satisfies(files ->
-            assertThat(files.stream().mapToLong(File::length).sum()).isGreaterThan(COUNT * 100L));
+            assertThat(files.stream().mapToLong(File::length).sum())
+                .isGreaterThanOrEqualTo(stored));
     client.release(request.id());
   }
 

@@ -11,7 +11,7 @@ import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.query.engine.Messages;
 import io.spinecut.results.store.Ahead;
-import io.spinecut.results.store.Block;
+import io.spinecut.results.store.Extent;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
@@ -30,8 +30,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The files of one result on the workers. Each is on three machines before it has a name, and
- * belongs to an open upload, so the healer deletes it when that has ended.
+ * The files of one result on the workers. Each that lasts is on three machines before it has a
+ * name, and belongs to an open upload, so the healer deletes it when that has ended.
  */
 final class WorkerShelf implements Shelf {
   /** The code of the error when no worker that is left has a good copy of some rows. */
@@ -41,6 +41,10 @@ final class WorkerShelf implements Shelf {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
   private static final Duration MERGE_PATIENCE = Duration.ofSeconds(5);
   private static final long SLOWEST_MERGED_BYTES_PER_SECOND = 4 << 20;
+
+  /** Runs that are yet to be merged outlive one worker, and nobody is shown them. */
+  private static final int SCRATCH_COPIES = 2;
+
   private static final int MOST_MERGES_PER_WORKER = 4;
   private static final int MOST_MERGE_ATTEMPTS = 4;
 
@@ -63,7 +67,7 @@ final class WorkerShelf implements Shelf {
     return lasting ? address.getLastingUpload() : address.getScratchUpload();
   }
 
-  /** Rows that nobody will be shown make do with fewer copies, if there is no room for three. */
+  /** Rows that nobody will be shown make do with fewer copies, if there is no room for more. */
   @Override
   public String put(byte[] content, boolean lasting) {
     long number = ThreadLocalRandom.current().nextLong(1L << 56);
@@ -82,7 +86,7 @@ final class WorkerShelf implements Shelf {
     List<Reply<Long>> replies =
         shelves.race(
             keepers,
-            Conventions.COPIES,
+            lasting ? Conventions.COPIES : SCRATCH_COPIES,
             WRITE_PATIENCE,
             (keeper, worker) -> {
               worker.put(request.toBuilder().setDisk(keeper.getDisk()).build());
@@ -104,15 +108,15 @@ final class WorkerShelf implements Shelf {
   }
 
   @Override
-  public byte[] read(Block block) {
-    Heap.expect(block.length());
-    ShelvedFile file = ShelvedFile.parse(block.file());
+  public byte[] read(Extent extent) {
+    Heap.expect(extent.length());
+    ShelvedFile file = ShelvedFile.parse(extent.file());
     GetRequest request =
         GetRequest.newBuilder()
             .setUpload(upload(file.lasting()))
             .setFile(file.name())
-            .setOffset(block.offset())
-            .setLength(block.length())
+            .setOffset(extent.offset())
+            .setLength(extent.length())
             .build();
     List<Keeper> holders =
         address.getKeepersList().stream()
@@ -123,12 +127,12 @@ final class WorkerShelf implements Shelf {
             shelves.bestFirst(shuffled(holders)),
             1,
             READ_PATIENCE,
-            (_, worker) -> checked(block, worker.get(request)));
+            (_, worker) -> checked(extent, worker.get(request)));
     return values(replies).stream().findFirst().orElseThrow(() -> unreadable(replies));
   }
 
-  private static byte[] checked(Block block, byte[] bytes) {
-    if (!block.matches(bytes)) {
+  private static byte[] checked(Extent extent, byte[] bytes) {
+    if (!extent.matches(bytes)) {
       throw new SpinecutException(
           SpinecutException.Kind.CORRUPT, "CORRUPT_COPY", "the rows failed their checksum");
     }

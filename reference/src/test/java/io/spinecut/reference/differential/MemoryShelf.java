@@ -1,6 +1,6 @@
 package io.spinecut.reference.differential;
 
-import io.spinecut.results.store.Block;
+import io.spinecut.results.store.Extent;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
@@ -28,9 +28,9 @@ final class MemoryShelf implements Shelf {
   }
 
   @Override
-  public byte[] read(Block block) {
-    byte[] file = Objects.requireNonNull(files.get(block.file()));
-    return Arrays.copyOfRange(file, block.offset(), block.offset() + block.length());
+  public byte[] read(Extent extent) {
+    byte[] file = Objects.requireNonNull(files.get(extent.file()));
+    return Arrays.copyOfRange(file, extent.offset(), extent.offset() + extent.length());
   }
 
   @Override

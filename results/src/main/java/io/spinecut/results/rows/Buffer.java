@@ -64,8 +64,21 @@ public final class Buffer {
     put(other.bytes, 0, other.size);
   }
 
+  /** Puts two small numbers, and then {@linkplain #extend adds} so many bytes. */
+  int begin(int first, int second, int count) {
+    if ((first | second) > 127) {
+      putLength(first);
+      putLength(second);
+      return extend(count);
+    }
+    int at = extend(2 + count);
+    bytes[at] = (byte) first;
+    bytes[at + 1] = (byte) second;
+    return at + 2;
+  }
+
   /** Seven bits a byte, the lowest first. */
-  public void putLength(int length) {
+  private void putLength(int length) {
     int rest = length;
     for (; rest > 127; rest >>>= 7) {
       put(rest | 128);

@@ -8,9 +8,8 @@ public final class Cells extends Scanner {
   private int start;
 
   public static void write(Buffer out, CellKind kind, byte[] from, int start, int end) {
-    out.put(kind.ordinal());
-    out.putLength(end - start);
-    out.put(from, start, end);
+    int at = begin(out, kind, end - start);
+    System.arraycopy(from, start, out.bytes(), at, end - start);
   }
 
   public static void write(Buffer out, CellKind kind, String text) {
@@ -20,9 +19,7 @@ public final class Cells extends Scanner {
 
   /** Starts a cell, and returns where in the buffer the caller is to put its bytes. */
   public static int begin(Buffer out, CellKind kind, int length) {
-    out.put(kind.ordinal());
-    out.putLength(length);
-    return out.extend(length);
+    return out.begin(kind.ordinal(), length, length);
   }
 
   /** Goes to just before the first of some cells. */

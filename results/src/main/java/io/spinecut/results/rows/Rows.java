@@ -23,10 +23,9 @@ public final class Rows extends Scanner {
   }
 
   private static void write(Buffer out, byte[] key, int keyBytes, byte[] cells, int from, int to) {
-    out.putLength(keyBytes);
-    out.putLength(to - from);
-    out.put(key, 0, keyBytes);
-    out.put(cells, from, to);
+    int at = out.begin(keyBytes, to - from, keyBytes + to - from);
+    System.arraycopy(key, 0, out.bytes(), at, keyBytes);
+    System.arraycopy(cells, from, out.bytes(), at + keyBytes, to - from);
   }
 
   /** Goes to just before the first of some rows. */

@@ -11,7 +11,7 @@ abstract class Scanner {
     return bytes;
   }
 
-  /** Reads what {@link Buffer#putLength} wrote. */
+  /** Reads a number that {@link Buffer#begin} wrote. */
   final int length() {
     int next = bytes[at++];
     int length = next & 127;

@@ -1,16 +1,21 @@
 package io.spinecut.results.store;
 
+import com.github.luben.zstd.Zstd;
 import io.spinecut.results.rows.Batch;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
  * Some whole rows in their order: the unit of reading and of checking.
  *
  * @param file empty if the block carries its own {@code content}
+ * @param length how many bytes it has there, packed with Zstandard
+ * @param size how many its rows have
  * @param low no key of its rows is less
  * @param high none is greater. Both bounds are empty once the rows have their final order
  */
@@ -20,6 +25,7 @@ public record Block(
     int offset,
     int length,
     int checksum,
+    int size,
     int rows,
     byte[] low,
     byte[] high,
@@ -29,19 +35,25 @@ public record Block(
   /** About what the objects of a block take. */
   private static final int OVERHEAD_BYTES = 100;
 
-  static Block carrying(byte[] content, int rows, byte[] low, byte[] high) {
-    return new Block("", 0, content.length, checksum(content), rows, low, high, content);
+  /** The fastest level that codes entropy, which is what shrinks digits. */
+  private static final int LEVEL = 1;
+
+  /** A block of some bytes of an array, which it packs. */
+  static Block carrying(byte[] bytes, int start, int size, int rows, byte[] low, byte[] high) {
+    byte[] room = Heap.bytes((int) Zstd.compressBound(size));
+    int length = (int) Zstd.compressByteArray(room, 0, room.length, bytes, start, size, LEVEL);
+    byte[] content = Arrays.copyOf(room, length);
+    return new Block("", 0, length, checksum(content, 0, length), size, rows, low, high, content);
   }
 
-  private static int checksum(byte[] content) {
+  private static int checksum(byte[] bytes, int start, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(content);
+    checksum.update(bytes, start, length);
     return (int) checksum.getValue();
   }
 
-  /** Whether these are its bytes. */
-  public boolean matches(byte[] read) {
-    return read.length == length && checksum(read) == checksum;
+  boolean matches(byte[] read, int start) {
+    return checksum(read, start, length) == checksum;
   }
 
   boolean isCarried() {
@@ -49,19 +61,22 @@ public record Block(
   }
 
   Block storedIn(String name, int at) {
-    return new Block(name, at, length, checksum, rows, low, high, NOTHING);
+    return new Block(name, at, length, checksum, size, rows, low, high, NOTHING);
   }
 
   Block withoutBounds() {
-    return new Block(file, offset, length, checksum, rows, NOTHING, NOTHING, content);
+    return new Block(file, offset, length, checksum, size, rows, NOTHING, NOTHING, content);
   }
 
-  Batch read(Shelf shelf) {
-    return read(shelf, 0);
-  }
-
+  /** {@code firstRow} is its offset in the table, where that matters. */
   Batch read(Shelf shelf, long firstRow) {
-    return new Batch(isCarried() ? content : shelf.read(this), 0, length, rows, firstRow);
+    return new Extent(List.of(this)).read(shelf, firstRow).next();
+  }
+
+  Batch unpack(byte[] read, int start, long firstRow) {
+    byte[] unpacked = Heap.bytes(size);
+    var _ = Zstd.decompressByteArray(unpacked, 0, size, read, start, length);
+    return new Batch(unpacked, 0, size, rows, firstRow);
   }
 
   /** Neighbours mostly share a file, whose name is then written once. */
@@ -73,6 +88,7 @@ public record Block(
     out.writeInt(offset);
     out.writeInt(length);
     out.writeInt(checksum);
+    out.writeInt(size);
     out.writeInt(rows);
     writeBytes(out, low);
     writeBytes(out, high);
@@ -83,6 +99,7 @@ public record Block(
     Heap.expect(OVERHEAD_BYTES);
     return new Block(
         in.readBoolean() ? fileBefore : in.readUTF(),
+        in.readInt(),
         in.readInt(),
         in.readInt(),
         in.readInt(),

@@ -6,24 +6,27 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Iterator;
+import java.util.List;
 
-/** Reads a run row by row, a block ahead. */
+/** Reads a run row by row, an extent ahead. */
 final class Cursor {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  final Rows row;
-  private final Iterator<Batch> later;
+  final Rows row = new Rows();
+  private final Iterator<Iterator<Batch>> later;
+  private Iterator<Batch> batches;
 
   /** The first sixteen bytes of the row's key, which settle most comparisons. */
   private long head;
 
   private long neck;
 
-  /** It stands before the run's first block, which has been read. */
-  Cursor(Batch first, Run run, Shelf shelf) {
-    row = first.rows();
-    later = new Ahead<>(run.blocks().listIterator(1), 1, block -> block.read(shelf));
+  /** Reads the start of a run, and stands before it. */
+  Cursor(Run run, Shelf shelf) {
+    List<Extent> extents = Extent.of(run);
+    batches = extents.getFirst().read(shelf, 0);
+    later = new Ahead<>(extents.listIterator(1), 1, extent -> extent.read(shelf, 0));
   }
 
   /** Moves on to the first row whose key is no less, and returns whether there is one. */
@@ -39,10 +42,14 @@ final class Cursor {
   /** Moves on to the next row, and returns whether there is one. */
   boolean advance() {
     if (!row.hasNext()) {
-      if (!later.hasNext()) {
-        return false;
+      if (!batches.hasNext()) {
+        if (!later.hasNext()) {
+          row.open(Block.NOTHING, 0, 0);
+          return false;
+        }
+        batches = later.next();
       }
-      Batch batch = later.next();
+      Batch batch = batches.next();
       row.open(batch.bytes(), batch.start(), batch.end());
     }
     row.next();

@@ -35,17 +35,17 @@ public record FolderShelf(Path folder) implements Shelf {
   }
 
   @Override
-  public byte[] read(Block block) {
-    byte[] bytes = Heap.bytes(block.length());
-    try (var file = new RandomAccessFile(folder.resolve(block.file()).toFile(), "r")) {
-      file.seek(block.offset());
+  public byte[] read(Extent extent) {
+    byte[] bytes = Heap.bytes(extent.length());
+    try (var file = new RandomAccessFile(folder.resolve(extent.file()).toFile(), "r")) {
+      file.seek(extent.offset());
       file.readFully(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (!block.matches(bytes)) {
+    if (!extent.matches(bytes)) {
       throw new SpinecutException(
-          SpinecutException.Kind.CORRUPT, "CORRUPT_COPY", block.file() + " failed its checksum");
+          SpinecutException.Kind.CORRUPT, "CORRUPT_COPY", extent.file() + " failed its checksum");
     }
     return bytes;
   }

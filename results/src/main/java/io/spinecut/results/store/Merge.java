@@ -1,6 +1,5 @@
 package io.spinecut.results.store;
 
-import io.spinecut.results.rows.Batch;
 import io.spinecut.results.rows.Rows;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -35,15 +34,15 @@ public record Merge(List<Run> runs, byte[] from, byte[] to, boolean last) {
   /** The same. If the run has so few bytes, its blocks carry them. */
   Run run(Shelf shelf, int carriedBytes) {
     RunWriter out = new RunWriter(new Packer(shelf, last), !last);
-    Iterator<Batch> firsts =
-        new Ahead<>(runs.iterator(), RUNS_AHEAD, run -> run.blocks().getFirst().read(shelf));
+    Iterator<Cursor> due = new Ahead<>(runs.iterator(), RUNS_AHEAD, run -> new Cursor(run, shelf));
     Tournament open = new Tournament(runs.size());
     int opened = 0;
     while (opened < runs.size() || !open.isEmpty()) {
       // A run is opened only when it is due, so runs that follow one another take no memory.
       if (opened < runs.size()
           && (open.isEmpty() || open.least().compareKeyTo(runs.get(opened).low()) >= 0)) {
-        Cursor cursor = new Cursor(firsts.next(), runs.get(opened++), shelf);
+        Cursor cursor = due.next();
+        opened++;
         if (cursor.skipTo(from)) {
           open.add(cursor);
         }

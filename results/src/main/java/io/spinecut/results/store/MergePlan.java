@@ -13,7 +13,7 @@ import java.util.PriorityQueue;
  * groups of them are merged first.
  */
 final class MergePlan {
-  /** The most that a merge may need for one block of each open run. It reads as much ahead. */
+  /** The most that a merge may need for one block of each open run. It has about twice as much. */
   private static final long OPEN_BYTES = 8 << 20;
 
   /** A smaller merge would mostly wait for the network and the disks. */
@@ -116,7 +116,7 @@ final class MergePlan {
         from = block.low();
         bytes = 0;
       }
-      bytes += block.length();
+      bytes += block.size();
     }
     if (!runs.isEmpty()) {
       merges.add(range(runs, from, Block.NOTHING, last));
@@ -158,6 +158,6 @@ final class MergePlan {
 
   /** What it takes to have a run open. */
   private static long open(Run run) {
-    return run.blocks().stream().mapToInt(Block::length).reduce(Pile.LEAST_BLOCK_BYTES, Math::max);
+    return run.blocks().stream().mapToInt(Block::size).reduce(Pile.LEAST_BLOCK_BYTES, Math::max);
   }
 }

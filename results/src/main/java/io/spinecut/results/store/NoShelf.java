@@ -19,7 +19,7 @@ public enum NoShelf implements Shelf {
   }
 
   @Override
-  public byte[] read(Block block) {
+  public byte[] read(Extent extent) {
     throw new UnsupportedOperationException();
   }
 

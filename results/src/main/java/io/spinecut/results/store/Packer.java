@@ -16,6 +16,7 @@ final class Packer {
   private final List<Pending<List<Block>>> files = new ArrayList<>();
   private List<Block> waiting = new ArrayList<>();
   private int waitingBytes;
+  private long unpackedBytes;
 
   Packer(Shelf shelf, boolean lasting) {
     this.shelf = shelf;
@@ -26,6 +27,7 @@ final class Packer {
   void add(Block block) {
     waiting.add(block);
     waitingBytes += block.length();
+    unpackedBytes += block.size();
     if (waitingBytes >= FILE_BYTES && shelf != NoShelf.INSTANCE) {
       send();
     }
@@ -60,7 +62,7 @@ final class Packer {
 
   /** Every block in the order given, once it is stored. So few bytes in all stay as they are. */
   List<Block> finish(int carriedBytes) {
-    if (files.isEmpty() && waitingBytes <= carriedBytes || shelf == NoShelf.INSTANCE) {
+    if (files.isEmpty() && unpackedBytes <= carriedBytes || shelf == NoShelf.INSTANCE) {
       return waiting;
     }
     if (!waiting.isEmpty()) {

@@ -122,7 +122,7 @@ public final class Pile {
       return;
     }
     carried.add(run);
-    carriedBytes += run.bytes();
+    carriedBytes += run.blocks().stream().mapToLong(Block::length).sum();
     if (carriedBytes >= Packer.FILE_BYTES) {
       storeCarried();
     }

@@ -5,7 +5,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Blocks whose rows are in order from the first to the last. */
@@ -19,9 +18,8 @@ public record Run(List<Block> blocks) {
   public static Run holding(byte[] content, Shelf shelf) {
     Packer packer = new Packer(shelf, true);
     for (int at = 0; at < content.length; at += RunWriter.BLOCK_BYTES) {
-      int end = Math.min(content.length, at + RunWriter.BLOCK_BYTES);
-      packer.add(
-          Block.carrying(Arrays.copyOfRange(content, at, end), 0, Block.NOTHING, Block.NOTHING));
+      int size = Math.min(content.length - at, RunWriter.BLOCK_BYTES);
+      packer.add(Block.carrying(content, at, size, 0, Block.NOTHING, Block.NOTHING));
     }
     return new Run(packer.finish(0));
   }
@@ -29,7 +27,7 @@ public record Run(List<Block> blocks) {
   /** Reads back what {@link #holding} stored. */
   public byte[] content(Shelf shelf) {
     Buffer content = new Buffer(0);
-    blocks.forEach(block -> content.put(block.read(shelf).bytes()));
+    blocks.forEach(block -> content.put(block.read(shelf, 0).bytes()));
     return content.toArray();
   }
 
@@ -41,8 +39,9 @@ public record Run(List<Block> blocks) {
     return blocks.getLast().high();
   }
 
+  /** Of its rows, unpacked. */
   long bytes() {
-    return blocks.stream().mapToLong(Block::length).sum();
+    return blocks.stream().mapToLong(Block::size).sum();
   }
 
   boolean isCarried() {

@@ -50,7 +50,9 @@ final class RunWriter {
 
   private void endBlock() {
     if (rows > 0) {
-      packer.add(Block.carrying(block.toArray(), rows, bound(0, false), bound(lastRow, true)));
+      packer.add(
+          Block.carrying(
+              block.bytes(), 0, block.size(), rows, bound(0, false), bound(lastRow, true)));
       block.clear();
       rows = 0;
       blocks++;

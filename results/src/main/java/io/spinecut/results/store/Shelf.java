@@ -22,8 +22,8 @@ public interface Shelf {
    */
   String put(byte[] content, boolean lasting);
 
-  /** The bytes of a block that is in a file, checked against its checksum. */
-  byte[] read(Block block);
+  /** Bytes of a file, checked against their checksums. */
+  byte[] read(Extent extent);
 
   /** Carries out merges wherever that is best, and returns the run that each gave. */
   List<Run> merge(List<Merge> merges);

@@ -85,7 +85,7 @@ public final class StoredTable {
 
   /** What one copy of its rows takes. */
   public long bytes() {
-    return new Run(blocks).bytes();
+    return blocks.stream().mapToLong(Block::length).sum();
   }
 
   public boolean hasFiles() {
@@ -101,7 +101,7 @@ public final class StoredTable {
         starts.add(firstRows[at]);
         taken = 0;
       }
-      taken += blocks.get(at).length();
+      taken += blocks.get(at).size();
     }
     return starts.build().toArray();
   }

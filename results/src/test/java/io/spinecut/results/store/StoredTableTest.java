@@ -54,8 +54,8 @@ class StoredTableTest {
           }
 
           @Override
-          public byte[] read(Block block) {
-            return files.read(block);
+          public byte[] read(Extent extent) {
+            return files.read(extent);
           }
 
           @Override
@@ -149,7 +149,7 @@ class StoredTableTest {
 
     assertThat(rounds.size()).isGreaterThan(2);
     assertThat(rounds.getFirst()).allMatch(merge -> merge.runs().size() <= 6);
-    var values = run.blocks().stream().flatMap(block -> values(block.read(shelf)).stream());
+    var values = run.blocks().stream().flatMap(block -> values(block.read(shelf, 0)).stream());
     assertThat(values.toList().equals(sorted(rows))).isTrue();
   }
 

@@ -65,12 +65,40 @@ public final class CellWriter {
   private ObjIntConsumer<Buffer> numerals(Texts texts, ObjIntConsumer<Buffer> slow) {
     return (out, row) -> {
       texts.read(row, text);
-      if (numeral.scan(text.bytes(), text.start(), text.end()) == Numeral.Form.NARROW) {
+      if (isAsItPrints(text)) {
+        Cells.write(out, CellKind.NUMBER, text.bytes(), text.start(), text.end());
+      } else if (numeral.scan(text.bytes(), text.start(), text.end()) == Numeral.Form.NARROW) {
         writeNumber(out, numeral.unscaled(), numeral.scale());
       } else {
         slow.accept(out, row);
       }
     };
+  }
+
+  /** Whether a text is a short number in plain notation, with no zero to spare. */
+  private static boolean isAsItPrints(Slice text) {
+    byte[] bytes = text.bytes();
+    int end = text.end();
+    int first = text.length() > 1 && bytes[text.start()] == '-' ? text.start() + 1 : text.start();
+    int point = skipDigits(bytes, first, end);
+    if (point == first || end - first > Numeral.MAX_PLAIN_BYTES) {
+      return false;
+    }
+    if (point == end) {
+      return bytes[first] != '0' || text.length() == 1;
+    }
+    return bytes[point] == '.'
+        && (bytes[first] != '0' || point == first + 1)
+        && skipDigits(bytes, point + 1, end) == end
+        && bytes[end - 1] > '0';
+  }
+
+  private static int skipDigits(byte[] bytes, int from, int end) {
+    int at = from;
+    while (at < end && bytes[at] >= '0' && bytes[at] <= '9') {
+      at++;
+    }
+    return at;
   }
 
   private static ObjIntConsumer<Buffer> numbers(Numbers numbers, ObjIntConsumer<Buffer> slow) {
