@@ -196,6 +196,32 @@ class LargeResultTest {
   }
 
   @Test
+  void aTableHasOneHeadingAndTheJavaClientEveryPage() {
+    String pairs = "for $r in /json/_ return [$r/id, $r/key]";
+    List<String> expected = ids(false).stream().map(id -> id + " " + key(id)).toList();
+    List<String> lines =
+        shell
+            .output("query", "rows", pairs)
+            .lines()
+            .map(it -> it.strip().replaceAll(" +", " "))
+            .toList();
+    assertThat(lines.getFirst()).isEqualTo("id key");
+    assertThat(lines.subList(1, lines.size()).equals(expected)).isTrue();
+
+    StoredRows stored = client.rows(QueryRequest.of("rows", pairs));
+    List<String> read = new ArrayList<>();
+    stored.forEachPage(page -> {
+      assertThat(page.offset()).isEqualTo(read.size());
+      for (List<Answer.Cell> row : page.rows()) {
+        read.add(
+            ((Answer.Scalar) row.get(0)).decimal() + " " + ((Answer.Scalar) row.get(1)).text());
+      }
+    });
+    assertThat(read.equals(expected)).isTrue();
+    client.release(stored.id());
+  }
+
+  @Test
   void pagesComeFromOneRunAndEachFileIsOnThreeWorkers() throws Exception {
     QueryRequest request = QueryRequest.of("rows", SORTED);
     var _ = client.query(request);

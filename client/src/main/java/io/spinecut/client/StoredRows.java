@@ -22,11 +22,11 @@ import java.util.function.Function;
 public final class StoredRows {
   private static final int RANGES_AHEAD = 4;
 
-  /** {@code type} is one of those in docs/results.md. */
-  public record Column(String name, String type) {}
+  /** {@code type} is one of those in docs/results.md, and {@code nodes} says if a cell is one. */
+  public record Column(String name, String type, boolean nodes) {}
 
   /** Takes the parts of a download in order. */
-  private interface Receiver<T> {
+  public interface Receiver<T> {
     void accept(T part) throws IOException;
   }
 
@@ -54,7 +54,7 @@ public final class StoredRows {
 
   public List<Column> columns() {
     return json.objects("columns").stream()
-        .map(column -> new Column(column.text("name"), column.text("type")))
+        .map(column -> new Column(column.text("name"), column.text("type"), column.flag("nodes")))
         .toList();
   }
 
@@ -66,7 +66,13 @@ public final class StoredRows {
   /** Writes up to {@code limit} of them from {@code offset} on, as one file. */
   public void download(RowFormat format, long offset, long limit, OutputStream out)
       throws IOException {
-    fetch(format.name().toLowerCase(Locale.ROOT), offset, limit, bytes -> bytes, out::write);
+    forEachRange(format.name().toLowerCase(Locale.ROOT), offset, limit, out::write);
+  }
+
+  /** Hands the same over in parts of whole rows, in any format that the API has. */
+  public void forEachRange(String format, long offset, long limit, Receiver<byte[]> receiver)
+      throws IOException {
+    fetch(format, offset, limit, bytes -> bytes, receiver);
   }
 
   /** Hands them all over in order, a page at a time. */

@@ -9,9 +9,11 @@ import io.spinecut.client.QueryResult;
 import io.spinecut.client.RowFormat;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.StoredRows;
+import io.spinecut.formats.table.CellsFormat;
 import io.spinecut.query.model.Page;
+import io.spinecut.results.rows.Batch;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Prints the rows of a finished query: those that came with it, pages, or its stored result. */
@@ -78,20 +80,13 @@ final class RemoteRows {
       download(stored);
       return true;
     }
-    try {
-      stored.forEachPage(
-          options.offset + printed,
-          wanted - printed,
-          page -> {
-            try {
-              print(page);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    List<String> names = stored.columns().stream().map(StoredRows.Column::name).toList();
+    boolean nodes = stored.columns().getFirst().nodes();
+    stored.forEachRange(
+        CellsFormat.NAME,
+        options.offset + printed,
+        wanted - printed,
+        range -> printer.print(names, nodes, Batch.of(range)));
     return true;
   }
 

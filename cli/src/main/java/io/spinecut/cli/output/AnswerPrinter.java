@@ -31,12 +31,17 @@ public final class AnswerPrinter {
     if (answer instanceof Scalar scalar && scalar.type() != Answer.Type.EMPTY) {
       terminal.println(scalar.text());
     } else if (answer instanceof Table page && !page.rows().isEmpty()) {
-      if (rows == null) {
-        boolean nodes = page.rows().stream().anyMatch(row -> row.getFirst() instanceof Node);
-        rows = new RowPrinter(terminal, format, Column.unknown(page.columns(), nodes));
-      }
-      rows.print(Batch.of(page.rows(), AnswerPrinter::write));
+      boolean nodes = page.rows().stream().anyMatch(row -> row.getFirst() instanceof Node);
+      print(page.columns(), nodes, Batch.of(page.rows(), AnswerPrinter::write));
     }
+  }
+
+  /** Prints more rows of a table. {@code nodes} says whether its first column has any. */
+  public void print(List<String> columns, boolean nodes, Batch batch) throws IOException {
+    if (rows == null) {
+      rows = new RowPrinter(terminal, format, Column.unknown(columns, nodes));
+    }
+    rows.print(batch);
   }
 
   private static void write(Buffer out, Cell cell) {

@@ -68,7 +68,7 @@ public final class TextTable {
   }
 
   /** A number, perhaps with a unit, but not prose that happens to start with a digit. */
-  private static boolean isFigure(String cell) {
+  static boolean isFigure(String cell) {
     int digits = 0;
     while (digits < cell.length() && "-.,0123456789∞".indexOf(cell.charAt(digits)) >= 0) {
       digits++;

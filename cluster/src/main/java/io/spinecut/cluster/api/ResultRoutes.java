@@ -13,6 +13,7 @@ import io.spinecut.cluster.results.ArrowFormat;
 import io.spinecut.cluster.results.StoredResult;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.formats.table.CellsFormat;
 import io.spinecut.formats.table.CsvFormat;
 import io.spinecut.formats.table.JsonLinesFormat;
 import io.spinecut.formats.table.TableFormat;
@@ -111,6 +112,7 @@ public final class ResultRoutes {
       case "csv" -> table -> new CsvFormat(table.columns());
       case "jsonl" -> table -> new JsonLinesFormat(table.columns());
       case "arrow" -> table -> new ArrowFormat(table.columns());
+      case CellsFormat.NAME -> _ -> new CellsFormat();
       case "pages" -> PagesFormat::new;
       default ->
           throw SpinecutException.invalid("BAD_REQUEST", "'format' is csv, jsonl, arrow or pages");

@@ -5,7 +5,7 @@ import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.results.rows.Column;
-import io.spinecut.results.rows.NodeCell;
+import io.spinecut.results.rows.NodeParts;
 import io.spinecut.tree.Numeral;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -80,11 +80,11 @@ record ArrowColumn(Field field, boolean isJson) {
   /** The vector has room for every row. An empty cell leaves its row null. */
   Filler filler(FieldVector vector) {
     Filler present = isJson ? json((VarCharVector) vector) : values(vector);
+    NodeParts node = new NodeParts();
     return (row, cell) -> {
       if (cell.kind() == CellKind.NODE && !isJson) {
-        NodeCell.Value value = NodeCell.valueOf(cell);
-        if (value.kind() != CellKind.EMPTY) {
-          present.set(row, value.text());
+        if (node.open(cell).valueKind() != CellKind.EMPTY) {
+          present.set(row, node.text);
         }
       } else if (cell.kind() != CellKind.EMPTY) {
         present.set(row, cell);
@@ -94,9 +94,10 @@ record ArrowColumn(Field field, boolean isJson) {
 
   private static Filler json(VarCharVector vector) {
     Buffer text = new Buffer(256);
+    JsonCells json = new JsonCells();
     return (row, cell) -> {
       text.clear();
-      JsonCells.write(text, cell);
+      json.write(text, cell);
       vector.setSafe(row, text.bytes(), 0, text.size());
     };
   }

@@ -10,10 +10,10 @@ import java.util.List;
 
 /** Records with fields as in RFC 4180, each ended by a line feed. */
 public final class CsvFormat implements TableFormat {
-  private final Grid grid;
+  private final List<Column> columns;
 
   public CsvFormat(List<Column> columns) {
-    grid = new Grid(columns);
+    this.columns = columns;
   }
 
   @Override
@@ -23,20 +23,17 @@ public final class CsvFormat implements TableFormat {
 
   @Override
   public byte[] heading() {
-    Buffer names = new Buffer(0);
-    grid.headings().forEach(name -> Cells.write(names, CellKind.STRING, name));
     Buffer out = new Buffer(0);
-    writeRecord(out, new Cells().open(names));
+    writeRecord(out, new Grid(columns).headings());
     return out.toArray();
   }
 
   @Override
   public Buffer rows(Batch batch) {
     Buffer out = new Buffer(batch.end() - batch.start());
-    Buffer spare = new Buffer(0);
-    Cells reader = new Cells();
+    Grid grid = new Grid(columns);
     for (Rows rows = batch.rows(); rows.hasNext(); ) {
-      writeRecord(out, grid.fields(rows.next(), reader, spare));
+      writeRecord(out, grid.fields(rows.next()));
     }
     return out;
   }

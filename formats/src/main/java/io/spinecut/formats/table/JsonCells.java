@@ -5,20 +5,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
-import io.spinecut.results.rows.NodeCell;
+import io.spinecut.results.rows.NodeParts;
 import java.util.HexFormat;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Cells as JSON values. A number keeps every digit, and NaN is a string. */
+/** Cells as JSON values, for one thread. A number keeps every digit, and NaN is a string. */
 public final class JsonCells {
   private static final byte[] NULL = "null".getBytes(UTF_8);
+  private static final byte[] POSITION = "{\"position\":".getBytes(UTF_8);
+  private static final byte[] DEPTH = ",\"depth\":".getBytes(UTF_8);
+  private static final byte[] KIND = ",\"kind\":".getBytes(UTF_8);
+  private static final byte[] NAME = ",\"name\":".getBytes(UTF_8);
+  private static final byte[] ATTRIBUTES = ",\"attributes\":{".getBytes(UTF_8);
+  private static final byte[] TEXT = "},\"text\":".getBytes(UTF_8);
+  private static final byte[] CUT = ",\"cut\":true".getBytes(UTF_8);
+  private static final byte[] JSON_TYPE = ",\"jsonType\":".getBytes(UTF_8);
+  private static final byte[] VALUE = ",\"value\":".getBytes(UTF_8);
 
   /** For the control characters. */
   private static final byte[][] ESCAPES =
       IntStream.range(0, ' ').mapToObj(JsonCells::escape).toArray(byte[][]::new);
 
-  private JsonCells() {}
+  private final NodeParts node = new NodeParts();
 
   private static byte[] escape(int control) {
     int named = "\b\t\n\f\r".indexOf(control);
@@ -27,9 +35,10 @@ public final class JsonCells {
   }
 
   /** Writes the cell that a reader stands on. */
-  public static void write(Buffer out, Cells cell) {
+  public void write(Buffer out, Cells cell) {
     if (cell.kind() == CellKind.NODE) {
-      writeNode(out, NodeCell.read(cell));
+      node.open(cell);
+      writeNode(out);
     } else {
       writeValue(out, cell.kind(), cell.bytes(), cell.start(), cell.end());
     }
@@ -43,6 +52,10 @@ public final class JsonCells {
     } else {
       writeString(out, text, start, end);
     }
+  }
+
+  static void writeString(Buffer out, Cells cell) {
+    writeString(out, cell.bytes(), cell.start(), cell.end());
   }
 
   private static void writeString(Buffer out, byte[] text, int start, int end) {
@@ -71,22 +84,36 @@ public final class JsonCells {
     return new String(out.bytes(), 0, out.size(), UTF_8);
   }
 
-  private static void writeNode(Buffer out, NodeCell node) {
-    String attributes =
-        node.attributes().entrySet().stream()
-            .map(attribute -> quoted(attribute.getKey()) + ":" + quoted(attribute.getValue()))
-            .collect(Collectors.joining(","));
-    String members =
-        ("{\"position\":" + node.position() + ",\"depth\":" + node.depth())
-            + (",\"kind\":" + quoted(node.kind()) + ",\"name\":" + quoted(node.name()))
-            + (",\"attributes\":{" + attributes + "},\"text\":" + quoted(node.text()))
-            + (node.cut() ? ",\"cut\":true" : "")
-            + (node.jsonType().isEmpty() ? "" : ",\"jsonType\":" + quoted(node.jsonType()))
-            + (node.valueKind() == CellKind.NODE ? "" : ",\"value\":");
-    out.put(members.getBytes(UTF_8));
+  private void writeNode(Buffer out) {
+    out.put(POSITION);
+    out.put(node.position);
+    out.put(DEPTH);
+    out.put(node.depth);
+    out.put(KIND);
+    writeString(out, node.kind);
+    out.put(NAME);
+    writeString(out, node.name);
+    out.put(ATTRIBUTES);
+    while (node.attributes.hasNext()) {
+      writeString(out, node.attributes.next());
+      out.put(':');
+      writeString(out, node.attributes.next());
+      if (node.attributes.hasNext()) {
+        out.put(',');
+      }
+    }
+    out.put(TEXT);
+    writeString(out, node.text);
+    if (node.cut.isTrue()) {
+      out.put(CUT);
+    }
+    if (!node.jsonType.isBlank()) {
+      out.put(JSON_TYPE);
+      writeString(out, node.jsonType);
+    }
     if (node.valueKind() != CellKind.NODE) {
-      byte[] text = node.text().getBytes(UTF_8);
-      writeValue(out, node.valueKind(), text, 0, text.length);
+      out.put(VALUE);
+      writeValue(out, node.valueKind(), node.text.bytes(), node.text.start(), node.text.end());
     }
     out.put('}');
   }

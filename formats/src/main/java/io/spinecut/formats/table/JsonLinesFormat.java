@@ -33,12 +33,13 @@ public final class JsonLinesFormat implements TableFormat {
   public Buffer rows(Batch batch) {
     Buffer out = new Buffer(2 * (batch.end() - batch.start()));
     Cells cells = new Cells();
+    JsonCells json = new JsonCells();
     for (Rows rows = batch.rows(); rows.hasNext(); ) {
       rows.next().cells(cells);
       for (byte[] mark : marks) {
         out.put(mark);
         if (cells.hasNext()) {
-          JsonCells.write(out, cells.next());
+          json.write(out, cells.next());
         }
       }
     }

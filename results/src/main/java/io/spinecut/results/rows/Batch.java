@@ -22,6 +22,15 @@ public record Batch(byte[] bytes, int start, int end, int count, long offset) {
     return new Batch(all.bytes(), 0, all.size(), rows.size(), 0);
   }
 
+  /** The rows that fill an array. */
+  public static Batch of(byte[] bytes) {
+    int count = 0;
+    for (Rows rows = new Rows().open(bytes, 0, bytes.length); rows.hasNext(); rows.next()) {
+      count++;
+    }
+    return new Batch(bytes, 0, bytes.length, count, 0);
+  }
+
   /** A reader that stands just before the first. */
   public Rows rows() {
     return new Rows().open(bytes, start, end);

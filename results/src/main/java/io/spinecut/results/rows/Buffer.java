@@ -25,7 +25,11 @@ public final class Buffer {
   }
 
   public void clear() {
-    size = 0;
+    truncate(0);
+  }
+
+  public void truncate(int newSize) {
+    size = newSize;
   }
 
   /** Adds so many bytes, for the caller to fill in, and returns where they start. */
@@ -60,8 +64,9 @@ public final class Buffer {
     System.arraycopy(from, start, bytes, at, end - start);
   }
 
-  public void put(Buffer other) {
-    put(other.bytes, 0, other.size);
+  /** Puts the bytes of the cell that a reader stands on. */
+  public void put(Cells cell) {
+    put(cell.bytes(), cell.start(), cell.end());
   }
 
   /** Puts two small numbers, and then {@linkplain #extend adds} so many bytes. */

@@ -63,6 +63,16 @@ public final class Cells extends Scanner {
     return new String(bytes, start, at - start, UTF_8);
   }
 
+  /** Whether it has no bytes. */
+  public boolean isBlank() {
+    return start == at;
+  }
+
+  /** Writes the same cell. */
+  public void copyTo(Buffer out) {
+    write(out, kind, bytes, start, at);
+  }
+
   /** For a Boolean. */
   public boolean isTrue() {
     return bytes[start] == 't';

@@ -9,10 +9,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the one type that holds every cell of a column exactly. Surveys merge in any order. */
 public final class ColumnSurvey {
   private static final int SAFE_DIGITS = 18;
+  private static final int LONGEST_SPELLING = 80;
+  private static final Pattern HUGE_EXPONENT = Pattern.compile("[eE][+-]?[0-9]{4}");
   private static final int DATE_BYTES = "2000-01-01".length();
   private static final int MICROSECOND_BYTES = "2000-01-01T00:00:00.000000".length();
   private static final int ZONE_BYTES = "+00:00".length();
@@ -24,6 +28,7 @@ public final class ColumnSurvey {
   private int digits;
   private int places;
   private boolean hasNodes;
+  private @Nullable NodeParts node;
 
   private static int bit(Type type) {
     return 1 << type.ordinal();
@@ -36,13 +41,16 @@ public final class ColumnSurvey {
       return;
     }
     hasNodes = true;
-    NodeCell.Value value = NodeCell.valueOf(cell);
-    Cells text = value.text();
+    if (node == null) {
+      node = new NodeParts();
+    }
+    CellKind kind = node.open(cell).valueKind();
+    Cells text = node.text;
     types |=
         bit(
-            value.kind() == CellKind.NUMBER
+            kind == CellKind.NUMBER && !isPlain(text)
                 ? typeOfSpelling(text.text())
-                : typeOf(value.kind(), text.bytes(), text.start(), text.end()));
+                : typeOf(kind, text.bytes(), text.start(), text.end()));
   }
 
   private Type typeOf(CellKind kind, byte[] text, int start, int end) {
@@ -57,9 +65,21 @@ public final class ColumnSurvey {
     };
   }
 
+  /** Whether a JSON number has no exponent, and no zero at the end of a fraction. */
+  private static boolean isPlain(Cells number) {
+    byte[] text = number.bytes();
+    boolean endsInZero = text[number.end() - 1] == '0';
+    for (int at = number.start(); at < number.end(); at++) {
+      if (text[at] > '9' || (text[at] == '.' && endsInZero)) {
+        return false;
+      }
+    }
+    return number.end() - number.start() < LONGEST_SPELLING;
+  }
+
   /** JSON allows exponents that no column could hold. */
   private Type typeOfSpelling(String spelling) {
-    if (spelling.matches(".{80,}|.*[eE][+-]?[0-9]{4,}")) {
+    if (spelling.length() >= LONGEST_SPELLING || HUGE_EXPONENT.matcher(spelling).find()) {
       return Type.MIXED;
     }
     byte[] plain = new BigDecimal(spelling).stripTrailingZeros().toPlainString().getBytes(US_ASCII);

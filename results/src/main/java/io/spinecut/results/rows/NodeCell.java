@@ -68,28 +68,4 @@ public record NodeCell(
   private static Cells partsOf(Cells cell) {
     return new Cells().open(cell.bytes(), cell.start(), cell.end());
   }
-
-  /** What the text is if this is a JSON scalar, with a number as it was spelled, or else NODE. */
-  public CellKind valueKind() {
-    return valueKind(jsonType);
-  }
-
-  /** The same for a node's cell, and a reader that stands on its text. */
-  public static Value valueOf(Cells cell) {
-    Cells parts = partsOf(cell).next();
-    return new Value(valueKind(parts.next().text()), parts.next());
-  }
-
-  /** See {@link #valueOf}. */
-  public record Value(CellKind kind, Cells text) {}
-
-  private static CellKind valueKind(String jsonType) {
-    return switch (jsonType) {
-      case "string" -> CellKind.STRING;
-      case "number" -> CellKind.NUMBER;
-      case "boolean" -> CellKind.BOOLEAN;
-      case "null" -> CellKind.EMPTY;
-      default -> CellKind.NODE;
-    };
-  }
 }
