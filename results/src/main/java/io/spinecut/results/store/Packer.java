@@ -63,7 +63,7 @@ final class Packer {
   /** Every block in the order given, once it is stored. So few bytes in all stay as they are. */
   List<Block> finish(int carriedBytes) {
     if (files.isEmpty() && unpackedBytes <= carriedBytes || shelf == NoShelf.INSTANCE) {
-      return waiting;
+      return List.copyOf(waiting);
     }
     if (!waiting.isEmpty()) {
       send();
