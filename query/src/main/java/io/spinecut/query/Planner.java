@@ -4,14 +4,17 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.spinecut.query.analyze.Advice;
 import io.spinecut.query.analyze.NameSearch;
+import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import java.nio.ByteBuffer;
@@ -29,11 +32,13 @@ final class Planner {
   /**
    * What is known of a query that can run on any document.
    *
+   * @param bytes of the rewritten plan, which may depend on the arguments
    * @param columns null for a scalar
    * @param expanded whether some document needs a row for every attribute and text node
    */
   record Accepted(
       Program plan,
+      ByteBuffer bytes,
       @Nullable List<String> columns,
       boolean expanded,
       boolean searchesText,
@@ -42,7 +47,11 @@ final class Planner {
   private record OnVersion(ByteBuffer form, Object version) {}
 
   private record Variant(
-      OnVersion query, WantedRows rows, @Nullable NameSearch search, boolean general) {}
+      OnVersion query,
+      ByteBuffer rewritten,
+      WantedRows rows,
+      @Nullable NameSearch search,
+      boolean general) {}
 
   /** Stands for a layout in keys, which must not keep it in memory. */
   private final LoadingCache<Layout, Object> versions =
@@ -65,11 +74,12 @@ final class Planner {
         form.bytes(),
         form.arguments(),
         () -> {
-          Program plan = form.plan();
+          Program plan = Rewrites.apply(form.plan());
           Output output = forAnyDocument(plan, form);
           var _ = new Plan(output, WantedRows.FIRST);
           return new Accepted(
               plan,
+              ByteBuffer.wrap(Messages.encode(out -> PlanWriter.write(plan, out, _ -> {}))),
               output.result() instanceof Output.Table table ? table.columns() : null,
               output.expanded(),
               plan.contains(it ->
@@ -107,7 +117,12 @@ final class Planner {
     List<String> columns = query.columns();
     WantedRows wanted = columns == null ? WantedRows.FIRST : rows;
     return recipes.get(
-        new Variant(new OnVersion(form.bytes(), versions.get(layout)), wanted, search, general),
+        new Variant(
+            new OnVersion(form.bytes(), versions.get(layout)),
+            query.bytes(),
+            wanted,
+            search,
+            general),
         form.arguments(),
         () -> {
           Request request =

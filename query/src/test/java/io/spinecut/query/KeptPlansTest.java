@@ -37,6 +37,7 @@ class KeptPlansTest {
           count(//a[@t > xs:date('2020-01-01')]) ~ count(//a[@t > xs:date('2021-05-06')]) ~ true
           count(//a[@t > xs:date('2020-01-01')]) ~ count(//a[@t > xs:date('no date')]) ~ false
           count(//a[@w div 2 > 3]) ~ count(//a[@w div 4 > 5]) ~ true
+          count(//a[contains(., 'x')]) ~ count(//a[contains(., 'yz')]) ~ true
           count(//a[2]) ~ count(//a[3]) ~ false
           count(//a[@w > 2][@w < 2]) ~ count(//a[@w > 2][@w < 3]) ~ false
           sum(//a/round(@w, 2)) ~ sum(//a/round(@w, 3)) ~ false

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Many numbers or many strings, in which a value is found with one look-up. It is immutable. */
 public final class LiteralSet {
@@ -69,7 +68,7 @@ public final class LiteralSet {
     return text.length() <= longest && members.contains(text.toString());
   }
 
-  public boolean hasNumber(@Nullable BigDecimal number) {
-    return number != null && members.contains(number.stripTrailingZeros());
+  public boolean hasNumber(BigDecimal number) {
+    return members.contains(number.stripTrailingZeros());
   }
 }

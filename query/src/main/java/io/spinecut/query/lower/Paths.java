@@ -70,11 +70,16 @@ final class Paths {
   }
 
   Value path(Context context, Expr.Path path) {
-    if (Exprs.beforeDoubleSlash(path) instanceof Expr start) {
+    Expr start = Exprs.beforeDoubleSlash(path);
+    Value left = translator.translate(context, start == null ? path.left() : start);
+    if (left instanceof Nodes && left.isConstant() && isAbsent(context, path.right())) {
+      return new Nodes(Route.NOWHERE, null);
+    }
+    if (start != null) {
       Nodes below = new Nodes(Route.move(Reach.DESCENDANT_OR_SELF), null);
       return slash(
           context,
-          translator.translate(context, start),
+          left,
           (inner, self) -> {
             if (self.attribute() != null) {
               context.compilation().requireExpandedView();
@@ -82,7 +87,14 @@ final class Paths {
             return slash(inner, below, path.right());
           });
     }
-    return slash(context, translator.translate(context, path.left()), path.right());
+    return slash(context, left, path.right());
+  }
+
+  /** A path from the root to a name that the document lacks takes no pass. */
+  private static boolean isAbsent(Context context, Expr expr) {
+    return expr instanceof Expr.Step step
+        && step.test().name() != null
+        && !context.compilation().mayOccur(Labels.of(step.test()));
   }
 
   private Value slash(Context context, Value left, Expr right) {

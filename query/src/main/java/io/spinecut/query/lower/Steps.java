@@ -17,8 +17,8 @@ import java.util.List;
  * have no rows, so a step that could reach those asks for the expanded view, unless it names an
  * attribute or asks for the text of leaves.
  *
- * <p>A name that the document lacks still gets its step, and tiles are ruled out for it. An empty
- * route in its place would be a constant, which other rules might not accept.
+ * <p>Away from the root, a name that the document lacks still gets its step, and tiles are ruled
+ * out for it. An empty route in its place would be a constant, which other rules might not accept.
  */
 final class Steps {
   private static final Labels TEXTS = Labels.of(NodeKind.TEXT);

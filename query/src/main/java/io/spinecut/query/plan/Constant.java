@@ -31,6 +31,11 @@ public final class Constant<T> {
         List.of("argument", index), false, arguments -> type.cast(arguments.values().get(index)));
   }
 
+  /** Whether it is the same in every query. */
+  public boolean isFixed() {
+    return fixed;
+  }
+
   public T in(Frame frame) {
     return in(frame.arguments());
   }

@@ -38,6 +38,7 @@ public abstract class Operator<C> {
   private List<Object> parameters;
   private List<Operator<?>> inputs;
   private Scope scope;
+  private boolean costly;
 
   /** The scope is the one given, unless that is constant and an input's isn't. */
   protected Operator(
@@ -201,6 +202,16 @@ public abstract class Operator<C> {
         return scope() == Scope.CONSTANT && isRuledOut(frame);
       }
     };
+  }
+
+  /** Marks a new operator as one that reads each row's string, which cheaper tests may spare it. */
+  public final Operator<C> costly() {
+    costly = true;
+    return this;
+  }
+
+  public final boolean isCostly() {
+    return costly;
   }
 
   public final String name() {

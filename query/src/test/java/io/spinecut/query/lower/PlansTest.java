@@ -40,6 +40,22 @@ class PlansTest {
   @ParameterizedTest
   @CsvSource(
       delimiterString = " ~ ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          count(//a[count(.//b) > 0]) ~ count(//a[exists(.//b)])
+          count(//a[count(b) lt 1]) ~ count(//a[empty(b)])
+          count(//a[substring(@k, 1, 2) = 'xy']) ~ count(//a[starts-with(@k, 'xy')])
+          count(//a[matches(@k, 'x+')][@w = '1']) ~ count(//a[@w = '1'][matches(@k, 'x+')])
+          count(//a[contains(@k, 'x') or @w = '1']) ~ count(//a[@w = '1' or contains(@k, 'x')])
+          """)
+  void plansTheSlowSpellingAsTheQuickOne(String slow, String quick) {
+    assertThat(Query.parse(slow).explain()).isEqualTo(Query.parse(quick).explain());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ~ ",
       textBlock =
           """
           count(//a/b[@w > 500]) ~ 2

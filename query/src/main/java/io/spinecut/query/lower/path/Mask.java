@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of rows, kept as a conjunction so that it can be simplified: a test on labels, which is
- * cheap and so comes first, and then any other factors in the order in which they were added.
+ * cheap and so comes first, and then any other factors.
  */
 public final class Mask {
   public static final Mask ALL = new Mask(Labels.ROWS, List.of());
@@ -150,7 +150,8 @@ public final class Mask {
     if (factors.isEmpty() && other.factors.isEmpty()) {
       return of(either);
     }
-    return of(Logic.or(operator(), other.operator()), either);
+    List<Operator<long[]>> both = Operators.cheapestFirst(List.of(operator(), other.operator()));
+    return of(Logic.or(both.getFirst(), both.getLast()), either);
   }
 
   public Mask not() {
@@ -193,8 +194,9 @@ public final class Mask {
           isNone()
               ? Logic.FALSE
               : labels.includes(implied) ? Logic.TRUE : Nodes.labelled(labels.toTest());
-      for (Factor factor : factors) {
-        all = Logic.and(all, factor.operator);
+      for (Operator<long[]> factor :
+          Operators.cheapestFirst(factors.stream().map(Factor::operator).toList())) {
+        all = Logic.and(all, factor);
       }
       operator = all;
     }

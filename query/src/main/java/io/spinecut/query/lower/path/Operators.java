@@ -2,12 +2,13 @@ package io.spinecut.query.lower.path;
 
 import io.spinecut.query.logical.Effort;
 import io.spinecut.query.plan.Operator;
-import java.util.ArrayDeque;
+import io.spinecut.query.plan.Sink;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Questions about operators that are not yet part of a plan. */
 public final class Operators {
@@ -36,12 +37,50 @@ public final class Operators {
 
   /** Whether one is computed from another, directly or not. */
   public static boolean needs(Operator<?> operator, Operator<?> input) {
-    Set<Operator<?>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Deque<Operator<?>> pending = new ArrayDeque<>(List.of(operator));
-    while (!pending.isEmpty()) {
-      Effort.spend(1);
-      pending.pop().inputs().stream().filter(seen::add).forEach(pending::add);
+    Set<Operator<?>> below = identities();
+    var _ = reach(operator, below, _ -> true);
+    Effort.spend(below.size());
+    return below.contains(input);
+  }
+
+  /**
+   * The order in which to try some masks, each on the rows that the earlier ones leave open: as
+   * given, but with those last that bring costly work of their own. Operators are total and errors
+   * have masks of their own, so no order changes an answer or an error.
+   */
+  static List<Operator<long[]>> cheapestFirst(List<Operator<long[]>> masks) {
+    if (masks.size() < 2) {
+      return masks;
     }
-    return seen.contains(input);
+    List<Operator<long[]>> cheap = new ArrayList<>();
+    List<Operator<long[]>> costly = new ArrayList<>();
+    Set<Operator<?>> seen = identities();
+    for (Operator<long[]> mask : masks) {
+      // A sink's result is a constant by then.
+      boolean isCostly =
+          reach(mask, seen, it -> !(it instanceof Sink)).stream()
+              .anyMatch(it -> it.isCostly() && it.scope() != Operator.Scope.CONSTANT);
+      (isCostly ? costly : cheap).add(mask);
+    }
+    cheap.addAll(costly);
+    return cheap;
+  }
+
+  /** Those that an operator is computed from, itself too, which weren't yet seen. Now they are. */
+  private static List<Operator<?>> reach(
+      Operator<?> operator, Set<Operator<?>> seen, Predicate<Operator<?>> isEntered) {
+    List<Operator<?>> found = new ArrayList<>(seen.add(operator) ? List.of(operator) : List.of());
+    for (int at = 0; at < found.size(); at++) {
+      for (Operator<?> input : found.get(at).inputs()) {
+        if (isEntered.test(input) && seen.add(input)) {
+          found.add(input);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static Set<Operator<?>> identities() {
+    return Collections.newSetFromMap(new IdentityHashMap<>());
   }
 }

@@ -6,7 +6,7 @@ import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.query.lower.value.Value.Items;
-import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Memberships;
 import io.spinecut.query.operator.text.TextUse;
 import java.math.BigDecimal;
 import java.util.List;
@@ -68,7 +68,6 @@ final class Literals {
       return text.present().and(Mask.of(text.text().use(present, TextUse.oneOf(set))));
     }
     var numbers = ((Numeric) typed).amounts().operator();
-    return Mask.of(
-        RowFunctions.test(set.name(), List.of(numbers), row -> set.hasNumber(row.number(0))));
+    return Mask.of(Memberships.ofNumbers(numbers, set));
   }
 }

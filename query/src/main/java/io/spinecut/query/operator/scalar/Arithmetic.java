@@ -273,7 +273,8 @@ public final class Arithmetic {
         List.of(left, right),
         BOTH,
         ruledOut(left, relation, right),
-        (frame, rows) -> NumberMath.retain(frame.get(left), relation, frame.get(right), rows));
+        (frame, rows) ->
+            NumberMath.retain(Measure.on(frame, rows, left), relation, frame.get(right), rows));
   }
 
   private static Predicate<Frame> ruledOut(

@@ -112,13 +112,14 @@ public final class RowFunctions {
   public static Operator<long[]> test(
       String name, List<? extends Operator<?>> arguments, Predicate<Row> body) {
     return Filter.of(
-        name,
-        List.of(),
-        arguments,
-        (frame, rows) -> {
-          Row values = new Row(frame, arguments);
-          frame.scratch().retain(rows, row -> body.test(values.at(row)));
-        });
+            name,
+            List.of(),
+            arguments,
+            (frame, rows) -> {
+              Row values = new Row(frame, arguments);
+              frame.scratch().retain(rows, row -> body.test(values.at(row)));
+            })
+        .costly();
   }
 
   public static Operator<Texts> text(
@@ -130,16 +131,18 @@ public final class RowFunctions {
       String name, List<? extends Operator<?>> arguments, Function<Row, byte[]> body) {
     boolean constant = arguments.stream().allMatch(it -> it.scope() == Operator.Scope.CONSTANT);
     return Operator.local(
-        name,
-        List.of("text"),
-        arguments,
-        frame -> {
-          Row values = new Row(frame, arguments);
-          if (constant) {
-            return Texts.constant(frame.scratch(), body.apply(values.at(0)));
-          }
-          return Texts.computed(frame.scratch(), row -> body.apply(values.at(row)), values::codes);
-        });
+            name,
+            List.of("text"),
+            arguments,
+            frame -> {
+              Row values = new Row(frame, arguments);
+              if (constant) {
+                return Texts.constant(frame.scratch(), body.apply(values.at(0)));
+              }
+              return Texts.computed(
+                  frame.scratch(), row -> body.apply(values.at(row)), values::codes);
+            })
+        .costly();
   }
 
   /** Computed on every row of the guard, and valid where the body doesn't return null. */
@@ -152,19 +155,20 @@ public final class RowFunctions {
     inputs.add(guard);
     boolean constant = arguments.stream().allMatch(it -> it.scope() == Operator.Scope.CONSTANT);
     return Operator.local(
-        name,
-        List.of("number"),
-        inputs,
-        frame -> {
-          Row values = new Row(frame, arguments);
-          if (constant) {
-            BigDecimal value = body.apply(values.at(0));
-            return value == null
-                ? Numbers.none(frame.scratch())
-                : Numbers.constant(frame.scratch(), value).where(frame.get(guard));
-          }
-          return NumberMath.compute(
-              frame.scratch(), frame.get(guard), row -> body.apply(values.at(row)));
-        });
+            name,
+            List.of("number"),
+            inputs,
+            frame -> {
+              Row values = new Row(frame, arguments);
+              if (constant) {
+                BigDecimal value = body.apply(values.at(0));
+                return value == null
+                    ? Numbers.none(frame.scratch())
+                    : Numbers.constant(frame.scratch(), value).where(frame.get(guard));
+              }
+              return NumberMath.compute(
+                  frame.scratch(), frame.get(guard), row -> body.apply(values.at(row)));
+            })
+        .costly();
   }
 }

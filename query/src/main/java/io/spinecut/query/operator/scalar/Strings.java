@@ -95,22 +95,24 @@ public final class Strings {
   public static Operator<long[]> endsWith(Operator<Texts> text, Operator<Texts> suffix) {
     BiPredicate<Slice, Slice> test = (a, b) -> Utf8.occursAt(a, a.length() - b.length(), b);
     return TextFilters.binary(
-        "ends-with",
-        text,
-        suffix,
-        test,
-        b -> WordTest.of(new Needle(b).words(), a -> test.test(a, b)),
-        /* opposite= */ false);
+            "ends-with",
+            text,
+            suffix,
+            test,
+            b -> WordTest.of(new Needle(b).words(), a -> test.test(a, b)),
+            /* opposite= */ false)
+        .costly();
   }
 
   public static Operator<long[]> contains(Operator<Texts> text, Operator<Texts> part) {
     return TextFilters.binary(
-        "contains",
-        text,
-        part,
-        (a, b) -> new Needle(b).test(a),
-        Needle::new,
-        /* opposite= */ false);
+            "contains",
+            text,
+            part,
+            (a, b) -> new Needle(b).test(a),
+            Needle::new,
+            /* opposite= */ false)
+        .costly();
   }
 
   /** The strings of more than so many bytes. */
@@ -131,7 +133,8 @@ public final class Strings {
 
   /** Any pure function of one string. Tests on the result still use the input's dictionary. */
   public static Operator<Texts> map(String name, Operator<Texts> text, TextChange body) {
-    return Operator.local(name, List.of("map"), List.of(text), frame -> frame.get(text).map(body));
+    return Operator.local(name, List.of("map"), List.of(text), frame -> frame.get(text).map(body))
+        .costly();
   }
 
   public static Operator<Texts> normalizeSpace(Operator<Texts> text) {
@@ -164,17 +167,7 @@ public final class Strings {
       Operator<long[]> guard,
       Operator<Texts> text,
       BiFunction<Texts, long[], Numbers> body) {
-    return Operator.local(
-        name,
-        List.of(),
-        List.of(guard, text),
-        Support.within(0),
-        frame -> {
-          long[] rows = frame.get(guard);
-          return frame.scratch().isEmpty(rows)
-              ? Numbers.none(frame.scratch())
-              : body.apply(frame.get(text), rows);
-        });
+    return new Measure(name, guard, text, body).costly();
   }
 
   /** Numbers as they print, and "" where there is none. */

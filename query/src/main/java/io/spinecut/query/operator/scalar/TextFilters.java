@@ -45,12 +45,13 @@ public final class TextFilters {
 
   static Operator<long[]> unary(String name, Operator<Texts> text, Predicate<Slice> test) {
     return Filter.of(
-        name,
-        List.of("test"),
-        List.of(text),
-        Support.ANYWHERE,
-        ruledOut(text, Constant.of(test)),
-        (frame, rows) -> frame.get(text).retain(test, rows));
+            name,
+            List.of("test"),
+            List.of(text),
+            Support.ANYWHERE,
+            ruledOut(text, Constant.of(test)),
+            (frame, rows) -> frame.get(text).retain(test, rows))
+        .costly();
   }
 
   /**
@@ -78,29 +79,30 @@ public final class TextFilters {
           (frame, rows) -> retain(frame, frame.get(left), fixed.in(frame), opposite, rows));
     }
     return Filter.of(
-        name,
-        List.of(),
-        List.of(left, right),
-        (frame, rows) -> {
-          Texts first = frame.get(left);
-          Texts second = frame.get(right);
-          Slice a = new Slice();
-          Slice b = new Slice();
-          if (second.isConstant()) {
-            second.read(0, b);
-            retain(frame, first, against.apply(b), opposite, rows);
-            return;
-          }
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row -> {
-                    first.read(row, a);
-                    second.read(row, b);
-                    return test.test(a, b);
-                  });
-        });
+            name,
+            List.of(),
+            List.of(left, right),
+            (frame, rows) -> {
+              Texts first = frame.get(left);
+              Texts second = frame.get(right);
+              Slice a = new Slice();
+              Slice b = new Slice();
+              if (second.isConstant()) {
+                second.read(0, b);
+                retain(frame, first, against.apply(b), opposite, rows);
+                return;
+              }
+              frame
+                  .scratch()
+                  .retain(
+                      rows,
+                      row -> {
+                        first.read(row, a);
+                        second.read(row, b);
+                        return test.test(a, b);
+                      });
+            })
+        .costly();
   }
 
   private static Predicate<Frame> ruledOut(Operator<Texts> text, Constant<Predicate<Slice>> test) {

@@ -5,6 +5,8 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.plan.Arguments;
+import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Slice;
@@ -24,18 +26,34 @@ final class Concatenation extends TextScan<byte[], Texts> {
   /** Fewer values than one in so many rows are read sooner one by one than by a pass over all. */
   private static final int SPARSE = 64;
 
-  private final Abridgement abridgement;
+  private final Constant<Abridgement> shortening;
+  private final Arguments arguments;
 
-  Concatenation(Source source, Abridgement abridgement) {
+  Concatenation(Source source, Constant<Abridgement> abridgement) {
+    this(source, abridgement, Arguments.NONE);
+  }
+
+  private Concatenation(Source source, Constant<Abridgement> abridgement, Arguments arguments) {
     super("string value", abridgement, source, NOTHING);
-    this.abridgement = abridgement;
+    this.shortening = abridgement;
+    this.arguments = arguments;
+  }
+
+  /** Summaries are joined where there is no frame. */
+  @Override
+  public Concatenation boundTo(Arguments query) {
+    return shortening.isFixed() ? this : new Concatenation(source, shortening, query);
+  }
+
+  private Abridgement abridgement() {
+    return shortening.in(arguments);
   }
 
   @Override
   byte[] summarizeText(Frame frame, long[] rows) {
-    long enough = abridgement instanceof Abridgement.Head(int bytes) ? bytes : Long.MAX_VALUE;
+    long enough = abridgement() instanceof Abridgement.Head(int bytes) ? bytes : Long.MAX_VALUE;
     Joined joined = join(frame, rows, NOTHING, enough);
-    return abridgement.abridge(joined.slice(0, frame.scratch().rows(), new Slice()));
+    return abridgement().abridge(joined.slice(0, frame.scratch().rows(), new Slice()));
   }
 
   @Override
@@ -46,7 +64,7 @@ final class Concatenation extends TextScan<byte[], Texts> {
   /** Blanks that aren't squeezed as they are joined would be scanned for each row above them. */
   @Override
   boolean readsFoldedText() {
-    return source.isPlain() && !(abridgement instanceof Abridgement.Squeezed);
+    return source.isPlain() && !(abridgement() instanceof Abridgement.Squeezed);
   }
 
   @Override
@@ -90,7 +108,7 @@ final class Concatenation extends TextScan<byte[], Texts> {
   private Joined join(Frame frame, long[] rows, byte[] inHole, long enough) {
     int hole = frame.shape().hole();
     Texts texts = frame.get(source.values());
-    boolean squeezes = abridgement instanceof Abridgement.Squeezed;
+    boolean squeezes = abridgement() instanceof Abridgement.Squeezed;
     // A tile seldom has much more than a fragment's worth of text.
     if (!squeezes
         && enough > TileLimits.DEFAULT.fragmentBytes()
@@ -127,10 +145,10 @@ final class Concatenation extends TextScan<byte[], Texts> {
     if (left.length == 0 || right.length == 0) {
       return left.length == 0 ? right : left;
     }
-    if (abridgement instanceof Abridgement.Head(int bytes) && left.length >= bytes) {
+    if (abridgement() instanceof Abridgement.Head(int bytes) && left.length >= bytes) {
       return left;
     }
-    return abridgement.abridge(Utf8.view(joined(left, right)));
+    return abridgement().abridge(Utf8.view(joined(left, right)));
   }
 
   static byte[] joined(byte[] left, byte[] right) {

@@ -8,12 +8,12 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.LiteralSet;
 import io.spinecut.query.operator.scalar.Conversions;
 import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Memberships;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.plan.Constant;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.Numeral;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +29,18 @@ public final class TextUse<R> {
   /** Room for a space at each end and for a character that is cut in two. */
   private static final int SLACK = 6;
 
-  private static final int ROOM_STEP = 8;
-
   private static final Abridgement NUMERAL = new Abridgement.Head(Numeral.MAX_BYTES + 1);
 
   /** Whole strings, which are "" on the rows where they are too long. */
   public record Bounded(Operator<Texts> text, Operator<long[]> tooLong) {}
 
-  /** Asked for only if a value may span tiles, since it may tie the plan to a literal. */
-  private final Supplier<Abridgement> abridgement;
+  private final Constant<Abridgement> abridgement;
 
   private final @Nullable Constant<String> sought;
   private final Function<Operator<Texts>, R> body;
 
   private TextUse(
-      Supplier<Abridgement> abridgement,
+      Constant<Abridgement> abridgement,
       @Nullable Constant<String> sought,
       Function<Operator<Texts>, R> body) {
     this.abridgement = abridgement;
@@ -54,13 +51,13 @@ public final class TextUse<R> {
   /** Exactly the first so many bytes, which may end within a character. */
   public static TextUse<Operator<Texts>> head(int bytes) {
     var head = new Abridgement.Head(bytes);
-    return new TextUse<>(() -> head, null, text -> Abridging.apply(head, text));
+    return new TextUse<>(Constant.of(head), null, text -> Abridging.apply(head, text));
   }
 
   /** The characters between two offsets. */
   public static TextUse<Operator<Texts>> characters(int from, int to) {
     return new TextUse<>(
-        () -> new Abridgement.Head(Math.multiplyExact(LONGEST_CHARACTER, to + 1)),
+        Constant.of(new Abridgement.Head(Math.multiplyExact(LONGEST_CHARACTER, to + 1))),
         null,
         text -> Strings.characters(text, from, to));
   }
@@ -68,7 +65,7 @@ public final class TextUse<R> {
   /** The strings of at most so many bytes. Those of the refused rows count as longer. */
   public static TextUse<Bounded> upTo(int bytes, Operator<long[]> refused) {
     return new TextUse<>(
-        () -> new Abridgement.Head(bytes + 1),
+        Constant.of(new Abridgement.Head(bytes + 1)),
         null,
         text -> {
           Operator<long[]> tooLong = Logic.or(refused, Strings.longerThan(bytes, text));
@@ -78,49 +75,49 @@ public final class TextUse<R> {
 
   /** The numbers that the strings spell, valid within the guard. */
   public static TextUse<Operator<Numbers>> number(Operator<long[]> guard) {
-    return new TextUse<>(() -> NUMERAL, null, text -> Conversions.toNumber(guard, text));
+    return new TextUse<>(Constant.of(NUMERAL), null, text -> Conversions.toNumber(guard, text));
   }
 
   /** At least the rows whose string is neither a number nor blank. */
   public static TextUse<Operator<long[]>> suspectedNonNumeric() {
-    return new TextUse<>(() -> NUMERAL, null, Conversions::mayBeNonNumeric);
+    return new TextUse<>(Constant.of(NUMERAL), null, Conversions::mayBeNonNumeric);
   }
 
   public static TextUse<Operator<long[]>> blank() {
-    return new TextUse<>(() -> new Abridgement.Squeezed(2), null, Conversions::blank);
+    return new TextUse<>(Constant.of(new Abridgement.Squeezed(2)), null, Conversions::blank);
   }
 
   public static TextUse<Operator<long[]>> compare(Relation relation, Constant<String> literal) {
     return new TextUse<>(
-        () -> new Abridgement.Head(roomFor(literal)),
+        literal.map("head and a byte", it -> new Abridgement.Head(bytes(it) + 1)),
         literal,
         text -> Strings.compare(text, relation, Strings.constant(literal)));
   }
 
   public static TextUse<Operator<long[]>> oneOf(LiteralSet set) {
     return new TextUse<>(
-        () -> new Abridgement.Head(set.longest() + 1),
+        Constant.of(new Abridgement.Head(set.longest() + 1)),
         Constant.of(set.characters()),
-        text -> Strings.test(set.name(), text, set::hasString));
+        text -> Memberships.ofStrings(text, set));
   }
 
   public static TextUse<Operator<long[]>> startsWith(Constant<String> part) {
     return new TextUse<>(
-        () -> new Abridgement.Head(roomFor(part)),
+        part.map("head", it -> new Abridgement.Head(bytes(it))),
         part,
         text -> Strings.startsWith(text, Strings.constant(part)));
   }
 
   public static TextUse<Operator<long[]>> endsWith(Constant<String> part) {
     return new TextUse<>(
-        () -> new Abridgement.Tail(roomFor(part)),
+        part.map("tail", it -> new Abridgement.Tail(bytes(it))),
         part,
         text -> Strings.endsWith(text, Strings.constant(part)));
   }
 
   public static TextUse<Operator<long[]>> contains(Constant<String> part) {
     return new TextUse<>(
-        () -> new Abridgement.Around(part.decide()),
+        part.map("around", Abridgement.Around::new),
         part,
         text -> Strings.contains(text, Strings.constant(part)));
   }
@@ -134,12 +131,18 @@ public final class TextUse<R> {
    * The same use of a string whose whitespace is first normalized, or null if that needs it all.
    */
   public @Nullable TextUse<R> afterNormalizing() {
-    if (!(abridgement() instanceof Abridgement.Head(int bytes))) {
+    int bytes =
+        abridgement
+            .map("bytes of a head", it -> it instanceof Abridgement.Head head ? head.bytes() : -1)
+            .decide();
+    if (bytes < 0) {
       return null;
     }
     var squeezed = new Abridgement.Squeezed(bytes + SLACK);
     return new TextUse<>(
-        () -> squeezed, null, text -> of(Strings.normalizeSpace(Abridging.apply(squeezed, text))));
+        Constant.of(squeezed),
+        null,
+        text -> of(Strings.normalizeSpace(Abridging.apply(squeezed, text))));
   }
 
   /** Whether this is a test against literals that don't have the character. */
@@ -148,16 +151,11 @@ public final class TextUse<R> {
         && sought.map("lacks " + character, it -> it.indexOf(character) < 0).decide();
   }
 
-  Abridgement abridgement() {
-    return abridgement.get();
+  Constant<Abridgement> abridgement() {
+    return abridgement;
   }
 
-  /**
-   * More bytes than a literal has, rounded up so that literals of about one length share a plan.
-   */
-  private static int roomFor(Constant<String> literal) {
-    return literal
-        .map("room", it -> (it.getBytes(UTF_8).length / ROOM_STEP + 1) * ROOM_STEP)
-        .decide();
+  private static int bytes(String text) {
+    return text.getBytes(UTF_8).length;
   }
 }
