@@ -46,7 +46,7 @@ class PlansTest {
           count(//a[count(.//b) > 0]) ~ count(//a[exists(.//b)])
           count(//a[count(b) lt 1]) ~ count(//a[empty(b)])
           count(//a[substring(@k, 1, 2) = 'xy']) ~ count(//a[starts-with(@k, 'xy')])
-          count(//a[matches(@k, 'x+')][@w = '1']) ~ count(//a[@w = '1'][matches(@k, 'x+')])
+          count(//a[matches(@k, 'x+')][@k = '1']) ~ count(//a[@k = '1'][matches(@k, 'x+')])
           count(//a[contains(@k, 'x') or @w = '1']) ~ count(//a[@w = '1' or contains(@k, 'x')])
           """)
   void plansTheSlowSpellingAsTheQuickOne(String slow, String quick) {

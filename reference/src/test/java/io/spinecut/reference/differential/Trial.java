@@ -16,6 +16,7 @@ import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -243,10 +244,18 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
                     || (arrays && isText(ours.get(i), theirs.get(i))));
   }
 
-  /** In an array, the engine shows any node but the row's own by its string value. */
+  /** In an array, the engine shows any node but the row's own by its value, of its JSON type. */
   private static boolean isText(Cell expected, Cell actual) {
     return expected instanceof Answer.Node node
-        && actual.equals(new Answer.Atom(Answer.Type.STRING, node.text()));
+        && actual.equals(
+            switch (String.valueOf(node.jsonType())) {
+              case "number" ->
+                  new Answer.Atom(
+                      Answer.Type.NUMBER,
+                      new BigDecimal(node.text()).stripTrailingZeros().toPlainString());
+              case "boolean" -> new Answer.Atom(Answer.Type.BOOLEAN, node.text());
+              default -> new Answer.Atom(Answer.Type.STRING, node.text());
+            });
   }
 
   /** The engine cuts a node's values short, and marks them. */

@@ -29,6 +29,11 @@ final class Measure extends Operator<Numbers> {
 
   /** Any numbers, right at least on some rows. A measure is taken only there if they are few. */
   static Numbers on(Frame frame, long[] rows, Operator<Numbers> numbers) {
+    if (numbers.support() instanceof Support.Choice
+        && numbers.inputs().getLast() instanceof Measure otherwise
+        && frame.isRuledOut(numbers.inputs().getFirst())) {
+      return on(frame, rows, otherwise);
+    }
     return numbers instanceof Measure measure
             && 2 * frame.scratch().count(rows) < frame.scratch().rows()
         ? measure.of(frame, frame.among(rows, measure.guard))
