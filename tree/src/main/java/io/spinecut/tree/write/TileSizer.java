@@ -16,6 +16,12 @@ final class TileSizer {
    */
   private static final int TALL = 30_000;
 
+  /**
+   * With so many nodes to a row, a query reads few of a tile's columns, and much of its time goes
+   * to finding them. Such a tile has twice the rows.
+   */
+  private static final int NODES_OF_A_RECORD = 3;
+
   /** What a tile of rows with one short value each weighs: the least. */
   final int base;
 
@@ -44,7 +50,8 @@ final class TileSizer {
   /** Takes note of a tile that has been folded, given its weight before that. */
   void learn(CodedRows tile, int weight) {
     // Each of these would reach the base in a tile that is full in that respect.
-    long byRows = (long) tile.rows * (Rows.ROW_WEIGHT + Rows.CELL_WEIGHT);
+    boolean hasRecords = tile.expandedRows >= NODES_OF_A_RECORD * tile.rows;
+    long byRows = (long) tile.rows * (Rows.ROW_WEIGHT + Rows.CELL_WEIGHT) / (hasRecords ? 2 : 1);
     long byNodes = (long) tile.expandedRows * Rows.ROW_WEIGHT / TileLimits.NODES_PER_ROW;
     long byText = (long) tile.textBytes() * Rows.ROW_WEIGHT / TileLimits.TEXT_BYTES_PER_ROW;
     long full = (long) base * weight / Math.max(byRows, Math.max(byNodes, byText));
