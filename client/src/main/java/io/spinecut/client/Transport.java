@@ -40,11 +40,13 @@ final class Transport {
   private static final long DELAYED_AFTER_NANOS = MILLISECONDS.toNanos(2_000);
   private static final long LONGEST_BACKOFF_MILLIS = 500;
 
+  /** Shared, so that a client that is seldom used need not start a thread for each request. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("spinecut-", 0).daemon().factory());
+
   private final ClientSettings settings;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
-  private final Executor threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("spinecut-", 0).daemon().factory());
 
   Transport(ClientSettings settings) {
     this.settings = settings;
@@ -73,7 +75,7 @@ final class Transport {
   /** The whole of a reply. One that breaks off is asked for again, like any other. */
   CompletableFuture<byte[]> startFetching(Request request) {
     var call = new Call<>(request, new HashMap<>(), Transport::bytes);
-    return CompletableFuture.supplyAsync(call::run, threads);
+    return CompletableFuture.supplyAsync(call::run, THREADS);
   }
 
   private static byte[] bytes(InputStream body) throws IOException {
@@ -91,7 +93,7 @@ final class Transport {
     for (int at = 0; at < asked.length; at++) {
       Attempt attempt = attempts.get(at);
       Runnable ask = () -> replies.put(attempt.endpoint, attempt.run(Transport::json));
-      asked[at] = CompletableFuture.runAsync(ask, threads);
+      asked[at] = CompletableFuture.runAsync(ask, THREADS);
     }
     CompletableFuture.allOf(asked)
         .orTimeout(wait.toMillis(), MILLISECONDS)
@@ -99,7 +101,7 @@ final class Transport {
         .join();
     attempts.stream()
         .filter(attempt -> !replies.containsKey(attempt.endpoint))
-        .forEach(attempt -> threads.execute(attempt::abort));
+        .forEach(attempt -> THREADS.execute(attempt::abort));
     return Map.copyOf(replies);
   }
 
@@ -180,7 +182,7 @@ final class Transport {
         long silent = attempt.silentNanos();
         long grace = graceNanos(attempt.ageNanos() - silent);
         if (silent > PROBE_AFTER_NANOS + grace) {
-          attempt.endpoint.probe(threads);
+          attempt.endpoint.probe(THREADS);
         }
         if (silent <= silentAfterNanos + 2 * grace) {
           alive = true;
@@ -239,7 +241,7 @@ final class Transport {
       if (endpoint != null) {
         Attempt attempt = new Attempt(endpoint, request, settings.token());
         running.add(attempt);
-        threads.execute(() -> outcomes.add(new Outcome<>(attempt, outcomeOf(attempt))));
+        THREADS.execute(() -> outcomes.add(new Outcome<>(attempt, outcomeOf(attempt))));
       }
     }
 
@@ -265,7 +267,7 @@ final class Transport {
         if (!endpoint.suspect()) {
           return endpoint;
         }
-        endpoint.probe(threads);
+        endpoint.probe(THREADS);
         fallback = fallback == null ? endpoint : fallback;
       }
       position++;
@@ -290,7 +292,7 @@ final class Transport {
     }
 
     private void abortRunning() {
-      running.forEach(attempt -> threads.execute(attempt::abort));
+      running.forEach(attempt -> THREADS.execute(attempt::abort));
       running.clear();
     }
   }

@@ -61,6 +61,11 @@ public final class NodeFlags {
       // One of each kind, so that the node can lower the priority of all that optimize.
       flags.add("-XX:CICompilerCount=2");
       flags.addAll(COMPILE_EARLY);
+      if (System.getProperty("os.name").equals("Linux")) {
+        // A query touches much code and data once each. A worker's heap shrinks and grows beside a
+        // full page cache, where a huge page can be slow to come by.
+        flags.add("-XX:+UseTransparentHugePages");
+      }
     }
     if (role == Role.CATALOG) {
       // Other nodes fail only the work that ran out. A voter must not go on from half a step.

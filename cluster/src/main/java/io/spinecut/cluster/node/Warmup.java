@@ -66,11 +66,6 @@ final class Warmup implements AutoCloseable {
 
   private static final int QUIET_ROUNDS = 3;
   private static final int FIRST_SAMPLES = 2;
-
-  /** The JIT optimizes what runs once a call only after 5,000 calls. */
-  private static final int MOST_SHORT_CALLS = Integer.getInteger("x.calls", 6_000);
-
-  private static final int SHORT_CALLS_A_ROUND = 500;
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
   /** How large the documents are, and the most rounds. */
@@ -78,15 +73,13 @@ final class Warmup implements AutoCloseable {
     /** Enough nodes for the kernels to be compiled. */
     WORKER(40_000, 1 << 20, 60, 4),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
-    COORDINATOR(120, 512, 20, Integer.getInteger("x.asks", 4));
+    COORDINATOR(120, 512, 20, 1);
 
     private final int elements;
     private final int chunkBytes;
     private final int rounds;
 
-    /**
-     * How often a round runs what the course is for: a worker each task, a coordinator each query.
-     */
+    /** How often each task runs. Planning would otherwise take longer than the kernels. */
     private final int repeats;
 
     Course(int elements, int chunkBytes, int rounds, int repeats) {
@@ -224,7 +217,7 @@ final class Warmup implements AutoCloseable {
       GroupRehearsal groups = null;
       do {
         if (round > 0) {
-          repeats.set(course == Course.WORKER ? course.repeats : 1);
+          repeats.set(course.repeats);
           // Plans are kept by form and version, and making them must be rehearsed too.
           runner.forget();
           manifests.replaceAll(manifest -> Manifest.fromBytes(manifest.toBytes()));
@@ -246,40 +239,24 @@ final class Warmup implements AutoCloseable {
           for (String template : samples.get(sample).queries()) {
             giveWay.run();
             if (api == null) {
-              ask(dispatcher, manifests, sample, template.formatted(990 - 47 * round % 1_000));
-            }
-            for (int left = round == 0 ? 1 : course.repeats; api != null && left > 0; left--) {
-              api.ask(sample, template.formatted(left % 2 == 0 ? 990 : 50));
+              var executor =
+                  dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
+              var _ =
+                  Query.parse(template.formatted(990 - 47 * round % 1_000))
+                      .run(manifests.get(sample), Page.FIRST, executor);
+            } else {
+              api.ask(sample, template.formatted(990));
+              if (round > 0) {
+                api.ask(sample, template.formatted(50));
+              }
             }
           }
         }
       } while (goOn.test(++round));
-      running = false;
-      if (course == Course.WORKER) {
-        repeats.set(1);
-        WarmupSample tiny = WarmupSample.ofSize(Course.COORDINATOR.elements).getFirst().get();
-        documents.add(ingest(tiny, course));
-        manifests.add(documents.getLast().manifest());
-        int calls = Math.min(MOST_SHORT_CALLS, round * SHORT_CALLS_A_ROUND);
-        for (int call = 0; call < calls && !closed; call++) {
-          giveWay.run();
-          ask(
-              dispatcher,
-              manifests,
-              manifests.size() - 1,
-              tiny.queries().get(call % 4).formatted(call % 1_000));
-        }
-      }
       return round;
     } finally {
       documents.forEach(LocalDocument::close);
     }
-  }
-
-  private static void ask(
-      Dispatcher dispatcher, List<Manifest> manifests, int sample, String query) {
-    var executor = dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
-    var _ = Query.parse(query).run(manifests.get(sample), Page.FIRST, executor);
   }
 
   /** Runs each task once, so that a coordinator's compiler spends no time on kernels. */
