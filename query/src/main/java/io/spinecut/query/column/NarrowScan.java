@@ -1,6 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.ChildRuns;
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
@@ -30,6 +31,8 @@ final class NarrowScan {
   private final Lazy<Optional<SoleChildren>> members = new Lazy<>(this::findMembers);
   private final Lazy<Optional<SoleChildren.Lift>> lift =
       new Lazy<>(() -> members.get().map(SoleChildren::lift));
+
+  private final Lazy<Optional<ChildRuns>> runs = new Lazy<>(this::findRuns);
 
   /** The bound is on the totals. */
   NarrowScan(
@@ -137,38 +140,50 @@ final class NarrowScan {
         axis == Axis.CHILD ? SoleChildren.of(shape, given(), inside != identity) : null);
   }
 
+  private Optional<ChildRuns> findRuns() {
+    return Optional.ofNullable(
+        sum && axis == Axis.CHILD ? ChildRuns.of(shape, scratch.and(given(), shape.real())) : null);
+  }
+
   private long[] needed() {
-    return lift.get().isPresent()
-        ? members.get().orElseThrow().holders().mask()
+    if (lift.get().isPresent()) {
+      return members.get().orElseThrow().holders().mask();
+    }
+    return runs.get().isPresent()
+        ? shape.seeingBeyond(axis, false, inside != 0)
         : shape.needed(axis, given());
   }
 
   private Integers run(Selection rows) {
-    if (lift.get().isPresent()) {
+    if (lift.get().orElse(null) instanceof SoleChildren.Lift toParents) {
       SoleChildren single = members.get().orElseThrow();
-      Integers totals =
-          lift.get().orElseThrow().toParents(numbers.values(single.selection()), rows);
-      return withHole(totals, single, rows);
+      Integers totals = toParents.toParents(numbers.values(single.selection()), rows);
+      return withHole(totals, single.parents(), rows);
+    }
+    if (runs.get().orElse(null) instanceof ChildRuns lists) {
+      Integers totals = lists.sums(numbers.values(lists.members()), bound);
+      return withHole(rows.repack(totals, lists.parents()), lists.parents().mask(), rows);
+    }
+    if (!sum && axis == Axis.PARENT) {
+      // The maximum of one number is its sum, and where there is none the result isn't valid.
+      return numbers
+          .values(rows)
+          .sums(shape.forest(rows), axis, outside == identity ? 0 : outside, 0, bound);
     }
     Integers values = numbers.filled(rows, identity, shape.real());
-    if (sum && axis == Axis.CHILD) {
-      long[] real = scratch.and(given(), shape.real());
-      long[] givers = scratch.andNot(inside == 0 ? real : shape.withHole(real), shape.roots());
-      return values.childSums(shape.forest(rows), rows.pack(givers), inside, bound);
-    }
     return sum
         ? values.sums(shape.forest(rows), axis, outside, inside, bound)
         : values.maxima(shape.forest(rows), axis, outside, inside);
   }
 
   /** Gives the hole's parent what is in the hole, too. */
-  private Integers withHole(Integers totals, SoleChildren single, Selection rows) {
+  private Integers withHole(Integers totals, long[] parents, Selection rows) {
     int parent = inside == identity ? -1 : scratch.next(shape.seenFromHole(Axis.PARENT), 0);
     if (parent < 0) {
       return totals;
     }
     int place = rows.rank(parent);
-    long own = Bits.get(single.parents(), parent) ? totals.get(place) : identity;
+    long own = Bits.get(parents, parent) ? totals.get(place) : identity;
     return totals.with(place, sum ? own + inside : Math.max(own, inside));
   }
 }

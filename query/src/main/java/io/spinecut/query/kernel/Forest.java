@@ -15,7 +15,6 @@ public final class Forest {
   private final Scratch scratch;
   private long @Nullable [] parents;
   private char @Nullable [] depths;
-  private @Nullable Leading leading;
   private boolean hasAllDepths;
   private int height;
   private int parentCount;
@@ -74,13 +73,6 @@ public final class Forest {
       isCaterpillar = Bits.rank(parentheses, bottomOpen()) == bottom;
     }
     return parents;
-  }
-
-  Leading leading() {
-    if (leading == null) {
-      leading = new Leading(this, scratch);
-    }
-    return leading;
   }
 
   /** Which places of the postorder hold leaves. */

@@ -123,24 +123,15 @@ final class IntScans {
     }
   }
 
-  /** The givers are the rows with a parent and a value, and the hole if it has those. */
-  static int[] overChildren(
-      Scratch scratch, Forest forest, int[] values, long[] givers, int inside) {
+  static int[] overChildren(Scratch scratch, Forest forest, int[] values, int inside) {
     int rows = forest.rows();
     int hole = forest.hole() < 0 ? rows : forest.hole();
     int[] into = scratch.ints();
     int[] stack = scratch.intStack();
     int displaced = values[hole];
     values[hole] = inside;
-    if (forest.leading().covers(givers)) {
-      runningSums(values, givers, into, rows);
-      var _ = IntLanes.gather(into, forest.parents(), stack, rows);
-      stack[forest.parentCount()] = into[rows - 1];
-      differences(forest.parents(), stack, into, rows);
-    } else {
-      Arrays.fill(stack, 0, forest.height() + 2, 0);
-      overChildren(forest.depths(), values, stack, into, rows);
-    }
+    Arrays.fill(stack, 0, forest.height() + 2, 0);
+    overChildren(forest.depths(), values, stack, into, rows);
     values[hole] = displaced;
     return into;
   }
@@ -154,23 +145,39 @@ final class IntScans {
     }
   }
 
-  private static void runningSums(int[] values, long[] givers, int[] into, int rows) {
-    IntVector zero = IntVector.zero(INTS);
-    IntVector before = IntVector.broadcast(INTS, 0);
-    for (int at = 0; at < rows; at += STEP) {
-      IntVector sums = running(zero.blend(load(values, at), lanes(givers[at >>> 6], at)));
-      before.add(sums).intoArray(into, at);
-      before = before.add(last(sums));
-    }
+  /** Each row's parent's value, which for a root is the one given. */
+  static int[] ofParents(Scratch scratch, Forest forest, int[] values, int outside) {
+    int[] stack = scratch.intStack();
+    stack[0] = outside;
+    return ofParents(forest.depths(), values, stack, scratch.ints(), forest.rows());
   }
 
-  /** Gives each parent the step from its running sum to the next parent's, and other rows 0. */
-  private static void differences(long[] parents, int[] listed, int[] into, int rows) {
-    for (int at = 0, next = 0; at < rows; at += STEP) {
-      long bits = parents[at >>> 6];
-      load(listed, next + 1).sub(load(listed, next)).expand(lanes(bits, at)).intoArray(into, at);
-      next += count(bits, at);
+  private static int[] ofParents(char[] depths, int[] values, int[] stack, int[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      int depth = depths[row];
+      into[row] = stack[depth];
+      stack[depth + 1] = values[row];
     }
+    return into;
+  }
+
+  /** The sum of each of so many runs of values, given the mask of their last places. */
+  static int[] overRuns(Scratch scratch, int[] values, int count, long[] ends, int runs) {
+    int[] totals = scratch.intStack();
+    totals[0] = 0;
+    IntVector before = IntVector.zero(INTS);
+    for (int at = 0, next = 1; at < count; at += STEP) {
+      long bits = ends[at >>> 6];
+      IntVector sums = running(load(values, at));
+      before.add(sums).compress(lanes(bits, at)).intoArray(totals, next);
+      next += count(bits, at);
+      before = before.add(last(sums));
+    }
+    int[] into = scratch.ints();
+    for (int run = 0; run < runs; run += STEP) {
+      load(totals, run + 1).sub(load(totals, run)).intoArray(into, run);
+    }
+    return into;
   }
 
   static int[] toPreorder(Scratch scratch, Forest forest, int[] values) {

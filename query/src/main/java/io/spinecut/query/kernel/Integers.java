@@ -181,24 +181,26 @@ public final class Integers {
 
   /** {@link LongScans#scan} of sums, given a bound on them. */
   public Integers sums(Forest forest, Axis axis, long outside, long inside, long bound) {
-    if (ints != null && isSmall(bound) && axis == Axis.ANCESTOR) {
-      return like(IntScans.overAncestors(scratch, forest, ints, (int) outside));
-    }
-    if (ints != null && isSmall(bound) && axis == Axis.DESCENDANT) {
-      return like(IntScans.overDescendants(scratch, forest, ints, (int) inside));
-    }
-    return like(LongScans.scan(scratch, forest, axis, true, longs(), outside, inside));
+    int[] sums =
+        ints == null || !isSmall(bound)
+            ? null
+            : switch (axis) {
+              case ANCESTOR -> IntScans.overAncestors(scratch, forest, ints, (int) outside);
+              case DESCENDANT -> IntScans.overDescendants(scratch, forest, ints, (int) inside);
+              case PARENT -> IntScans.ofParents(scratch, forest, ints, (int) outside);
+              case CHILD -> IntScans.overChildren(scratch, forest, ints, (int) inside);
+              default -> null;
+            };
+    return sums != null
+        ? like(sums)
+        : like(LongScans.scan(scratch, forest, axis, true, longs(), outside, inside));
   }
 
-  /**
-   * The same over children.
-   *
-   * @param givers the places with a parent that may not be 0, the hole's included
-   */
-  public Integers childSums(Forest forest, long[] givers, long inside, long bound) {
+  /** The sums of so many runs, given the mask of their last places and a bound. */
+  Integers runSums(long[] ends, int runs, long bound) {
     return ints != null && isSmall(bound)
-        ? like(IntScans.overChildren(scratch, forest, ints, givers, (int) inside))
-        : sums(forest, Axis.CHILD, 0, inside, bound);
+        ? of(scratch, IntScans.overRuns(scratch, ints, count, ends, runs), runs)
+        : of(scratch, LongScans.overRuns(longs(), count, ends, scratch.longs()), runs);
   }
 
   /** {@link LongScans#scan} of maxima. */

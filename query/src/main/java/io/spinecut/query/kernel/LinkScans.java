@@ -53,11 +53,6 @@ final class LinkScans {
     return Bits.or(firsts, laterSiblingsOf(firsts), firsts, rows);
   }
 
-  long[] parentsOf(long[] marks) {
-    long[] leading = earlierSiblingsOf(marks);
-    return parentsOfFirst(Bits.or(leading, marks, leading, rows));
-  }
-
   /** The descendants of a row are the rest of its first child's level. */
   long[] descendantsOf(long[] marks) {
     long[] starts = firstChildren(marks);
@@ -265,7 +260,7 @@ final class LinkScans {
   }
 
   /** The rows whose first child is marked. */
-  private long[] parentsOfFirst(long[] marks) {
+  long[] parentsOfFirst(long[] marks) {
     long[] into = scratch.mask();
     for (int word = 0; word < words; word += STEP) {
       preceding(marks, word).and(load(parents, word)).intoArray(into, word);

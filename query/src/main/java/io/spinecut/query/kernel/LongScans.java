@@ -118,6 +118,19 @@ public final class LongScans {
         }
       };
 
+  /** The sum of each run of values, given the mask of their last places. */
+  static long[] overRuns(long[] values, int count, long[] ends, long[] into) {
+    long sum = 0;
+    for (int at = 0, run = 0; at < count; at++) {
+      long isLast = ends[at >>> 6] >>> at & 1;
+      sum += values[at];
+      into[run] = sum;
+      run += (int) isLast;
+      sum &= isLast - 1;
+    }
+    return into;
+  }
+
   /** Reorders a column that is in the forest's postorder. */
   static long[] toPreorder(Scratch scratch, Forest forest, long[] values) {
     long[] into = scratch.longs();

@@ -92,7 +92,7 @@ final class MaskScans {
 
   private long[] scanAll(Axis axis, long[] marks) {
     return switch (axis) {
-      case CHILD -> coversEveryChild(marks) ? parentsOfAll(marks) : linkScans().parentsOf(marks);
+      case CHILD -> coversEveryChild(marks) ? parentsOfAll(marks) : parentsOf(marks);
       case PARENT -> childrenOf(marks);
       case ANCESTOR -> linkScans().descendantsOf(marks);
       case DESCENDANT -> linkScans().ancestorsOf(marks);
@@ -101,6 +101,10 @@ final class MaskScans {
       case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
       case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
     };
+  }
+
+  private long[] parentsOf(long[] marks) {
+    return linkScans().parentsOfFirst(scratch.or(marks, scan(Axis.FOLLOWING_SIBLING, marks)));
   }
 
   private long[] childrenOf(long[] marks) {
@@ -117,6 +121,11 @@ final class MaskScans {
   /** The parentheses of some rows alone. */
   long[] parenthesesOf(Selection rows) {
     long[] kept = scratch.parentheses();
+    if (shape.isAboveHole(rows)) {
+      Bits.clearAll(kept, 2 * rows.count());
+      Bits.setRange(kept, 0, rows.count());
+      return kept;
+    }
     Bits.extract(shape.parentheses(), tokensOf(rows), 2 * shape.rows(), kept);
     return kept;
   }

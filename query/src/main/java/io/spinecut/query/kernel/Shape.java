@@ -173,6 +173,13 @@ public final class Shape {
     return spine;
   }
 
+  /** Whether some rows that include the hole make one path. */
+  boolean isAboveHole(Selection rows) {
+    return hole >= 0
+        && scratch.next(rows.mask(), hole + 1) < 0
+        && scratch.isWithin(rows.mask(), withHole(spine()));
+  }
+
   /** They are if none comes after the hole, and no list of children ends before it. */
   private boolean areAllParentsAboveHole() {
     return scratch.next(parents(), hole) < 0
