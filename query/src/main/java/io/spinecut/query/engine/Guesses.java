@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Homomorphism.Shifting;
@@ -12,9 +13,12 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -57,7 +61,9 @@ final class Guesses {
   /** By operator: the bits that its value depends on. */
   private final int[] dependence;
 
-  private final BitSet shifted = new BitSet();
+  /** By shifted operator: how many times it takes the shift of each scan. */
+  private final Map<Integer, Map<Integer, BigDecimal>> multiples = new HashMap<>();
+
   private final BitSet covered = new BitSet();
   private int bits;
   private int insideBits;
@@ -81,7 +87,7 @@ final class Guesses {
       }
       // A scan that takes no pass has to be guessed too, if its input is.
       boolean follows =
-          needed.get(id) && graph.isScan(id) && (dependence[id] != 0 || shifted.get(id));
+          needed.get(id) && graph.isScan(id) && (dependence[id] != 0 || isShifted(id));
       if (targets.get(id) || follows) {
         cover(id);
       }
@@ -106,9 +112,12 @@ final class Guesses {
       int input = inputs.get(at);
       if (!graph.isSink(input)) {
         dependence[id] |= dependence[input];
-        if (shifted.get(input)) {
-          sound &= !shifted.get(id) && graph.operator(id).shiftsWith(at);
-          shifted.set(id);
+        if (isShifted(input)) {
+          BigDecimal sign = BigDecimal.valueOf(graph.operator(id).shiftsWith(at));
+          sound &= sign.signum() != 0;
+          var own = multiples.computeIfAbsent(id, _ -> new HashMap<>());
+          multiplesOf(input)
+              .forEach((scan, times) -> own.merge(scan, sign.multiply(times), BigDecimal::add));
         }
       }
     }
@@ -127,16 +136,24 @@ final class Guesses {
       }
       case Shifting<?> _ -> {
         // A numeric scan is too dear to run once for each world.
-        sound &= shifted.isEmpty() && dependence[id] == 0;
-        shifted.set(id);
+        sound &= dependence[id] == 0;
+        multiples.put(id, Map.of(id, BigDecimal.ONE));
         covered.set(id);
       }
       case Sink<?> sink -> {
-        covered.set(id, dependence[id] != 0 || shifted.get(id));
+        covered.set(id, dependence[id] != 0 || isShifted(id));
         sound &= !covered.get(id) || sink.isSmall();
       }
       default -> sound = false;
     }
+  }
+
+  private boolean isShifted(int id) {
+    return multiples.containsKey(id);
+  }
+
+  private Map<Integer, BigDecimal> multiplesOf(int id) {
+    return multiples.getOrDefault(id, Map.of());
   }
 
   boolean covers(int id) {
@@ -227,7 +244,7 @@ final class Guesses {
                   : outcome(frame, id, mayPutOff);
         } else {
           outcome =
-              shifted.get(id)
+              isShifted(id)
                   ? shifting(id).summarizeUnshifted(frame)
                   : graph.scan(id).summarize(frame);
         }
@@ -243,7 +260,7 @@ final class Guesses {
   }
 
   private Object outcome(TileFrame frame, int sink, boolean mayPutOff) {
-    return mayPutOff && shifted.get(sink) && frame.limit(sink, extreme(sink)) instanceof Object best
+    return mayPutOff && isShifted(sink) && frame.limit(sink, extreme(sink)) instanceof Object best
         ? new Limit(best)
         : frame.collect(sink, graph.sink(sink).start());
   }
@@ -298,7 +315,10 @@ final class Guesses {
       Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries, IntConsumer revisit) {
     int size = skeleton.size();
     int[] worlds = new int[size];
-    BigDecimal[] shifts = new BigDecimal[size];
+    BigDecimal[][] shifts = new BigDecimal[sinks.length][size];
+    for (BigDecimal[] ofSink : shifts) {
+      Arrays.fill(ofSink, BigDecimal.ZERO);
+    }
     for (int at = 0; at < scans.length; at++) {
       int id = scans[at];
       for (int part = 0; part < size; part++) {
@@ -308,8 +328,8 @@ final class Guesses {
           Solver.solve(skeleton, graph.scan(id), summaries[at], boundary(id, world));
       for (int part = 0; part < size; part++) {
         Boundary<Object> boundary = solved.get(part);
-        if (shifted.get(id)) {
-          shifts[part] = shifting(id).shift(boundary.outside());
+        if (isShifted(id)) {
+          addShift(id, shifting(id).shift(boundary.outside()), shifts, part);
         } else {
           worlds[part] |= twoValued(id).outsideBit(boundary.outside()) ? outsideBit[id] : 0;
           worlds[part] |= twoValued(id).insideBit(boundary.inside()) ? insideBit[id] : 0;
@@ -323,10 +343,18 @@ final class Guesses {
           total(
               sinks[at],
               part -> part == skeleton.hole() ? NOTHING : parts[worlds[part]][index][part],
-              shifts,
+              shifts[at],
               revisit);
     }
     return totals;
+  }
+
+  private void addShift(int scan, BigDecimal shift, BigDecimal[][] bySink, int part) {
+    for (int at = 0; at < sinks.length; at++) {
+      if (multiplesOf(sinks[at]).get(scan) instanceof BigDecimal times) {
+        bySink[at][part] = NumberTotals.plus(bySink[at][part], shift.multiply(times));
+      }
+    }
   }
 
   private Object total(
@@ -343,7 +371,7 @@ final class Guesses {
         total =
             sink.merge(
                 total == NOTHING ? sink.start() : total,
-                shifted.get(id) ? sink.shift(partial, shifts[part]) : partial);
+                isShifted(id) ? sink.shift(partial, shifts[part]) : partial);
       }
     }
     if (hopes.isEmpty()) {

@@ -2,6 +2,7 @@ package io.spinecut.query.kernel;
 
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * selected ancestor. Rows are numbered as in a packed column. Each form is derived on first use.
  */
 public final class Forest {
-  private final long[] parentheses;
+  private final Lazy<long[]> parentheses;
+  private final @Nullable Shape whole;
   private final int rows;
   private final int hole;
   private final Scratch scratch;
@@ -21,12 +23,18 @@ public final class Forest {
   private int bottom;
   private boolean isCaterpillar;
 
-  Forest(long[] parentheses, int rows, int hole, Scratch scratch) {
-    this.parentheses = parentheses;
+  /** The shape is given if these are all of its rows. */
+  Forest(Supplier<long[]> tokens, @Nullable Shape whole, int rows, int hole, Scratch scratch) {
+    this.parentheses =
+        new Lazy<>(() -> {
+          long[] found = tokens.get();
+          found[Bits.words(2 * rows)] = 0;
+          return found;
+        });
+    this.whole = whole;
     this.rows = rows;
     this.hole = hole;
     this.scratch = scratch;
-    parentheses[Bits.words(2 * rows)] = 0;
   }
 
   public int rows() {
@@ -39,7 +47,7 @@ public final class Forest {
   }
 
   long[] parentheses() {
-    return parentheses;
+    return parentheses.get();
   }
 
   /** Each row's depth, 0 for a root, and then 0 on 128 more rows. */
@@ -47,7 +55,7 @@ public final class Forest {
     if (depths == null || !hasAllDepths) {
       depths = scratch.chars();
       hasAllDepths = true;
-      height = Depths.decode(parentheses, 0, 0, rows, depths);
+      height = Depths.decode(parentheses(), 0, 0, rows, depths);
       Arrays.fill(depths, rows, rows + 128, (char) 0);
     }
     return depths;
@@ -62,26 +70,37 @@ public final class Forest {
   /** The rows that have a child row, if only the hole. */
   long[] parents() {
     if (parents == null) {
-      long[] next = scratch.parentheses();
-      for (int word = 0, words = Bits.words(2 * rows); word < words; word++) {
-        next[word] = parentheses[word] >>> 1 | parentheses[word + 1] << 63;
-      }
-      parents = scratch.mask();
-      Bits.extract(next, parentheses, 2 * rows, parents);
+      Shape linked = whole != null && whole.hasStoredLinks() ? whole : null;
+      parents = linked != null ? linked.parents() : findParents();
       parentCount = Bits.count(parents, rows);
       bottom = Bits.last(parents, rows) + 1;
-      isCaterpillar = Bits.rank(parentheses, bottomOpen()) == bottom;
+      isCaterpillar =
+          linked != null
+              ? linked.isDescentUpTo(bottom)
+              : Bits.rank(parentheses(), bottomOpen()) == bottom;
     }
     return parents;
   }
 
+  private long[] findParents() {
+    long[] tokens = parentheses();
+    long[] next = scratch.parentheses();
+    for (int word = 0, words = Bits.words(2 * rows); word < words; word++) {
+      next[word] = tokens[word] >>> 1 | tokens[word + 1] << 63;
+    }
+    long[] found = scratch.mask();
+    Bits.extract(next, tokens, 2 * rows, found);
+    return found;
+  }
+
   /** Which places of the postorder hold leaves. */
   long[] leavesInPostorder() {
+    long[] tokens = parentheses();
     long[] afterOpens = scratch.parentheses();
     long[] closes = scratch.parentheses();
     for (int word = 0, words = Bits.words(2 * rows); word < words; word++) {
-      afterOpens[word] = parentheses[word] << 1 | (word == 0 ? 0 : parentheses[word - 1] >>> 63);
-      closes[word] = ~parentheses[word];
+      afterOpens[word] = tokens[word] << 1 | (word == 0 ? 0 : tokens[word - 1] >>> 63);
+      closes[word] = ~tokens[word];
     }
     long[] leaves = scratch.mask();
     Bits.extract(afterOpens, closes, 2 * rows, leaves);
@@ -117,9 +136,9 @@ public final class Forest {
   char[] lowerDepths() {
     if (depths == null) {
       int open = bottomOpen();
-      int row = Bits.rank(parentheses, open & -64);
+      int row = Bits.rank(parentheses(), open & -64);
       depths = scratch.chars();
-      var _ = Depths.decode(parentheses, open >>> 6, row, rows, depths);
+      var _ = Depths.decode(parentheses(), open >>> 6, row, rows, depths);
     }
     return depths;
   }
@@ -127,7 +146,7 @@ public final class Forest {
   /** Whether only leaves open and close between a caterpillar's bottom row and a later one. */
   private boolean isBesideBottom(int row) {
     int open = bottomOpen() + 2 * (row - bottom());
-    return Bits.rank(parentheses, open + 1) == row + 1;
+    return Bits.rank(parentheses(), open + 1) == row + 1;
   }
 
   /** The place of the bottom row's open, if only leaves close before it. */

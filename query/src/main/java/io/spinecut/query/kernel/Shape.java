@@ -4,6 +4,7 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,11 @@ public final class Shape {
   private final int rows;
   private final int hole;
   private final MaskScans scans;
+  private final Lazy<Optional<long[]>> storedParents = new Lazy<>(this::readParents);
   private @Nullable Forest whole;
   private @Nullable Map<Selection, Forest> forests;
   private long @Nullable [] real;
   private long @Nullable [] roots;
-  private long @Nullable [] parents;
   private long @Nullable [] followed;
   private long @Nullable [] spine;
   private int @Nullable [] ends;
@@ -63,11 +64,15 @@ public final class Shape {
 
   private Forest whole() {
     if (whole == null) {
-      long[] parentheses = scratch.parentheses();
-      tile.parentheses(parentheses);
-      whole = new Forest(parentheses, rows, hole, scratch);
+      whole = new Forest(this::readParentheses, this, rows, hole, scratch);
     }
     return whole;
+  }
+
+  private long[] readParentheses() {
+    long[] parentheses = scratch.parentheses();
+    tile.parentheses(parentheses);
+    return parentheses;
   }
 
   /** The forest of a selection, which must include the hole. */
@@ -82,7 +87,8 @@ public final class Shape {
         selection,
         _ ->
             new Forest(
-                scans.parenthesesOf(selection),
+                () -> scans.parenthesesOf(selection),
+                null,
                 selection.count(),
                 hole < 0 ? -1 : selection.rank(hole),
                 scratch));
@@ -134,11 +140,16 @@ public final class Shape {
 
   /** The rows that have a child row, if only the hole. */
   public long[] parents() {
-    if (parents == null) {
-      long[] stored = scratch.mask();
-      parents = tile.parents(stored) ? stored : whole().parents();
-    }
-    return parents;
+    return storedParents.get().orElseGet(() -> whole().parents());
+  }
+
+  boolean hasStoredLinks() {
+    return storedParents.get().isPresent();
+  }
+
+  private Optional<long[]> readParents() {
+    long[] parents = scratch.mask();
+    return tile.parents(parents) ? Optional.of(parents) : Optional.empty();
   }
 
   /** The rows that have a next sibling. Each root but the last has one. */
@@ -168,7 +179,9 @@ public final class Shape {
   public long[] spine() {
     if (spine == null) {
       spine =
-          hole >= 0 && areAllParentsAboveHole() ? parents() : seeing(Axis.DESCENDANT, holeMask());
+          hole >= 0 && scratch.next(parents(), hole) < 0 && isDescentUpTo(hole)
+              ? parents()
+              : seeing(Axis.DESCENDANT, holeMask());
     }
     return spine;
   }
@@ -180,10 +193,9 @@ public final class Shape {
         && scratch.isWithin(rows.mask(), withHole(spine()));
   }
 
-  /** They are if none comes after the hole, and no list of children ends before it. */
-  private boolean areAllParentsAboveHole() {
-    return scratch.next(parents(), hole) < 0
-        && scratch.isWithin(scratch.range(0, hole), scratch.or(parents(), followed()));
+  /** Whether no list of children ends before a row. */
+  boolean isDescentUpTo(int row) {
+    return scratch.isWithin(scratch.range(0, row), scratch.or(parents(), followed()));
   }
 
   /** The row after a row's last descendant. Small subtrees cost no pass over the tile. */

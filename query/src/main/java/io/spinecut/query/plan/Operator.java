@@ -112,11 +112,11 @@ public abstract class Operator<C> {
   public abstract C evaluate(Frame frame);
 
   /**
-   * Whether adding a constant to every number of this input adds it to every number of the result,
-   * and changes nothing else.
+   * 1 if adding a constant to every number of this input adds it to every number of the result and
+   * changes nothing else, -1 if it subtracts it, and otherwise 0.
    */
-  public boolean shiftsWith(int input) {
-    return false;
+  public int shiftsWith(int input) {
+    return 0;
   }
 
   /**

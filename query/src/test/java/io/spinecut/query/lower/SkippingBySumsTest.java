@@ -125,6 +125,9 @@ class SkippingBySumsTest {
       tree.check(
           "sum(descendant::*/%s) - 2 * sum(ancestor::*/%1$s) + 1".formatted(weight),
           item -> below[item] - 2 * above[item] + 100);
+      tree.check(
+          "sum(ancestor::a/%s) - sum(ancestor::*/%1$s) - sum(ancestor::*/%1$s)".formatted(weight),
+          item -> someAbove[item] - 2 * above[item]);
       tree.assertAnswer(
           "count(//a[sum(descendant::*/%s) > sum(ancestor::*/%1$s)])".formatted(weight),
           "" + tree.ofEachA(item -> below[item] - above[item]).filter(it -> it > 0).count());

@@ -126,8 +126,8 @@ public final class Arithmetic {
     }
 
     @Override
-    public boolean shiftsWith(int input) {
-      return input == 1;
+    public int shiftsWith(int input) {
+      return input == 1 ? 1 : 0;
     }
 
     @Override
@@ -205,8 +205,8 @@ public final class Arithmetic {
       }
 
       @Override
-      public boolean shiftsWith(int input) {
-        return input == 0 || sign > 0;
+      public int shiftsWith(int input) {
+        return input == 0 ? 1 : sign;
       }
     };
   }

@@ -36,7 +36,8 @@ final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
     return additions > 0
         && IntStream.range(0, operator.inputs().size())
             .anyMatch(at ->
-                operator.shiftsWith(at) && addsUpAnAxis(operator.inputs().get(at), additions - 1));
+                operator.shiftsWith(at) != 0
+                    && addsUpAnAxis(operator.inputs().get(at), additions - 1));
   }
 
   @Override
@@ -75,8 +76,8 @@ final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
   }
 
   @Override
-  public boolean shiftsWith(int input) {
-    return true;
+  public int shiftsWith(int input) {
+    return 1;
   }
 
   @Override

@@ -18,8 +18,8 @@ import java.util.Optional;
 
 /**
  * For each row, a total over the rows that it sees on an axis. A scan of a scan costs another pass,
- * but for the last three Boolean scans of a plan and a sum over ancestors that goes, through {@code
- * where} and addition only, into a document-wide maximum or minimum.
+ * but for the last three Boolean scans of a plan and sums over ancestors that go, through {@code
+ * where}, addition and subtraction only, into a document-wide maximum or minimum.
  */
 public final class Scans {
   private Scans() {}
