@@ -62,6 +62,7 @@ class PlansTest {
           count(//a[@w > 900]//b) ~ 2
           max(//*[not(*)]/sum(ancestor-or-self::*/@w)) ~ 2
           count(//a[.//c[@w > 990]]) ~ 2
+          max(//*/(sum(ancestor::a/@w) - sum(ancestor::b/@w))) ~ 2
           count(//*[sum(descendant::*/@w) > sum(ancestor::*/@w)]) ~ 4
           count(//b[score > 5]//c) ~ 2
           count(//*[@w > avg(//@w)]) ~ 4

@@ -195,6 +195,21 @@ public record Route(List<Link> links) {
                 : test.test(link));
   }
 
+  /**
+   * The same route for starts with some labels, with {@code .//a/b} at its head as {@code
+   * .//b[parent::a]} if none of them is an {@code a}.
+   */
+  public Route withChildrenAsFilter(Labels starts) {
+    if (links.size() > 2
+        && links.getFirst().is(Reach.DESCENDANT)
+        && links.get(1) instanceof Keep(Mask parents)
+        && !parents.labels().meets(starts)
+        && links.get(2).is(Reach.CHILD)) {
+      return move(Reach.DESCENDANT).keep(forward(links.get(2), parents)).then(from(3));
+    }
+    return this;
+  }
+
   /** The labels that the targets of rows with these labels may have. */
   public Labels labelsFrom(Labels start) {
     Labels labels = start;

@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Counting;
@@ -93,9 +94,10 @@ public final class Sequences {
       Context context, Value value, Gather<T> gather, BiFunction<Context, Value, T> share) {
     context.compilation().spend();
     return switch (value) {
-      case Nodes nodes -> along(nodes, gather, share.apply(context.enter(nodes), nodes.each()));
+      case Nodes nodes ->
+          along(context, nodes, gather, share.apply(context.enter(nodes), nodes.each()));
       case Each(Nodes over, Value body) ->
-          along(over, gather, total(context.enter(over), body, gather, share));
+          along(context, over, gather, total(context.enter(over), body, gather, share));
       case Atom atom -> share.apply(context, atom);
       case Row row -> share.apply(context, row);
       case Items items ->
@@ -127,13 +129,16 @@ public final class Sequences {
     };
   }
 
-  private static <T> T along(Nodes nodes, Gather<T> gather, T values) {
+  private static <T> T along(Context context, Nodes nodes, Gather<T> gather, T values) {
     Route route = gather.counts() ? Counting.once(nodes.route()) : nodes.route();
     route = route == null ? Walks.once(nodes.route()) : route;
     if (route == null) {
       throw Refusal.ambiguousPath();
     }
-    return route.backward(gather, values);
+    // A scan of numbers costs several times what one of a mask does.
+    Labels starts = context.labelsOf(new Nodes(Route.SELF, null));
+    return (values instanceof Amounts ? route.withChildrenAsFilter(starts) : route)
+        .backward(gather, values);
   }
 
   /** The rows on which an item is there. */
