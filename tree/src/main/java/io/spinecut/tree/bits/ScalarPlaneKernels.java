@@ -6,15 +6,15 @@ import java.util.Arrays;
 final class ScalarPlaneKernels implements PlaneKernels {
   @Override
   public void between(Planes planes, long low, long high, long[] into) {
-    betweenFrom(0, planes, low, high, into);
+    compare(planes, low, high, into);
   }
 
   /**
    * From the lowest bit up, a bit that differs from the bound's decides the comparison so far, and
    * an equal one leaves it: the majority of the verdict, the bit and the bound's inverted bit.
    */
-  static void betweenFrom(int firstWord, Planes planes, long low, long high, long[] into) {
-    for (int word = firstWord; word < planes.words(); word++) {
+  static void compare(Planes planes, long low, long high, long[] into) {
+    for (int word = 0; word < planes.words(); word++) {
       long atLeastLow = -1L;
       long aboveHigh = 0;
       for (int bit = 0; bit < planes.bits(); bit++) {

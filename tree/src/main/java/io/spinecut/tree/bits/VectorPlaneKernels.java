@@ -44,20 +44,63 @@ final class VectorPlaneKernels implements PlaneKernels {
 
   @Override
   public void between(Planes planes, long low, long high, long[] into) {
+    int words = planes.words();
+    if (words < LONGS.length()) {
+      ScalarPlaneKernels.compare(planes, low, high, into);
+      return;
+    }
+    boolean hasEnd = Long.bitCount(high) < planes.bits();
+    // Two vectors at a time share the work on each bit of a bound. The last ones may overlap.
+    for (int next = 0; next < words; next += 2 * LONGS.length()) {
+      int word = Math.min(next, words - LONGS.length());
+      int gap = Math.min(LONGS.length(), words - LONGS.length() - word);
+      if (low == high) {
+        equal(planes, low, into, word, gap);
+      } else {
+        atLeast(planes, low, /* clears= */ false, into, word, gap);
+        if (hasEnd) {
+          atLeast(planes, high + 1, /* clears= */ true, into, word, gap);
+        }
+      }
+    }
+  }
+
+  private static void equal(Planes planes, long value, long[] into, int word, int gap) {
     byte[] bytes = planes.bytes();
     int stride = 8 * planes.words();
-    int bound = LONGS.loopBound(planes.words());
-    for (int word = 0; word < bound; word += LONGS.length()) {
-      LongVector atLeastLow = LongVector.broadcast(LONGS, -1L);
-      LongVector aboveHigh = LongVector.zero(LONGS);
-      for (int bit = 0, at = planes.offset() + 8 * word; bit < planes.bits(); bit++, at += stride) {
-        LongVector plane = ByteVector.fromArray(BYTES, bytes, at).reinterpretAsLongs();
-        atLeastLow = atLeastLow.and(plane).or(atLeastLow.or(plane).and((low >>> bit & 1) - 1));
-        aboveHigh = aboveHigh.and(plane).or(aboveHigh.or(plane).and((high >>> bit & 1) - 1));
-      }
-      atLeastLow.and(aboveHigh.not()).intoArray(into, word);
+    LongVector first = LongVector.broadcast(LONGS, -1L);
+    LongVector second = first;
+    for (int bit = 0, at = planes.offset() + 8 * word; bit < planes.bits(); bit++, at += stride) {
+      LongVector flip = LongVector.broadcast(LONGS, (value >>> bit & 1) - 1);
+      first = first.and(Vectors.plane(bytes, at).lanewise(VectorOperators.XOR, flip));
+      second = second.and(Vectors.plane(bytes, at + 8 * gap).lanewise(VectorOperators.XOR, flip));
     }
-    ScalarPlaneKernels.betweenFrom(bound, planes, low, high, into);
+    first.intoArray(into, word);
+    second.intoArray(into, word + gap);
+  }
+
+  /**
+   * Writes two vectors of the mask of the values from a bound up, or clears those from the mask.
+   */
+  private static void atLeast(
+      Planes planes, long bound, boolean clears, long[] into, int word, int gap) {
+    byte[] bytes = planes.bytes();
+    int stride = 8 * planes.words();
+    LongVector first = LongVector.broadcast(LONGS, -1L);
+    LongVector second = first;
+    // The planes below the bound's lowest one can't tell.
+    for (int bit = Long.numberOfTrailingZeros(bound); bit < planes.bits(); bit++) {
+      int at = planes.offset() + 8 * word + bit * stride;
+      LongVector zeros = LongVector.broadcast(LONGS, (bound >>> bit & 1) - 1);
+      first = Vectors.majority(first, Vectors.plane(bytes, at), zeros);
+      second = Vectors.majority(second, Vectors.plane(bytes, at + 8 * gap), zeros);
+    }
+    if (clears) {
+      first = LongVector.fromArray(LONGS, into, word).and(first.not());
+      second = LongVector.fromArray(LONGS, into, word + gap).and(second.not());
+    }
+    first.intoArray(into, word);
+    second.intoArray(into, word + gap);
   }
 
   @Override
@@ -69,8 +112,7 @@ final class VectorPlaneKernels implements PlaneKernels {
       int start = planes.offset() + 8 * bit * planes.words();
       LongVector ones = LongVector.zero(LONGS);
       for (int word = 0; word < bound; word += LONGS.length()) {
-        LongVector plane =
-            ByteVector.fromArray(BYTES, bytes, start + 8 * word).reinterpretAsLongs();
+        LongVector plane = Vectors.plane(bytes, start + 8 * word);
         ones =
             ones.add(
                 plane
@@ -232,6 +274,14 @@ final class VectorPlaneKernels implements PlaneKernels {
 
   /** The launcher has the JIT inline these, by the class's name. */
   private static final class Vectors {
+
+    static LongVector plane(byte[] bytes, int at) {
+      return ByteVector.fromArray(BYTES, bytes, at).reinterpretAsLongs();
+    }
+
+    static LongVector majority(LongVector first, LongVector second, LongVector third) {
+      return first.and(second).or(first.or(second).and(third));
+    }
 
     /** Without mask registers, testing each lane's own bit is quicker than converting the word. */
     static VectorMask<Short> lanes(long bits) {
