@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Manifests;
@@ -448,6 +449,7 @@ public final class Uploads {
     return catalog
         .upload(id)
         .filter(found -> found.getUser().equals(user))
+        .filter(found -> !found.getDocument().equals(Conventions.RESULTS))
         .orElseThrow(() ->
             new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_UPLOAD", "there is no such upload"));
   }

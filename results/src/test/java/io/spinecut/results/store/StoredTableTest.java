@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -160,6 +161,13 @@ class StoredTableTest {
 
     assertThat(rounds).allMatch(List::isEmpty);
     assertThat(read(table, 0, Long.MAX_VALUE).equals(sorted(rows))).isTrue();
+  }
+
+  @Test
+  void aLargeIndexIsKeptOnTheShelf() {
+    byte[] index = new byte[5_000_001];
+    new Random(1).nextBytes(index);
+    assertThat(Arrays.equals(Run.holding(index, shelf).content(shelf), index)).isTrue();
   }
 
   @Test

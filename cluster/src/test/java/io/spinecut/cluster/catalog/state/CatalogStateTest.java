@@ -80,6 +80,7 @@ class CatalogStateTest {
     var token = Token.newBuilder().setUser(USER).setHash(TokenTable.hash("secret"));
     apply(Command.newBuilder().setAddToken(token));
     apply(open("open", "doc", "", 1_000));
+    apply(open("rows", Conventions.RESULTS, "", 1_000));
     state.markRestored();
     Command changes =
         Command.newBuilder().setGetChanges(Command.Since.getDefaultInstance()).build();
@@ -92,6 +93,7 @@ class CatalogStateTest {
     stamp = stamp(1, 1_000_000, WALL);
     assertRefused("NO_SUCH_DOCUMENT", () -> apply(remove("doc")));
     assertThat(stateOf("open")).isEqualTo(Upload.State.ORPHANED);
+    assertThat(stateOf("rows")).isEqualTo(Upload.State.ABORTED);
     assertRefused("ID_PREDATES_RESTORE", () -> apply(open("a", "doc", "key", 1_000)));
     assertRefused("ID_PREDATES_RESTORE", () -> apply(open("a", "doc", uuid(WALL), 1_000)));
     assertThat(apply(open("a", "doc", uuid(WALL + 1), 1_000)).hasUpload()).isTrue();

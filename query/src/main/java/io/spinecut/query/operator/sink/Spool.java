@@ -56,7 +56,9 @@ public final class Spool extends Sink<Pile> {
 
   @Override
   public Pile start() {
-    return new Pile(Objects.requireNonNull(shelf), part.fields().size(), part.order().isEmpty());
+    // The groups of one partition lie among those of all others.
+    boolean inPlace = part.order().isEmpty() && scope() != Scope.GROUPS;
+    return new Pile(Objects.requireNonNull(shelf), part.fields().size(), inPlace);
   }
 
   @Override

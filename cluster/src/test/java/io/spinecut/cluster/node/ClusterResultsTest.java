@@ -1,0 +1,130 @@
+package io.spinecut.cluster.node;
+
+import static io.spinecut.cluster.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The requests for all of a table's rows. */
+class ClusterResultsTest {
+  private static final int DEPTH = 60_000;
+
+  /** Each level has a leaf before the next level and one after it, numbered in document order. */
+  private static final String COMB =
+      IntStream.range(0, 2 * DEPTH)
+          .mapToObj(at -> (at < DEPTH ? "<a><b n='%d'/>" : "<b n='%d'/></a>").formatted(at))
+          .collect(Collectors.joining());
+
+  private static final String LEAVES = "//b/number(@n)";
+
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  private final ApiUser first = cluster.admin("c1");
+  private final ApiUser second = cluster.admin("q1");
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = new TestCluster(dir);
+    cluster.admin("c1").ingest("comb", COMB);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void endFaults() {
+    cluster.fault = TestCluster.Fault.NONE;
+  }
+
+  private static String lines(int from, int to) {
+    return IntStream.range(from, to).mapToObj(at -> at + "\n").collect(Collectors.joining());
+  }
+
+  private static String rows(ApiUser user, String id, String parameters) {
+    ApiUser.Reply reply = user.get("/v1/queries/" + id + "/rows?" + parameters);
+    assertThat(reply.status()).as(reply.status() == 200 ? "" : reply.body()).isEqualTo(200);
+    return reply.body();
+  }
+
+  @Test
+  void rangesFromAnyCoordinatorMakeOneFileAndRunNoTask() {
+    first.query("deep", "comb", LEAVES).expect(200);
+    JsonNode result = second.get("/v1/queries/deep/result?wait=60000").expect(200);
+    assertThat(result.path("rows").asInt()).isEqualTo(2 * DEPTH);
+    assertThat(result.at("/columns/0/type").asText()).isEqualTo("integer");
+
+    AtomicInteger tasks = new AtomicInteger();
+    cluster.fault = (_, _) -> tasks.incrementAndGet();
+    String file =
+        rows(first, "deep", "limit=70001") + rows(second, "deep", "offset=70001&heading=false");
+    assertThat(file.equals("value\n" + lines(0, 2 * DEPTH))).isTrue();
+    assertThat(rows(first, "deep", "format=jsonl&offset=59999&limit=2"))
+        .isEqualTo("59999\n60000\n");
+    assertThat(rows(first, "deep", "offset=999999")).isEqualTo("value\n");
+    JsonNode page = first.get("/v1/queries/deep?offset=5&limit=1&whole=true").expect(200);
+    assertThat(page.at("/answer/rows/0/0").asText()).isEqualTo("5");
+    assertThat(tasks).hasValue(0);
+
+    first.delete("/v1/queries/deep/result").expect(200);
+    assertThat(rows(first, "deep", "format=jsonl&limit=3")).isEqualTo(lines(0, 3));
+    assertThat(tasks).hasPositiveValue();
+  }
+
+  @Test
+  void aSlowQueryStoresItsRowsInTheRunThatGivesItsFirstPage() {
+    AtomicBoolean released = new AtomicBoolean();
+    cluster.fault = (_, cancelled) -> await(() -> released.get() || cancelled.getAsBoolean());
+    var body = Map.of("document", "comb", "query", "reverse(" + LEAVES + ")", "limit", 2);
+    first.put("/v1/queries/slow?store=true&wait=100", body).expect(202);
+    first.get("/v1/queries/slow/result?wait=0").expect(202);
+    released.set(true);
+    JsonNode done = first.get("/v1/queries/slow?wait=60000").expect(200);
+    assertThat(done.at("/answer/rows").toString()).isEqualTo("[[\"119999\"],[\"119998\"]]");
+
+    AtomicInteger tasks = new AtomicInteger();
+    cluster.fault = (_, _) -> tasks.incrementAndGet();
+    assertThat(rows(second, "slow", "format=jsonl&offset=119998")).isEqualTo("1\n0\n");
+    assertThat(tasks).hasValue(0);
+  }
+
+  @Test
+  void refusals() {
+    first.query("one", "comb", "count(//b)").expect(200);
+    assertThat(first.get("/v1/queries/one/rows").refusal(400)).isEqualTo("NOT_A_TABLE");
+    first.query("mine", "comb", LEAVES).expect(200);
+    assertThat(first.get("/v1/queries/mine/rows?format=xls").refusal(400)).isEqualTo("BAD_REQUEST");
+    ApiUser other = cluster.newUser("c1", "other", "read");
+    assertThat(other.get("/v1/queries/mine/rows").refusal(404)).isEqualTo("NO_SUCH_QUERY");
+    assertThat(other.delete("/v1/queries/mine/result").refusal(404)).isEqualTo("NO_SUCH_QUERY");
+    first.query("wrong", "comb", "//b/(1 div @n)").expect(400);
+    assertThat(first.get("/v1/queries/wrong/rows").refusal(400)).isEqualTo("DIVISION_BY_ZERO");
+  }
+
+  @Test
+  void aRowHasAtMostFourMebibytes() {
+    first.ingest("wide", "<r><t>a</t><t>" + "x".repeat(250_000) + "</t></r>");
+    for (int cells : new int[] {16, 17}) {
+      String row = String.join(", ", Collections.nCopies(cells, "string($t)"));
+      var body =
+          Map.of("document", "wide", "query", "for $t in //t return [" + row + "]", "limit", 1);
+      first.put("/v1/queries/wide" + cells + "?store=true&wait=60000", body).expect(200);
+    }
+    assertThat(rows(first, "wide16", "offset=1&heading=false").length()).isEqualTo(16 * 250_001);
+    assertThat(first.get("/v1/queries/wide17/rows").refusal(400)).isEqualTo("ANSWER_TOO_LARGE");
+  }
+}
