@@ -95,7 +95,8 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     int length = Math.min(limit, DECLARATION_BYTES) - start;
     Matcher declaration = DECLARATION.matcher(new String(bytes, start, length, ISO_8859_1));
     if (!declaration.lookingAt()) {
-      if (declaration.hitEnd() && limit > DECLARATION_BYTES) {
+      if (limit > DECLARATION_BYTES
+          && Bytes.indexOf(bytes, start, limit, '>') >= DECLARATION_BYTES) {
         String cause = "the XML declaration is longer than 1 KiB";
         throw locator.error(start, "TOO_LONG", cause).toException();
       }
