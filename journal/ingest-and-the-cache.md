@@ -41,12 +41,12 @@ Chunks have the same size to the byte. Speed ÷ the first release's, in three ru
 | Tried | Result |
 |---|---|
 | Measuring on 24 MB | misleading: two of its three slices are the root's open and close runs, so sealing was 16% of `wiki`, against 7% at 256 MB |
-| Touching each value of a column before parsing it | 1 to 7%; the parser still waited, so the column is copied instead |
+| Touching each value of a column before parsing it | from 4% worse to 7% better; the parser still waited, so the column is copied instead |
 | A cache of keys four times the size, for the thousands of `entities` | nothing |
 | LZ4's acceleration for blocks | at 40 it took a quarter of the time, but the structures grew by a third, and a cluster copies each three times |
 | Touching the source 128 KB ahead of the tokenizer | nothing. The 16% that `map` spends at the end of a vector search is no cache miss |
 | Finding the end of attribute values of up to 24 bytes by words | 6% on `map` in one run and none in its profile; 2% worse on `posts` |
-| Transparent huge pages | 5 to 17% in one run, and 0 to 6% for the first release. Not turned on: it changes every node's memory, and its effect on the waits of queries is [unclear](bundles.md) |
+| Transparent huge pages | 5 to 17% in one run, and 2 to 6% for the first release. Not turned on: it changes every node's memory, and its effect on the waits of queries is [unclear](bundles.md) |
 
 ## What is left
 
