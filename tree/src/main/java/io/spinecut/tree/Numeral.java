@@ -18,9 +18,13 @@ public final class Numeral {
   public static final int MAX_BYTES = 1024;
 
   /** The room that {@link #formatWhole} needs. */
-  public static final int WHOLE_BYTES = 32;
+  public static final int WHOLE_BYTES = 40;
+
+  /** Where its digits end. A word can be read from any of them. */
+  private static final int WHOLE_END = 32;
 
   private static final long EIGHT_DIGITS = 100_000_000;
+  static final long SHORT_WHOLE = EIGHT_DIGITS / 10;
   public static final int MAX_EXPONENT = 1000;
 
   /** The largest scale of a narrow number, and the most digits it may have. */
@@ -200,16 +204,24 @@ public final class Numeral {
         + (int) (unscaled >>> 63);
   }
 
-  /** Points the slice at the digits of any long but the least, in an array of 32 bytes. */
+  /** Points the slice at the digits of any long but the least, which it writes into the array. */
   public static Slice formatWhole(long number, byte[] room, Slice into) {
     long magnitude = Math.abs(number);
     long upper = magnitude / EIGHT_DIGITS;
-    Bytes.setLong(room, 8, spellEight(upper / EIGHT_DIGITS));
-    Bytes.setLong(room, 16, spellEight(upper % EIGHT_DIGITS));
+    if (upper > 0) {
+      Bytes.setLong(room, 8, spellEight(upper / EIGHT_DIGITS));
+      Bytes.setLong(room, 16, spellEight(upper % EIGHT_DIGITS));
+    }
     Bytes.setLong(room, 24, spellEight(magnitude % EIGHT_DIGITS));
     int length = Math.max(1, digits(magnitude));
-    room[WHOLE_BYTES - length - 1] = '-';
-    return into.set(room, WHOLE_BYTES - length - (int) (number >>> 63), WHOLE_BYTES);
+    room[WHOLE_END - length - 1] = '-';
+    return into.set(room, WHOLE_END - length - (int) (number >>> 63), WHOLE_END);
+  }
+
+  /** The {@link Bytes#key} of the digits of a natural number below {@link #SHORT_WHOLE}. */
+  static long keyOf(long number) {
+    int length = Math.max(1, digits(number));
+    return spellEight(number) >>> Long.SIZE - Byte.SIZE * length | 1L << Byte.SIZE * length;
   }
 
   /** Halves the digits three times, with all parts side by side in one word. */

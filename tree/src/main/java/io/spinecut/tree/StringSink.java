@@ -19,7 +19,11 @@ public interface StringSink {
     byte[] room = new byte[Numeral.WHOLE_BYTES];
     Slice digits = new Slice();
     for (int at = 0; at < count; at++) {
-      add(Numeral.formatWhole(numbers[at], room, digits));
+      if (numbers[at] >= 0 && numbers[at] < Numeral.SHORT_WHOLE) {
+        addShort(Numeral.keyOf(numbers[at]));
+      } else {
+        add(Numeral.formatWhole(numbers[at], room, digits));
+      }
     }
   }
 }

@@ -9,11 +9,11 @@ import io.spinecut.tree.memory.Heap;
  */
 final class KeyIndex {
   private static final int BLOCK = 512;
-  private static final int AHEAD = 4 * BLOCK;
+
   private static final int FIRST_SLOTS = 64;
 
   /** A table that fits the cache is kept emptier, since each collision is a mispredicted branch. */
-  private static final int CACHED_VALUES = 1 << 14;
+  private static final int CACHED_VALUES = 1 << 15;
 
   private static final int LEAST_STREAMED = 1 << 14;
   private static final int STREAM_BITS = 13;
@@ -42,16 +42,15 @@ final class KeyIndex {
     int[] ids = new int[list.size()];
     int[] missed = new int[Math.min(BLOCK, ids.length)];
     for (int from = 0; from < ids.length; from += BLOCK) {
+      if (adds && size() < CACHED_VALUES) {
+        int to = Math.min(ids.length, from + BLOCK);
+        expect(size() + to - from);
+        insert(list, from, to, ids);
+        continue;
+      }
       int misses = guess(list.words(), from, Math.min(ids.length, from + BLOCK), ids, missed);
       if (adds) {
-        // The rest of the list is likely to be as new as this block, so growing once will do.
-        int expected =
-            (int)
-                (size()
-                    + (long) misses
-                        * Math.min(ids.length - from, AHEAD)
-                        / Math.min(ids.length - from, BLOCK));
-        expect(expected);
+        expect(size() + misses);
       }
       for (int miss = 0; miss < misses; miss++) {
         int at = missed[miss];
@@ -98,6 +97,33 @@ final class KeyIndex {
       places[at] = starts[places[at]]++;
     }
     return places;
+  }
+
+  /**
+   * For a table in the cache that has room. Whether a value is new is a toss-up, so only a
+   * collision or a long value branches.
+   */
+  private void insert(KeyList list, int from, int to, int[] ids) {
+    long[] words = list.words();
+    long[] known = values.words();
+    int size = size();
+    for (int at = from; at < to; at++) {
+      long word = words[at];
+      int slot = firstSlot(word);
+      int found = slots[slot] - 1;
+      int id = found + (found >> 31 & size + 1);
+      known[size] = word;
+      if (word >= 0 && known[id] == word) {
+        slots[slot] = id + 1;
+        ids[at] = id;
+        size += found >>> 31;
+      } else {
+        values.extendTo(size);
+        ids[at] = probe(list, at, true);
+        size = size();
+      }
+    }
+    values.extendTo(size);
   }
 
   /** Writes the number in each word's own slot, and lists those that may not be its value's. */
@@ -147,10 +173,14 @@ final class KeyIndex {
 
   private void makeRoom(int count) {
     boolean cached = count <= CACHED_VALUES;
-    if ((cached ? 4L * count : 3L * count / 2) <= slots.length) {
+    if ((cached ? 3L * count : 3L * count / 2) <= slots.length) {
       return;
     }
     int length = Integer.highestOneBit(count) << (cached ? 3 : 2);
+    length =
+        cached && size() >= BLOCK
+            ? Math.max(length, Math.min(4 * slots.length, 4 * CACHED_VALUES))
+            : length;
     Heap.expect((long) Integer.BYTES * length);
     slots = new int[length];
     shift = Long.numberOfLeadingZeros(length - 1L);

@@ -56,6 +56,9 @@ public final class KeyList implements StringSink {
   private static final int SCALE_SHIFT = 54;
   private static final int PAIR_SHIFT = 30;
 
+  /** Up to this size, growing costs more than spare room. */
+  private static final int DOUBLED = 1 << 16;
+
   private static final Slice[] SPECIAL_TEXTS = {
     Slice.of(""), Slice.of("NaN"), Slice.of("false"), Slice.of("true")
   };
@@ -223,8 +226,13 @@ public final class KeyList implements StringSink {
   /** Makes room for so many values in all. */
   void expect(int values) {
     if (values > words.length) {
-      reserve(Math.max(values, size + size / 2));
+      reserve(Math.max(values, size + (size < DOUBLED ? size : size / 2)));
     }
+  }
+
+  /** Takes in the short values that have been written into {@link #words}, up to a new size. */
+  void extendTo(int newSize) {
+    size = newSize;
   }
 
   private void reserve(int values) {

@@ -20,8 +20,7 @@ import java.util.function.ToIntFunction;
 final class DateFunctions {
   private static final Amounts FIRST = seconds("0000-01-01T00:00:00Z");
   private static final Amounts AFTER_LAST = seconds("+10000-01-01T00:00:00Z");
-  private static final long LARGEST_PART = 10_000;
-  private static final long LARGEST_SECOND = LARGEST_PART * 366 * Dates.DAY;
+  private static final long LARGEST_PART = Dates.LARGEST_YEAR;
 
   private DateFunctions() {}
 
@@ -60,7 +59,8 @@ final class DateFunctions {
   private static Atom secondsOfMinute(Context context, Atom atom) {
     Amounts local = Dates.local(context, atom);
     return Numeric.of(
-        local.minus(local.ofFloor("minute", LARGEST_SECOND, it -> it - Math.floorMod(it, 60))));
+        local.minus(
+            local.ofFloor("minute", Dates.LARGEST_SECOND, it -> it - Math.floorMod(it, 60))));
   }
 
   private static Atom fromUnixTime(Context context, Atom atom) {

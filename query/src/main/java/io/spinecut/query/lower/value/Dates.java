@@ -30,6 +30,8 @@ import java.util.Objects;
  */
 public final class Dates {
   public static final long DAY = 86_400;
+  public static final long LARGEST_YEAR = 10_000;
+  public static final long LARGEST_SECOND = LARGEST_YEAR * 366 * DAY;
 
   private Dates() {}
 
@@ -45,6 +47,9 @@ public final class Dates {
   }
 
   private static Amounts changeUnit(Context context, Numeric date, Unit unit) {
+    if (unit == Unit.DATE && !date.amounts().isConstant()) {
+      return midnights(context, date);
+    }
     return date.amounts()
         .map(
             context.candidates(date.amounts().isConstant()),
@@ -53,6 +58,17 @@ public final class Dates {
               ZonedDate zoned = ZonedDate.ofStamp(stamp, places(date.unit()));
               return (unit == Unit.DATE ? zoned.midnight() : zoned).stamp(places(unit));
             });
+  }
+
+  /** As {@link ZonedDate#midnight}, by arithmetic on columns. */
+  private static Amounts midnights(Context context, Numeric times) {
+    Amounts instants = instants(times.amounts(), Unit.DATE_TIME);
+    Amounts local = local(context, times);
+    Amounts shift = Amounts.of(BigDecimal.ONE.movePointRight(ZonedDate.TIME_PLACES));
+    return local
+        .ofFloor("midnight", LARGEST_SECOND, it -> it - Math.floorMod(it, DAY))
+        .minus(local.minus(instants))
+        .plus(times.amounts().minus(instants).both(Arithmetic::multiply, shift));
   }
 
   /** A text as a date that is only going to be compared, and so needs no zone. */

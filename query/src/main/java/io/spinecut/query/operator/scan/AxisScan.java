@@ -11,6 +11,7 @@ import io.spinecut.query.plan.Operator;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -100,12 +101,13 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
 
   /** On each row the total of its fields, or null if none has anything. */
   private @Nullable C totalOfFields(Frame frame) {
-    C total = null;
+    List<C> columns = new ArrayList<>();
     for (Frame field : frame.fieldsWith(input)) {
-      C own = monoid.moved(field, input);
-      total = total == null ? own : join(frame.scratch(), total, own);
+      columns.add(monoid.moved(field, input));
     }
-    return total;
+    return columns.size() < 2
+        ? columns.isEmpty() ? null : columns.getFirst()
+        : ((Monoid.Joining<C, V>) monoid).joinAll(frame.scratch(), columns);
   }
 
   private boolean seesOnlyFields(Frame frame) {

@@ -5,6 +5,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.plan.Codec;
 import io.spinecut.query.plan.Frame;
 import io.spinecut.query.plan.Operator;
+import java.util.List;
 
 /**
  * A commutative way to total values {@code V} taken from columns {@code C}. One implementation
@@ -44,5 +45,10 @@ interface Monoid<C, V> extends Codec<V> {
   /** Implemented by a monoid that can total two columns row by row. */
   interface Joining<C, V> extends Monoid<C, V> {
     C join(Scratch scratch, C left, C right);
+
+    /** The same for one or more. */
+    default C joinAll(Scratch scratch, List<C> columns) {
+      return columns.stream().reduce((left, right) -> join(scratch, left, right)).orElseThrow();
+    }
   }
 }

@@ -14,6 +14,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The sum of the valid numbers. */
 enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
@@ -66,6 +68,28 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
       return asTotals(scratch, scratch.isEmpty(left.valid()) ? right : left);
     }
     return NumberMath.add(asTotals(scratch, left), 1, asTotals(scratch, right));
+  }
+
+  /** The fields of a record are mostly on the same rows, where constants add up at once. */
+  @Override
+  public Numbers joinAll(Scratch scratch, List<Numbers> columns) {
+    List<Numbers> distinct = new ArrayList<>();
+    for (Numbers column : columns) {
+      int at = 0;
+      while (at < distinct.size() && !areConstantAlike(scratch, distinct.get(at), column)) {
+        at++;
+      }
+      if (at < distinct.size()) {
+        distinct.set(at, NumberMath.add(distinct.get(at), 1, column));
+      } else {
+        distinct.add(column);
+      }
+    }
+    return Monoid.Joining.super.joinAll(scratch, distinct);
+  }
+
+  private static boolean areConstantAlike(Scratch scratch, Numbers left, Numbers right) {
+    return left.isConstant() && right.isConstant() && scratch.isSame(left.valid(), right.valid());
   }
 
   @Override
