@@ -230,7 +230,7 @@ final class Guesses {
     // Sinks first: they evaluate on all rows at once what a summary would on some of them.
     for (int at = scans.length + sinks.length - 1; at >= 0; at--) {
       int id = at < scans.length ? scans[at] : sinks[at - scans.length];
-      int telling = relevant & dependence[id] & ~outsideBit[id] & ~insideBit[id];
+      int telling = relevant & tellingBits(id);
       for (int world = 0, done = 0; world < outcomes.length; world++) {
         if (!frame.mayBeIn(world) || (done >>> world & 1) != 0) {
           continue;
@@ -259,6 +259,11 @@ final class Guesses {
     frame.enter(0);
   }
 
+  /** The bits that an outcome depends on. A scan's summary doesn't on its own boundary. */
+  private int tellingBits(int id) {
+    return dependence[id] & ~outsideBit[id] & ~insideBit[id];
+  }
+
   private Object outcome(TileFrame frame, int sink, boolean mayPutOff) {
     return mayPutOff && isShifted(sink) && frame.limit(sink, extreme(sink)) instanceof Object best
         ? new Limit(best)
@@ -266,7 +271,8 @@ final class Guesses {
   }
 
   /**
-   * Writes the outcome of a whole skeleton in every world, from those of its parts.
+   * Writes the outcome of a whole skeleton in every world, from those of its parts. What a world
+   * shares with an earlier one is left out.
    *
    * @param revisit adds a part's outcome again, with no limits
    */
@@ -277,9 +283,14 @@ final class Guesses {
       Object[] totals = resolve(skeleton, parts, world, summaries, revisit);
       for (int at = 0; at < scans.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(scans[at]);
-        scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
+        if ((world & ~tellingBits(scans[at])) == 0) {
+          scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
+        }
       }
       for (int at = 0; at < sinks.length; at++) {
+        if ((world & ~tellingBits(sinks[at])) != 0) {
+          continue;
+        }
         out.writeBoolean(totals[at] != NOTHING);
         if (totals[at] != NOTHING) {
           graph.sink(sinks[at]).write(totals[at], out);
@@ -290,13 +301,17 @@ final class Guesses {
 
   /** Adds a piece's outcome in every world, as {@link #write} wrote it. */
   void read(DataInput in, Object[][][] outcomes, int part) throws IOException {
-    for (Object[][] inWorld : outcomes) {
-      for (int at = 0; at < scans.length; at++) {
-        inWorld[at][part] = graph.scan(scans[at]).read(in);
-      }
-      for (int at = 0; at < sinks.length; at++) {
-        inWorld[scans.length + at][part] =
-            in.readBoolean() ? graph.sink(sinks[at]).read(in) : NOTHING;
+    for (int world = 0; world < outcomes.length; world++) {
+      for (int at = 0; at < scans.length + sinks.length; at++) {
+        int id = at < scans.length ? scans[at] : sinks[at - scans.length];
+        int same = world & tellingBits(id);
+        if (same != world) {
+          outcomes[world][at][part] = outcomes[same][at][part];
+        } else if (at < scans.length) {
+          outcomes[world][at][part] = graph.scan(id).read(in);
+        } else {
+          outcomes[world][at][part] = in.readBoolean() ? graph.sink(id).read(in) : NOTHING;
+        }
       }
     }
   }
