@@ -7,6 +7,7 @@ import io.spinecut.reference.workload.CheckedQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,6 +25,8 @@ final class Trace {
         Map.of(
             "second",
             second,
+            "endedAt",
+            Instant.now().toString(),
             "document",
             specimen.name(),
             "query",
