@@ -14,9 +14,10 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Holds a worker's ingest and repairs back while queries fill its task threads. Flow control passes
- * the wait on to the coordinator and the uploader, whom no thread priority here could reach. A
- * coordinator has one too, for the uploads that pass through it: one is enough to fill two cores.
+ * Holds a worker's ingest and repairs back while queries fill half of its task threads. Flow
+ * control passes the wait on to the coordinator and the uploader, whom no thread priority here
+ * could reach. A coordinator has one too, for the uploads that pass through it: one is enough to
+ * fill two cores.
  *
  * <p>As an interceptor it holds back each message that a service receives, and each call that a
  * channel starts. Both must be on threads that may block.

@@ -54,7 +54,7 @@ final class TaskPool implements AutoCloseable {
       }
       while (!closed) {
         TaskQueue.Turn<ServedCall> turn = queue.next(System.nanoTime());
-        rightOfWay.setBusy(queue.isFull());
+        rightOfWay.setBusy(queue.isHalfFull());
         if (turn != null) {
           wakeIfWanted();
           return turn;

@@ -202,7 +202,11 @@ final class TaskQueue<C> {
     turn.entry.spentNanos += now - turn.startNanos;
   }
 
-  boolean isFull() {
+  boolean isHalfFull() {
+    return 2 * running.size() >= threads;
+  }
+
+  private boolean isFull() {
     return running.size() >= threads;
   }
 
