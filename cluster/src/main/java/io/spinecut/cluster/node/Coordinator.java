@@ -103,6 +103,8 @@ final class Coordinator {
     QueryService queries =
         new QueryService(
             catalog, this::open, metrics, config.runningQueries(), config.waitingQueries());
+    var newVersions = new NewVersions(view, queries, storage.manifests());
+    parts.add(new Chore("new-versions", REFRESH, REFRESH.dividedBy(2), newVersions::follow));
     CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
     Routes routes = new Routes();
     StoredResults stored = new StoredResults(catalog, view, transfers::get);

@@ -173,6 +173,11 @@ public final class QueryService implements AutoCloseable {
     return entry;
   }
 
+  /** Has queries start on the versions that are the latest now, and returns those that are new. */
+  public List<Version> expectLatest() {
+    return speculation.catchUp();
+  }
+
   public int running() {
     return admission.running();
   }

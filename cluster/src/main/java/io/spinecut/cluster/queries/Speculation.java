@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -11,6 +12,8 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,26 @@ final class Speculation {
 
   Optional<Version> guess(QueryEntry asked) {
     return Optional.ofNullable(resolved.getIfPresent(nameIn(asked)));
+  }
+
+  /**
+   * Moves each guess of a latest version to the one that is now, and returns those that are new.
+   */
+  List<Version> catchUp() {
+    if (resolved.estimatedSize() == 0) {
+      return List.of();
+    }
+    List<Version> moved = new ArrayList<>();
+    for (Document document : catalog.documents()) {
+      Name name = new Name(document.getName(), Conventions.LATEST);
+      Version latest = document.getLatest();
+      Version guess = resolved.policy().getIfPresentQuietly(name);
+      if (guess != null && !guess.getUploadId().equals(latest.getUploadId())) {
+        resolved.put(name, latest);
+        moved.add(latest);
+      }
+    }
+    return moved;
   }
 
   /** Pins the query, and offers the outcome that it already has, if any. */

@@ -57,6 +57,19 @@ class SpeculationTest {
   }
 
   @Test
+  void catchingUpMovesTheGuessesOfLatestVersionsAndNoOthers() {
+    speculation.pin(query("before", "doc"), null);
+    assertThat(speculation.catchUp()).isEmpty();
+    Version second = ingest(catalog, "doc");
+    ingest(catalog, "unasked");
+
+    assertThat(speculation.catchUp()).containsExactly(second);
+    assertThat(speculation.guess(query("q", "doc"))).contains(second);
+    assertThat(speculation.guess(ofVersionOne("q"))).contains(first);
+    assertThat(speculation.guess(query("q", "unasked"))).isEmpty();
+  }
+
+  @Test
   void aNamedVersionTakesTheAnswerOnlyWhileItExists() {
     ingest(catalog, "doc");
     assertThat(speculation.pin(ofVersionOne("kept"), early(first, "1")).recorded()).isTrue();
