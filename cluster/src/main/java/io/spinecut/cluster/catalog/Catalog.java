@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -88,10 +89,10 @@ public interface Catalog extends AutoCloseable {
   /**
    * Makes an open upload the document's next version; repeating it returns the same version.
    *
-   * <p>Every group must name the present disks of live workers on {@link #COPIES} machines ({@code
-   * PLACEMENT_STALE}, retryable; the upload stays open). An upload cannot commit after its lease,
-   * an abort or the document's removal ({@code UPLOAD_CLOSED}), nor from an earlier attempt ({@code
-   * UPLOAD_SUPERSEDED}).
+   * <p>Every group must name the present disks of live workers on {@link Conventions#COPIES}
+   * machines ({@code PLACEMENT_STALE}, retryable; the upload stays open). An upload cannot commit
+   * after its lease, an abort or the document's removal ({@code UPLOAD_CLOSED}), nor from an
+   * earlier attempt ({@code UPLOAD_SUPERSEDED}).
    *
    * @param info an opaque description of up to 64 KiB, returned with the version
    */
@@ -107,9 +108,9 @@ public interface Catalog extends AutoCloseable {
   Optional<Upload> upload(String uploadId);
 
   /**
-   * Switches a version to its {@linkplain #converted converted} files, if it still has this
-   * upload's; repeating it returns the same. The old files go once nothing holds them. Refuses as
-   * {@link #commit} does a placement, and with {@code NO_SUCH_VERSION} or {@code OLDER_VOTERS}.
+   * Switches a version to its {@linkplain Conventions#converted converted} files, if it still has
+   * this upload's; repeating it returns the same. The old files go once nothing holds them. Refuses
+   * as {@link #commit} does a placement, and with {@code NO_SUCH_VERSION} or {@code OLDER_VOTERS}.
    */
   Version convert(String uploadId, Placement placement, ByteString info);
 
@@ -128,7 +129,8 @@ public interface Catalog extends AutoCloseable {
   /**
    * Replaces each group that still equals what the change expects, skips the others, and returns
    * the placement as it then is. A change is also skipped if it adds a disk that no live worker
-   * has, or drops a live copy and leaves live copies on fewer than {@link #COPIES} machines.
+   * has, or drops a live copy and leaves live copies on fewer than {@link Conventions#COPIES}
+   * machines.
    */
   Placement changePlacement(String uploadId, List<GroupChange> changes);
 
@@ -183,7 +185,9 @@ public interface Catalog extends AutoCloseable {
 
   Optional<QueryEntry> query(String user, String id);
 
-  /** A user's last {@link #RECENT_QUERIES} queries, newest first, without their answers. */
+  /**
+   * A user's last {@link Conventions#RECENT_QUERIES} queries, newest first, without their answers.
+   */
   List<QueryEntry> recentQueries(String user);
 
   /**
