@@ -1,5 +1,7 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.exchange.LoopbackExchange;
+import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
@@ -8,22 +10,20 @@ import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Merges, sorts and ranks many groups, for the {@link Warmup}. Only here does a coordinator loop
- * over rows, in kernels that are many times slower until they are compiled. Each task runs once,
- * and its output is then played back.
+ * Exchanges, sorts and ranks many groups, for the {@link Warmup}. Those loops are many times slower
+ * until they are compiled, and no small sample reaches them. A coordinator runs each task once, and
+ * then plays its output back.
  */
-final class GroupRehearsal {
-  /** A long list of keys and a short one, which are merged in different ways. */
+final class GroupRehearsal implements AutoCloseable {
   private static final int ROWS = 36_000;
-
-  private static final int CHUNK_BYTES = 640 << 10;
-  private static final int REPEATS = 3;
+  private static final int CHUNK_BYTES = 128 << 10;
 
   private static final List<String> QUERIES =
       List.of(
@@ -35,9 +35,15 @@ final class GroupRehearsal {
   private final LocalDocument document =
       LocalIngest.inMemory(
           source(), IngestOptions.of(Format.XML).withChunkBytes(CHUNK_BYTES).withThreads(1));
-  private final SuperstepExecutor tasks = new SerialExecutor(document.chunks());
   private final List<Query> queries = QUERIES.stream().map(Query::parse).toList();
   private final Map<String, List<byte[]>> outputs = new HashMap<>();
+  private final boolean onCoordinator;
+  private final LoopbackExchange exchange;
+
+  GroupRehearsal(NodeIdentity identity, Path scratch, boolean onCoordinator) {
+    this.onCoordinator = onCoordinator;
+    exchange = new LoopbackExchange(document.chunks(), identity, scratch, onCoordinator);
+  }
 
   /** Skewed keys, of which some are longer than a word. */
   private static String source() {
@@ -51,14 +57,27 @@ final class GroupRehearsal {
     return xml.append("</r>").toString();
   }
 
-  void run() {
-    for (int repeat = 0; repeat < REPEATS; repeat++) {
-      for (Query query : queries) {
+  void run(Runnable giveWay) {
+    for (Query query : queries) {
+      for (Page page : List.of(Page.FIRST, new Page(0, 10))) {
+        giveWay.run();
+        var _ = query.run(document.manifest(), page, exchange.forQuery(query.text() + page));
+      }
+      if (onCoordinator) {
+        // Up to some thousands of groups from each worker are merged here.
         SuperstepExecutor playback =
-            step -> outputs.computeIfAbsent(step.number() + query.text(), _ -> tasks.run(step));
-        var _ =
-            query.run(document.manifest(), repeat == 0 ? Page.FIRST : new Page(0, 10), playback);
+            step ->
+                outputs.computeIfAbsent(
+                    step.number() + query.text(),
+                    _ -> new SerialExecutor(document.chunks()).run(step));
+        var _ = query.run(document.manifest(), Page.FIRST, playback);
       }
     }
+  }
+
+  @Override
+  public void close() {
+    exchange.close();
+    document.close();
   }
 }

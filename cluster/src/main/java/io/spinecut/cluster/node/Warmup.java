@@ -203,6 +203,7 @@ final class Warmup implements AutoCloseable {
           return output;
         };
     List<Manifest> manifests = new CopyOnWriteArrayList<>();
+    GroupRehearsal groups = null;
     try (TaskService tasks =
             new TaskService(course == Course.WORKER ? kernels : playedBack(kernels), 1);
         RpcServer server = RpcServer.start("127.0.0.1", 0, identity, List.of(tasks));
@@ -214,7 +215,6 @@ final class Warmup implements AutoCloseable {
                 ? null
                 : new ApiRehearsal(makers.size(), evaluator(dispatcher, manifests), scratch)) {
       int round = 0;
-      GroupRehearsal groups = null;
       do {
         if (round > 0) {
           repeats.set(course.repeats);
@@ -223,9 +223,12 @@ final class Warmup implements AutoCloseable {
           manifests.replaceAll(manifest -> Manifest.fromBytes(manifest.toBytes()));
           rehearseUpload(round % makers.size(), samples, course);
         }
-        if (round > 0 && course == Course.COORDINATOR) {
-          groups = groups == null ? new GroupRehearsal() : groups;
-          groups.run();
+        if (round > 0) {
+          groups =
+              groups != null
+                  ? groups
+                  : new GroupRehearsal(identity, scratch, course == Course.COORDINATOR);
+          groups.run(giveWay);
         }
         for (int sample = 0; sample < makers.size(); sample++) {
           if (sample == FIRST_SAMPLES) {
@@ -256,6 +259,9 @@ final class Warmup implements AutoCloseable {
       return round;
     } finally {
       documents.forEach(LocalDocument::close);
+      if (groups != null) {
+        groups.close();
+      }
     }
   }
 
