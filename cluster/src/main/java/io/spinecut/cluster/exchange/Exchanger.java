@@ -53,9 +53,8 @@ public final class Exchanger implements AutoCloseable {
     chore = new Chore("exchanges", TICK, TICK, this::tick);
   }
 
-  /** {@code awaitPin} returns once the query's ID is pinned to its version, or throws. */
-  public ExchangeExecutor around(ClusterExecutor executor, Runnable awaitPin) {
-    return new ExchangingExecutor(this, executor, awaitPin);
+  public ExchangeExecutor around(ClusterExecutor executor, Pin pin) {
+    return new ExchangingExecutor(this, executor, pin);
   }
 
   List<Member> workers() {

@@ -16,12 +16,12 @@ import java.util.stream.Collectors;
 final class ExchangingExecutor implements ExchangeExecutor {
   private final Exchanger exchanger;
   private final ClusterExecutor executor;
-  private final Runnable awaitPin;
+  private final Pin pin;
 
-  ExchangingExecutor(Exchanger exchanger, ClusterExecutor executor, Runnable awaitPin) {
+  ExchangingExecutor(Exchanger exchanger, ClusterExecutor executor, Pin pin) {
     this.exchanger = exchanger;
     this.executor = executor;
-    this.awaitPin = awaitPin;
+    this.pin = pin;
   }
 
   @Override
@@ -32,14 +32,14 @@ final class ExchangingExecutor implements ExchangeExecutor {
   @Override
   public void streamAvoiding(
       Set<String> holders, Superstep superstep, boolean again, Receiver receiver) {
-    awaitPin.run();
+    pin.await();
     Locations others = new Avoiding(executor.locations(), Set.copyOf(holders));
     executor.streamOn(others, superstep, again ? superstep.tasks().size() : 0, receiver);
   }
 
   @Override
   public void streamPartitions(Set<String> avoided, Superstep superstep, Receiver receiver) {
-    awaitPin.run();
+    pin.await();
     executor.streamOn(new Reducers(exchanger.soundWorkers(avoided)), superstep, 0, receiver);
   }
 
@@ -63,6 +63,11 @@ final class ExchangingExecutor implements ExchangeExecutor {
   @Override
   public void open(long exchange) {
     exchanger.open(exchange);
+  }
+
+  @Override
+  public void expectRounds() {
+    pin.request();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.Failures;
@@ -84,9 +85,17 @@ final class Evaluation {
     pinned.complete(true);
   }
 
-  private void awaitPin() {
-    needsPin.complete(true);
-    var _ = CompletableFuture.anyOf(pinned, outcome).join();
+  private final class OwnPin implements Pin {
+    @Override
+    public void request() {
+      needsPin.complete(true);
+    }
+
+    @Override
+    public void await() {
+      request();
+      var _ = CompletableFuture.anyOf(pinned, outcome).join();
+    }
   }
 
   /** Empty if there is no outcome in time or before the pin, or if {@link #join} would throw. */
@@ -142,7 +151,7 @@ final class Evaluation {
     QueryOutcome.Builder built = QueryOutcome.newBuilder();
     try {
       Query.Result result =
-          method.get(page, each -> opened.run(query, each, this::awaitPin), outcome::isDone);
+          method.get(page, each -> opened.run(query, each, new OwnPin()), outcome::isDone);
       built
           .setAnswer(AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))

@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.exchange.Exchanger;
+import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
@@ -14,10 +15,8 @@ public interface Evaluator {
   /** Without an exchanger, all groups come to the coordinator. */
   record Opened(
       Layout layout, ClusterExecutor executor, ResultGuard guard, @Nullable Exchanger exchanger) {
-    /** {@code awaitPin} is run before any exchange. */
-    Query.Result run(Query query, Page page, Runnable awaitPin) {
-      SuperstepExecutor workers =
-          exchanger == null ? executor : exchanger.around(executor, awaitPin);
+    Query.Result run(Query query, Page page, Pin pin) {
+      SuperstepExecutor workers = exchanger == null ? executor : exchanger.around(executor, pin);
       return guard.watch(executor, () -> query.run(layout, page, workers));
     }
   }

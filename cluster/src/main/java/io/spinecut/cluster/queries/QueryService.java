@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
@@ -152,7 +153,7 @@ public final class QueryService implements AutoCloseable {
           .thenApplyAsync(
               opened -> {
                 opened.executor().chargeTo(user);
-                return opened.run(query, page, () -> {});
+                return opened.run(query, page, Pin.NOT_NEEDED);
               },
               drivers)
           .join();

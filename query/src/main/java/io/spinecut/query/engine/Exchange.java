@@ -248,7 +248,10 @@ final class Exchange implements AutoCloseable {
   private int partitions(List<Spread> parted) {
     long footprint = parted.stream().mapToLong(Spread::footprint).sum();
     long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
-    long small = Math.ceilDiv(footprint, executor().settings().partitionBytes());
+    // Each partition takes a call to every holder, which should bring more than a few groups.
+    long bytes =
+        executor().settings().partitionBytes() * Math.clamp(executor().reducers() / 32, 1, 4);
+    long small = Math.ceilDiv(footprint, bytes);
     return Math.clamp(Math.max(small, Math.min(useful, executor().reducers())), 1, Buckets.COUNT);
   }
 
@@ -270,6 +273,9 @@ final class Exchange implements AutoCloseable {
   }
 
   private Spread spread(TableKind kind, Spread.Stage stage) {
+    if (all.isEmpty()) {
+      executor().expectRounds();
+    }
     all.add(new Spread(kind, id, stage));
     return all.getLast();
   }

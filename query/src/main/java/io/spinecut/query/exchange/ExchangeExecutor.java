@@ -32,6 +32,9 @@ public interface ExchangeExecutor extends SuperstepExecutor.Streaming {
   /** Workers may hold runs of this exchange from now on, and are to keep them. */
   void open(long exchange);
 
+  /** Some task has kept groups, so a round will follow. */
+  default void expectRounds() {}
+
   /**
    * Workers may drop the exchange's runs. This doesn't wait for them, and doesn't fail.
    *

@@ -7,8 +7,10 @@ import io.spinecut.tree.error.SpinecutException;
  *
  * @param inlineGroups a worker returns a pass's groups to the driver until it has seen more
  *     distinct ones than this
- * @param runBytes a task's table is put away once it takes this much heap
- * @param partitionBytes about what one partition's table is to take
+ * @param runBytes a task's table is put away once it takes this much heap, or a few times as much
+ *     if its keys repeat
+ * @param partitionBytes about what one partition's table is to take, or a few times as much in a
+ *     large cluster
  * @param broadcastBytes a larger table is not sent to every worker: tasks ask for their keys
  * @param maxGroups the most groups or distinct values of a query
  * @param maxKeyBytes the most bytes in all their keys, of which those of under eight take none
@@ -27,8 +29,8 @@ public record ExchangeSettings(
   public static ExchangeSettings fromSystemProperties() {
     return new ExchangeSettings(
         (int) number("inlineGroups", 10_000),
-        number("runBytes", 4 << 20),
-        number("partitionBytes", 2 << 20),
+        number("runBytes", 500_000),
+        number("partitionBytes", 700_000),
         number("broadcastBytes", 16 << 20),
         MAX_GROUPS,
         MAX_KEY_BYTES);

@@ -1,5 +1,6 @@
 package io.spinecut.query.exchange;
 
+import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupHashes;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -18,7 +19,9 @@ final class KeySketch {
   void add(GroupHashes hashes) {
     for (int group = 0; group < hashes.size(); group++) {
       long hash = hashes.of(group);
-      raise((int) hash & REGISTERS - 1, Long.numberOfLeadingZeros(hash | REGISTERS) + 1);
+      // The groups of one partition share their first bits.
+      int rank = Long.numberOfLeadingZeros((hash | REGISTERS) << Buckets.BITS) + 1;
+      raise((int) hash & REGISTERS - 1, rank);
     }
   }
 

@@ -19,11 +19,22 @@ import org.jspecify.annotations.Nullable;
  * Few groups go, since the driver merges them in less time than another round would take.
  */
 public final class Outboxes {
+  /**
+   * A small table stays in the cache, and its arrays are no burden on the collector. But one may be
+   * this many times as large if it has few groups, or if it takes the same keys again and again.
+   */
+  private static final int LARGER = 8;
+
   /** What the tasks have made of one sink so far. */
   private static final class Seen {
     final KeySketch sketch = new KeySketch();
     final AtomicLong groups = new AtomicLong();
     volatile boolean many;
+
+    /** How many groups the tasks have kept, and whether those are mostly the same ones. */
+    long kept;
+
+    volatile boolean repeats;
   }
 
   private final @Nullable Ticket ticket;
@@ -71,7 +82,11 @@ public final class Outboxes {
     }
 
     GroupTable keepIfLarge(int id, TableKind kind, GroupTable table) {
-      if (table.footprint() <= requireNonNull(ticket).runBytes()) {
+      long small = requireNonNull(ticket).runBytes();
+      long footprint = table.footprint();
+      if (footprint <= small
+          || (footprint <= LARGER * small
+              && (table.size() <= ticket.inlineGroups() || seen(id).repeats))) {
         return table;
       }
       keep(id, kind, table);
@@ -98,7 +113,7 @@ public final class Outboxes {
         return partial;
       }
       Seen all = seen(id);
-      boolean stays = ticket.again() || all.many || table.footprint() > ticket.runBytes() / 4;
+      boolean stays = ticket.again() || all.many || table.footprint() > 2 * ticket.runBytes();
       if (!stays && all.groups.addAndGet(table.size()) <= ticket.inlineGroups()) {
         return partial;
       }
@@ -142,6 +157,8 @@ public final class Outboxes {
         synchronized (all) {
           all.sketch.add(receipt.sketch);
           receipt.sketch.dropBelow(all.sketch);
+          all.kept += receipt.groups;
+          all.repeats = all.kept > 2 * all.sketch.estimate();
         }
       }
       if (hasReceipts()) {

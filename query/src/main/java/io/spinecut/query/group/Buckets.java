@@ -2,7 +2,7 @@ package io.spinecut.query.group;
 
 /** A range of the buckets into which groups are hashed. A partition is such a range. */
 public record Buckets(int from, int to) {
-  static final int BITS = 16;
+  public static final int BITS = 16;
   public static final int COUNT = 1 << BITS;
 
   /** One of so many partitions, which between them have every bucket once. */

@@ -80,7 +80,7 @@ class LargeSetsTest {
   void nodesThatDoNotNestHaveAnyNumberOfDistinctValues() {
     StringBuilder xml = new StringBuilder("<r>");
     for (int distinct : new int[] {0, 4096, 4097, 3, 9000}) {
-      xml.append("<t>");
+      xml.append("<t n='4096'>");
       for (int at = 0; at < 2 * distinct; at++) {
         xml.append("<a k='").append(at % distinct).append("'>");
       }
@@ -95,6 +95,8 @@ class LargeSetsTest {
             "for $t at $i in /r/t group by $i return count(distinct-values($t//@k))")) {
       assertThat(Answers.of(query, document)).as(query).isEqualTo("0; 4096; 4097; 3; 9000");
     }
+    assertThat(Answers.of("/r/t/(@n = .//a/@k)", document))
+        .isEqualTo("false; false; true; false; true");
   }
 
   private static void check(LocalDocument document, String query, boolean fits, long expected) {

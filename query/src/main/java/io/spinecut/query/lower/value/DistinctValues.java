@@ -94,22 +94,25 @@ public final class DistinctValues {
     if (ofGroups != null) {
       return ofGroups;
     }
-    ValueSets sets = ValueSets.of(context, Dates.comparable(context, atoms));
     if (!context.isInDocument()
         || !(atoms instanceof Each each && context.focus().leadsBack(each.over().route()))) {
-      return sets.checked(context, "distinct-values", ADVICE).size();
+      return countBySets(context, atoms);
     }
     // A set is small and stays where it is. The values of the few nodes with more are grouped.
-    Mask large =
-        Sequences.count(context, atoms).atLeast(ItemSet.MAX_ITEMS + 1).and(sets.tooLarge());
+    Mask large = Sequences.count(context, atoms).atLeast(ItemSet.MAX_ITEMS + 1);
     Context owners = context.where(large);
     List<Atom> key = List.of(Atom.Numeric.of(Amounts.RANK));
     if (!(GroupMembers.flatten(owners, key, atoms) instanceof GroupMembers.Flat flat)) {
-      return sets.checked(context, "distinct-values", ADVICE).size();
+      return countBySets(context, atoms);
     }
     Amounts grouped =
         countByKeys(flat, List.of(Fields.key(owners, key.getFirst().where(large))), null);
-    return grouped.orElse(
-        sets.checked(context.where(large.not()), "distinct-values", ADVICE).size());
+    return grouped.orElse(countBySets(context.where(large.not()), atoms));
+  }
+
+  private static Amounts countBySets(Context context, Value atoms) {
+    return ValueSets.of(context, Dates.comparable(context, atoms))
+        .checked(context, "distinct-values", ADVICE)
+        .size();
   }
 }

@@ -12,9 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * General comparisons in which each row has its own sequence on both sides. One value goes down
- * child steps, an order is decided by the least and the greatest item, and equality by a set of
- * values.
+ * General comparisons in which each row has its own sequence on both sides. One value goes down to
+ * items that are one row's alone, an order is decided by the least and the greatest item, and
+ * equality by a set of values.
  */
 final class PathComparisons {
   private final Context context;
@@ -42,7 +42,8 @@ final class PathComparisons {
     if (left.isSingle()) {
       return compare(relation.swapped(), right, left);
     }
-    if (right.isSingle() && isChildren(left.atoms)) {
+    if (right.isSingle()
+        && (isChildren(left.atoms) || (relation == Relation.EQUAL && areOwn(left.atoms)))) {
       Atom one = only(right).here();
       return Comparisons.any(
           context,
@@ -165,6 +166,11 @@ final class PathComparisons {
   private static boolean isChildren(Value atoms) {
     return atoms instanceof Members
         || (atoms instanceof Each(Nodes over, Atom _) && over.route().isDownByLevels());
+  }
+
+  /** The same below rows that don't nest, where it spares them a set and its limit. */
+  private boolean areOwn(Value atoms) {
+    return atoms instanceof Each(Nodes over, Atom _) && context.focus().leadsBack(over.route());
   }
 
   private static boolean isField(Value atoms) {
