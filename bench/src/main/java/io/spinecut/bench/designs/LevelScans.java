@@ -12,7 +12,8 @@ import jdk.incubator.vector.VectorSpecies;
  * arbitrary in empty slots, and last until the next call.
  */
 final class LevelScans {
-  static final int SPARE = 4;
+  /** Words past the last, which the engine's kernels read too. */
+  static final int SPARE = 16;
 
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final int STEP = INTS.length();
@@ -74,6 +75,20 @@ final class LevelScans {
       chained[word] = marks[word] | mask[word] | later;
     }
     Bits.setRange(mask, 0, Bits.last(chained, order.spineRows));
+    return mask;
+  }
+
+  /** The rows that follow a marked sibling. Only for a tile that has no spine. */
+  long[] after(long[] marks) {
+    Arrays.fill(mask, 0, order.words + SPARE, 0);
+    int first = Bits.next(marks, 0, order.rootsEnd);
+    if (first >= 0 && first < order.rootsEnd) {
+      Bits.setRange(mask, first + 1, order.rootsEnd);
+    }
+    for (int word = 0; word < order.words; word++) {
+      int start = order.starts[word] + Long.bitCount(order.withChild[word]);
+      add(Long.compress(marks[word] | mask[word], order.withSibling[word]), start);
+    }
     return mask;
   }
 

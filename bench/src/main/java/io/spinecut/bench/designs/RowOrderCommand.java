@@ -94,13 +94,17 @@ final class RowOrderCommand extends BaseCommand {
   private static String line(String name, RowOrderTrial trial) {
     StringBuilder line = new StringBuilder("%-12s".formatted(name));
     double rows = (double) trial.rows;
-    for (int work = 0; work < trial.preorder.length; work++) {
+    boolean isBushy = trial.numberedRows > rows / 2;
+    for (Work work : Work.values()) {
+      double timed = work == Work.SIBLING ? (double) trial.numberedRows : rows;
       line.append(
-          String.format(
-              Locale.ROOT,
-              "  %5.2f/%4.2f",
-              trial.preorder[work] / rows,
-              trial.levels[work] / rows));
+          work == Work.SIBLING && !isBushy
+              ? " ".repeat(12)
+              : String.format(
+                  Locale.ROOT,
+                  "  %5.2f/%4.2f",
+                  trial.preorder[work.ordinal()] / timed,
+                  trial.levels[work.ordinal()] / timed));
     }
     line.append(
         String.format(
@@ -109,7 +113,7 @@ final class RowOrderCommand extends BaseCommand {
             trial.slots / rows,
             trial.ordering / rows,
             trial.reordering / rows));
-    if (trial.numberedRows > rows / 2) {
+    if (isBushy) {
       line.append(
           String.format(Locale.ROOT, " %6.1f", (double) trial.numbering / trial.numberedRows));
     }

@@ -25,7 +25,9 @@ final class RowOrderTrial {
     DESCENDANT,
     SUM_ABOVE,
     SUM_BELOW,
-    FOLD
+    FOLD,
+    /** Only on the {@link #numberedRows}. */
+    SIBLING
   }
 
   private static final int TRIES = 3;
@@ -41,7 +43,7 @@ final class RowOrderTrial {
   long rows;
   long slots;
 
-  /** The rows of the tiles that {@link #numbering} covers. */
+  /** The rows of the tiles that have no spine, which {@link #numbering} covers. */
   long numberedRows;
 
   private final SplittableRandom random;
@@ -78,6 +80,7 @@ final class RowOrderTrial {
     check(
         expected == timed(levels, Work.FOLD, () -> scans.heaviestIndependentSet(moved)), "a fold");
     if (order.spineRows == 0) {
+      compareMasks(tile, Work.SIBLING, Axis.PRECEDING_SIBLING, 0.3, scans::after);
       Arrays.fill(moved, 1);
       int[] numbers = fastest(() -> scans.preorderNumbers(moved));
       numbering += lastNanos;

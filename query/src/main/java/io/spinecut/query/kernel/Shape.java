@@ -107,7 +107,7 @@ public final class Shape {
     };
   }
 
-  /** The rows that see a marked row of this tile on an axis. */
+  /** The rows that see a marked row of this tile on an axis. The mask has a scratch one's room. */
   public long[] seeing(Axis axis, long[] marks) {
     return scans.scan(axis, marks);
   }

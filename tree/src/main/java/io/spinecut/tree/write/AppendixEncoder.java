@@ -32,11 +32,26 @@ final class AppendixEncoder {
     this.tile = tile;
   }
 
-  /** Whether {@link #addSums} has a use for a column of so many numbers. */
-  boolean wantsSums(int numbers) {
+  /** Whether {@link #addSums} has a use for a column of so many numbers on some rows. */
+  boolean wantsSums(int numbers, long[] holders) {
     return tile.roots < tile.rows
         && SPARSE * numbers >= tile.rows
-        && summedColumns < MAX_SUMMED_COLUMNS;
+        && summedColumns < MAX_SUMMED_COLUMNS
+        && seemsToNest(holders);
+  }
+
+  /** Numbers at one depth, as those of flat records are, have no paths. It tries a row a word. */
+  private boolean seemsToNest(long[] holders) {
+    int[] depths = tile.shape.rows().depths;
+    int first = tile.shape.from();
+    int last = depths[first + Bits.last(holders, tile.rows)];
+    for (int word = 0; word < Bits.words(tile.rows); word++) {
+      if (holders[word] != 0
+          && depths[first + 64 * word + Long.numberOfTrailingZeros(holders[word])] != last) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Takes a column's numbers, whose sums fit in longs, and the mask of their rows. */

@@ -114,8 +114,9 @@ final class ColumnEncoder {
 
   /** Gives the appendix the numbers of the column that was written last, if they are of use. */
   void addSums(int column, long[] present, AppendixEncoder appendix) {
-    if (appendix.wantsSums(numbers) && limbs.summableLimb() instanceof long[] summable) {
-      appendix.addSums(column, summable, numbers, numbers < count ? numericRows : present);
+    long[] holders = numbers < count ? numericRows : present;
+    if (appendix.wantsSums(numbers, holders) && limbs.summableLimb() instanceof long[] summable) {
+      appendix.addSums(column, summable, numbers, holders);
     }
   }
 
