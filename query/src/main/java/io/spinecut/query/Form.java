@@ -27,6 +27,8 @@ record Form(ByteBuffer bytes, Arguments arguments, List<Integer> places) {
   }
 
   Program plan() {
-    return Messages.decode(bytes.array(), PlanReader::read);
+    byte[] written = new byte[bytes.capacity()];
+    bytes.get(0, written);
+    return Messages.decode(written, PlanReader::read);
   }
 }
