@@ -380,7 +380,11 @@ public final class Scheduler {
         call.share.wasBackedUp |= call.first;
       }
     }
-    call.run.hedged += taken.size();
+    if (call.silentNanos(now) > call.batchNanos()) {
+      call.run.hedged += taken.size();
+    } else {
+      call.run.relieved += taken.size();
+    }
     defer(call, taken);
   }
 
