@@ -72,9 +72,10 @@ enum Listing {
       while (reader.loadNextBatch()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           Order order = tally.next((Long) batch.getVector(0).getObject(row));
+          BigDecimal amount = (BigDecimal) batch.getVector(2).getObject(row);
           require(
               order.customer().equals(batch.getVector(1).getObject(row).toString())
-                  && BigDecimal.valueOf(order.cents(), 2).equals(batch.getVector(2).getObject(row)),
+                  && amount.compareTo(BigDecimal.valueOf(order.cents(), 2)) == 0,
               order);
         }
       }

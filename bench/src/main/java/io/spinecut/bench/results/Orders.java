@@ -39,6 +39,7 @@ record Orders(long count, long seed) implements Source {
   }
 
   @Override
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
   public InputStream open(long offset) throws IOException {
     InputStream text =
         new SequenceInputStream(

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 
 /** Prints the rows of a finished query: those that came with it, pages, or its stored result. */
 final class RemoteRows {
-  /** For a smaller share of a table, computing pages costs less than storing every row. */
-  private static final int LEAST_STORED_SHARE = 100;
+  /** Computing one page costs about as much as storing this many rows. */
+  private static final int ROWS_PER_COMPUTED_PAGE = 1_000_000;
 
   private final Terminal terminal;
   private final RowOptions options;
@@ -47,7 +47,10 @@ final class RemoteRows {
   /** {@code store} has every row stored, and waits for that. */
   void print(Answer.Table first, Supplier<StoredRows> store) throws IOException {
     long wanted = options.wanted(first.total());
-    boolean many = wanted > Page.MAX_LIMIT && wanted >= first.total() / LEAST_STORED_SHARE;
+    boolean cameShort = first.rows().size() < Math.min(first.total(), options.firstPageRows());
+    long pages =
+        Math.ceilDiv(wanted, cameShort ? Math.max(1, first.rows().size()) : Page.MAX_LIMIT);
+    boolean many = pages > 1 && pages >= first.total() / ROWS_PER_COMPUTED_PAGE;
     if (options.format == OutputFormat.ARROW) {
       download(store.get());
       return;

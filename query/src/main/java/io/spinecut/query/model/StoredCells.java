@@ -16,7 +16,7 @@ import java.util.List;
 /** Turns an answer's cells into those of a stored table, and back. */
 public final class StoredCells {
   /** A page ends early once it has this much. */
-  private static final int PAGE_BYTES = 4 << 20;
+  private static final int PAGE_BYTES = 1 << 20;
 
   private StoredCells() {}
 

@@ -150,7 +150,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     if (one instanceof Rows(var first)
         && other instanceof Rows(var second)
         && first.size() != second.size()
-        && Math.min(first.toString().length(), second.toString().length()) > 1 << 20) {
+        && Math.min(first.toString().length(), second.toString().length()) > 1 << 18) {
       int shared = Math.min(first.size(), second.size());
       return first.subList(0, shared).equals(second.subList(0, shared));
     }
