@@ -36,7 +36,7 @@ tiles may be visited backwards, and a piece has a hole. So all are sorted, and r
 overlaps none is kept as it is, and the rest is merged. Shape needs no case of its own.
 
 A cell is the text that it prints as. That makes CSV a copy, and one encoder gives the sort keys of all numbers, whatever their size. Arrow has to parse numbers again.
-Bounds are cut at 256 bytes, so keys that all share a longer start give one merge, and no parallelism: 400 MB of such keys took 42 s on an overloaded host, against 14 with short ones.
+Bounds are cut at 256 bytes, so keys that all share a longer start give one merge, and no parallelism: 400 MB of such keys took 42 s on an overloaded host, against 14 for the same rows by a short key, which is half the bytes.
 
 ## What each change gained
 
