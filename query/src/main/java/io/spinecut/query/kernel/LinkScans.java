@@ -48,14 +48,9 @@ final class LinkScans {
     spans = new Spans(parents, brackets, rows, scratch);
   }
 
-  long[] childrenOf(long[] marks) {
-    long[] firsts = firstChildren(marks);
-    return Bits.or(firsts, laterSiblingsOf(firsts), firsts, rows);
-  }
-
   /** The descendants of a row are the rest of its first child's level. */
   long[] descendantsOf(long[] marks) {
-    long[] starts = firstChildren(marks);
+    long[] starts = firstChildren(marks, parents, scratch);
     long[] into = scratch.mask();
     long[] leaving = scratch.mask();
     for (int word = 0; word < words; word += STEP) {
@@ -113,7 +108,7 @@ final class LinkScans {
       fillSpansBackward(
           spans.backward, spans.start(word), spans.start(word + STEP), marks, into, word);
     }
-    return parentsOfFirst(into);
+    return parentsOfFirst(into, parents, scratch);
   }
 
   /** Writes the marks, and with them the last row of each level that has one in a later word. */
@@ -203,7 +198,7 @@ final class LinkScans {
   }
 
   long[] earlierSiblingsOf(long[] marks) {
-    long[] firsts = firstChildren(parents);
+    long[] firsts = firstChildren(parents, parents, scratch);
     long[] preceded = scratch.mask();
     long[] own = scratch.mask();
     long[] opens = scratch.mask();
@@ -248,7 +243,9 @@ final class LinkScans {
     }
   }
 
-  private long[] firstChildren(long[] marks) {
+  /** The first children of the marked rows, as a new array. */
+  static long[] firstChildren(long[] marks, long[] parents, Scratch scratch) {
+    int words = Bits.words(scratch.rows());
     long[] into = scratch.mask();
     into[0] = (marks[0] & parents[0]) << 1;
     for (int word = 1; word < words; word += STEP) {
@@ -260,7 +257,8 @@ final class LinkScans {
   }
 
   /** The rows whose first child is marked. */
-  long[] parentsOfFirst(long[] marks) {
+  static long[] parentsOfFirst(long[] marks, long[] parents, Scratch scratch) {
+    int words = Bits.words(scratch.rows());
     long[] into = scratch.mask();
     for (int word = 0; word < words; word += STEP) {
       preceding(marks, word).and(load(parents, word)).intoArray(into, word);

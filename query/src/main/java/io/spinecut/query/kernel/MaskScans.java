@@ -73,6 +73,10 @@ final class MaskScans {
 
   /** As {@link Shape#retainSeeing}. */
   void retainSeeing(Axis axis, UnaryOperator<long[]> marksAmong, long[] rows) {
+    if (!axis.looksOutside()
+        && scratch.isEmpty(Bits.and(rows, shape.parents(), rows, shape.rows()))) {
+      return;
+    }
     if (axis == Axis.PARENT && isWorthTrying(Axis.CHILD, rows)) {
       int[] parentOf = scratch.ints();
       if (noting(Axis.CHILD, SparseScans.parents(shape.parentheses(), rows, parentOf, scratch))
@@ -96,21 +100,37 @@ final class MaskScans {
       case PARENT -> childrenOf(marks);
       case ANCESTOR -> linkScans().descendantsOf(marks);
       case DESCENDANT -> linkScans().ancestorsOf(marks);
-      case PRECEDING_SIBLING -> linkScans().laterSiblingsOf(marks);
-      case FOLLOWING_SIBLING -> linkScans().earlierSiblingsOf(marks);
+      case PRECEDING_SIBLING -> laterSiblingsOf(marks);
+      case FOLLOWING_SIBLING -> earlierSiblingsOf(marks);
       case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
       case AFTER -> scratch.range(0, Bits.last(marks, shape.rows()));
     };
   }
 
   private long[] parentsOf(long[] marks) {
-    return linkScans().parentsOfFirst(scratch.or(marks, scan(Axis.FOLLOWING_SIBLING, marks)));
+    long[] leading = scratch.or(marks, scan(Axis.FOLLOWING_SIBLING, marks));
+    return LinkScans.parentsOfFirst(leading, shape.parents(), scratch);
   }
 
   private long[] childrenOf(long[] marks) {
-    return scratch.isWithin(shape.parents(), marks)
-        ? scratch.andNot(scratch.all(), shape.roots())
-        : linkScans().childrenOf(marks);
+    if (scratch.isWithin(shape.parents(), marks)) {
+      return scratch.andNot(scratch.all(), shape.roots());
+    }
+    long[] firsts = LinkScans.firstChildren(marks, shape.parents(), scratch);
+    return scratch.or(firsts, laterSiblingsOf(firsts));
+  }
+
+  /** Only children and last children, such as all of a chain, need no brackets paired. */
+  private long[] laterSiblingsOf(long[] marks) {
+    return scratch.overlap(marks, shape.followed())
+        ? linkScans().laterSiblingsOf(marks)
+        : scratch.none();
+  }
+
+  private long[] earlierSiblingsOf(long[] marks) {
+    return scratch.isWithin(marks, LinkScans.firstChildren(scratch.all(), shape.parents(), scratch))
+        ? scratch.none()
+        : linkScans().earlierSiblingsOf(marks);
   }
 
   /** The opens and closes of some rows. */
