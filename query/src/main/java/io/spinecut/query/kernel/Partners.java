@@ -5,6 +5,7 @@ import static io.spinecut.query.kernel.LongVectors.earlier;
 import static io.spinecut.query.kernel.LongVectors.later;
 import static io.spinecut.query.kernel.LongVectors.load;
 import static io.spinecut.query.kernel.LongVectors.mirrored;
+import static io.spinecut.query.kernel.LongVectors.preceding;
 
 import io.spinecut.tree.bits.Bits;
 import jdk.incubator.vector.LongVector;
@@ -67,32 +68,36 @@ final class Partners {
     found.intoArray(into, word);
   }
 
-  /** The opens of the nodes whose close has an open right after it. */
+  /** The opens of the nodes whose close has an open right after it. It works on mirrored words. */
   long[] followedOpens() {
     long[] marks = scratch.parentheses();
+    long[] opens = scratch.parentheses();
+    long[] closes = scratch.parentheses();
+    for (int word = 0; word < words; word += STEP) {
+      LongVector unpaired = load(spans.unpaired, word);
+      LongVector closing = load(tokens, word).not();
+      mirrored(preceding(tokens, word).and(closing)).intoArray(marks, word);
+      mirrored(unpaired.and(closing.not())).intoArray(opens, word);
+      mirrored(unpaired.and(closing)).intoArray(closes, word);
+    }
     long[] into = scratch.parentheses();
     BitStack stack = new BitStack(scratch.parentheses());
     for (int word = words - 1; word >= 0; word--) {
-      long own = ~tokens[word] & (tokens[word] >>> 1 | tokens[word + 1] << 63);
-      long opens = spans.unpaired[word] & tokens[word];
-      long closes = spans.unpaired[word] ^ opens;
-      long popped = Long.reverse(stack.pop(Long.reverse(opens)));
-      stack.push(Long.reverse(own), Long.reverse(closes));
-      marks[word] = own;
-      into[word] = popped | own >>> 1 & leafOpens(tokens[word]);
+      into[word] = stack.pop(opens[word]);
+      stack.push(marks[word], closes[word]);
     }
     for (int word = 0; word < words; word += STEP) {
-      addOpens(spans.backward, spans.start(word), spans.start(word + STEP), marks, into, word);
+      addOpens(word, marks, into);
     }
     return into;
   }
 
-  private static void addOpens(
-      long[] spans, int from, int to, long[] marks, long[] into, int word) {
-    LongVector closes = mirrored(load(marks, word));
-    LongVector found = mirrored(load(into, word));
-    for (int at = from; at < to; at += STEP) {
-      LongVector span = load(spans, at);
+  /** Adds the leaves and the nodes within a word, and turns the words round again. */
+  private void addOpens(int word, long[] marks, long[] into) {
+    LongVector closes = load(marks, word);
+    LongVector found = load(into, word).or(later(closes).and(mirrored(load(tokens, word))));
+    for (int at = spans.start(word), to = spans.start(word + STEP); at < to; at += STEP) {
+      LongVector span = load(spans.backward, at);
       found = found.or(span.add(closes.and(span).and(later(span).not())).and(span.not()));
     }
     mirrored(found).intoArray(into, word);
