@@ -45,6 +45,7 @@ public final class Call {
   int awaited;
 
   int reported;
+  int backedUp;
   long awaitedCost;
   long doneCost;
 

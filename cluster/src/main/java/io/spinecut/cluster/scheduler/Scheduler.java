@@ -298,6 +298,11 @@ public final class Scheduler {
     if (call.run.open.remove(call)) {
       call.share.openCalls--;
       call.share.worker.openCalls--;
+      if (call.reported == 0) {
+        // It was not merely late.
+        call.run.relieved -= call.backedUp;
+        call.run.hedged += call.backedUp;
+      }
       if (call.reported < call.slots.size()) {
         // Others did its work before its silence could be judged. A ping soon clears a sound one.
         call.share.worker.suspect |= call.silentNanos(now) > 2 * call.batchNanos();
@@ -380,11 +385,8 @@ public final class Scheduler {
         call.share.wasBackedUp |= call.first;
       }
     }
-    if (call.silentNanos(now) > call.batchNanos()) {
-      call.run.hedged += taken.size();
-    } else {
-      call.run.relieved += taken.size();
-    }
+    call.backedUp += taken.size();
+    call.run.relieved += taken.size();
     defer(call, taken);
   }
 
