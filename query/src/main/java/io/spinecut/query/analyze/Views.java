@@ -17,8 +17,8 @@ import java.util.Set;
 
 /**
  * Gives each expression its {@link Type}, to choose the view of the tiles. As stored, attributes
- * and the text of leaves have no rows. That will do while each is only read, counted or left for
- * its element. A query that lists such nodes, orders them or mixes them needs the expanded view.
+ * and the text of leaves have no rows. That will do while each is only read, listed or left for its
+ * element. A query that compares the places of such nodes or mixes them needs the expanded view.
  */
 public final class Views {
   private static final Labels TEXTS = Labels.of(NodeKind.TEXT);
@@ -64,8 +64,8 @@ public final class Views {
   /** Whether tiles need a row for every attribute and text node. */
   public static boolean needsExpanded(Program program, Profile profile) {
     Views views = new Views(program, profile);
-    Type result = views.type(program.body(), new Scope(Type.ofRows(Labels.DOCUMENT), Map.of()));
-    return views.expanded || result.hasColumns();
+    var _ = views.type(program.body(), new Scope(Type.ofRows(Labels.DOCUMENT), Map.of()));
+    return views.expanded;
   }
 
   private void expandIf(boolean needed) {

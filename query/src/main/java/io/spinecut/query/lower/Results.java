@@ -46,7 +46,7 @@ final class Results {
       return List.of(flat.reference());
     }
     if (flat.item() instanceof Value.Nodes self && self.attribute() != null) {
-      flat.rows().compilation().requireExpandedView();
+      return List.of(Fields.node(flat.rows(), self));
     }
     if (!(flat.item() instanceof Row row)) {
       return List.of(Fields.shown(flat.rows(), flat.item()));

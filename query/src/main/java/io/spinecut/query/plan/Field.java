@@ -5,9 +5,11 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.model.Answer;
 import io.spinecut.results.rows.CellKind;
+import io.spinecut.tree.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value to show, sort or group by. On each row it is the first of its cases whose mask holds, or
@@ -48,12 +50,14 @@ public record Field(List<Case> cases) {
    * @param column at least the first {@link #TEXT_BYTES} bytes of its string value
    * @param whole which of the node's values aren't cut short
    * @param narrowed gives a column that is good only on some rows, and may cost far less
+   * @param member if the node is an attribute or the text of the row's element, its label
    */
   public record NodeCase(
       Operator<long[]> when,
       Operator<Texts> column,
       Whole whole,
-      Function<Operator<long[]>, Operator<Texts>> narrowed)
+      Function<Operator<long[]>, Operator<Texts>> narrowed,
+      @Nullable Label member)
       implements Case {
     public static final int TEXT_CODE_POINTS = 200;
 
@@ -95,7 +99,8 @@ public record Field(List<Case> cases) {
             .map(each ->
                 switch (each) {
                   case NodeCase it ->
-                      new NodeCase(it.when, it.narrowed.apply(rows), it.whole, it.narrowed);
+                      new NodeCase(
+                          it.when, it.narrowed.apply(rows), it.whole, it.narrowed, it.member);
                   case ReferenceCase it ->
                       new ReferenceCase(it.when, it.narrowed.apply(rows), it.narrowed);
                   default -> each;

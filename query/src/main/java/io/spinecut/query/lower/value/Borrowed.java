@@ -24,8 +24,8 @@ final class Borrowed {
 
   /** The reference to at most one node. */
   static Field node(Context context, Nodes node) {
-    Context inner = enter(context, node);
-    Field shown = Fields.shown(inner, node.each());
+    Context inner = context.enter(node);
+    Field shown = Fields.node(inner, node.each());
     Route route = node.route();
     return Field.of(
         new Field.ReferenceCase(
@@ -49,8 +49,8 @@ final class Borrowed {
 
   /** The nodes of a field, on rows of their own. */
   static PartRows nodes(Context context, Nodes nodes) {
-    Context inner = enter(context, nodes);
-    Field shown = Fields.shown(inner, nodes.each());
+    Context inner = context.enter(nodes);
+    Field shown = Fields.node(inner, nodes.each());
     return parts(context, references(inner.wanted(), shown, nodes.route(), ItemSets.DISTINCT));
   }
 
@@ -72,13 +72,6 @@ final class Borrowed {
     return sets.checked(
             context, "a list of nodes that rows share", "take fewer, with [position() <= 10]")
         .parts(context);
-  }
-
-  private static Context enter(Context context, Nodes nodes) {
-    if (nodes.attribute() != null) {
-      context.compilation().requireExpandedView();
-    }
-    return context.enter(nodes);
   }
 
   private static ItemSets references(Mask targets, Field shown, Route route, ItemSet.Union union) {

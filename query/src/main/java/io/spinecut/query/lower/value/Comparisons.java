@@ -294,6 +294,11 @@ public final class Comparisons {
               .or(Labels.named(NodeKind.ATTRIBUTE, literal))
               .or(Labels.named(NodeKind.PROCESSING_INSTRUCTION, literal)));
     }
+    if (left instanceof Text.Normalized(Text.StringValue source)
+        && (relation == Relation.EQUAL || relation == Relation.NOT_EQUAL)
+        && right.isEmptyLiteral()) {
+      return relation == Relation.EQUAL ? source.blank(context) : source.blank(context).not();
+    }
     if (left instanceof Text.TypeName) {
       String literal = constant.decide();
       boolean ifNone = relation.holds(Utf8.compare(Slice.of(""), Slice.of(literal)));

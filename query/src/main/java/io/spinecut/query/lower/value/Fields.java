@@ -129,12 +129,17 @@ public final class Fields {
     return new Field(List.copyOf(cases));
   }
 
+  /** The row's own node, or an attribute or the text of it, as a node. */
+  public static Field node(Context context, Value.Nodes self) {
+    return References.of(context.where(self.route().exists()), self);
+  }
+
   /** At most one item to show. Only the row's own node shows as a node; another shows its value. */
   public static Field shown(Context context, Value value) {
     if (value instanceof Value.Nodes nodes
         && nodes.attribute() == null
         && nodes.route().moves().isEmpty()) {
-      return References.of(context.where(nodes.route().exists()), nodes);
+      return node(context, nodes);
     }
     if (value instanceof Value.Items(List<Value> items, boolean exclusive)
         && (exclusive || items.isEmpty())) {

@@ -13,6 +13,9 @@ import io.spinecut.query.plan.Field.NodeCase;
 import io.spinecut.query.plan.Field.Whole;
 import io.spinecut.query.plan.Operator;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.NodeKind;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the node of the row in hand. A JSON array or object shows no text. */
 final class References {
@@ -26,12 +29,16 @@ final class References {
     if (!context.compilation().showsWholeValues()) {
       return Field.of(start(context.where(scalars), self, present, scalars, Whole.NOTHING));
     }
-    Mask leaves = types.mayBe(JsonType.NONE) ? scalars.and(parents(context).not()) : scalars;
+    Mask leaves =
+        types.mayBe(JsonType.NONE) && self.attribute() == null
+            ? scalars.and(parents(context).not())
+            : scalars;
     Context atLeaves = context.where(leaves);
     var text = Atoms.valueOf(atLeaves, self).text().forShowing().whole(atLeaves);
     Mask others = scalars.and(leaves.not());
     return Field.of(
-        new NodeCase(present.and(leaves).operator(), text, Whole.EVERYTHING, _ -> text),
+        new NodeCase(
+            present.and(leaves).operator(), text, Whole.EVERYTHING, _ -> text, member(self)),
         start(context.where(others), self, present, others, Whole.ATTRIBUTES));
   }
 
@@ -56,8 +63,16 @@ final class References {
         whole,
         few ->
             Strings.choose(
-                withText.operator(),
-                narrowed == null ? start : narrowed.apply(few),
-                Strings.EMPTY));
+                withText.operator(), narrowed == null ? start : narrowed.apply(few), Strings.EMPTY),
+        member(self));
+  }
+
+  private static @Nullable Label member(Nodes self) {
+    if (self.attribute() == null) {
+      return null;
+    }
+    return self.isOwnText()
+        ? new Label(NodeKind.TEXT, "", JsonType.NONE)
+        : new Label(NodeKind.ATTRIBUTE, self.attribute(), JsonType.NONE);
   }
 }

@@ -55,8 +55,13 @@ public final class FieldReader {
   /** What, beside their operators, tells lists of fields apart. */
   public static List<List<String>> forms(List<Field> fields) {
     return fields.stream()
-        .map(field -> field.cases().stream().map(it -> it.getClass().getSimpleName()).toList())
+        .map(field -> field.cases().stream().map(FieldReader::form).toList())
         .toList();
+  }
+
+  private static String form(Field.Case each) {
+    return each.getClass().getSimpleName()
+        + (each instanceof Field.NodeCase node && node.member() != null ? " of a member" : "");
   }
 
   public static List<FieldReader> all(Frame frame, List<Field> fields, long[] rows) {
@@ -146,7 +151,7 @@ public final class FieldReader {
                 ? new Datum.Reference(node)
                 : Datum.Plain.EMPTY;
       }
-      case Field.NodeCase it -> new NodeReader(frame, frame.get(it.column()), it.whole())::read;
+      case Field.NodeCase it -> new NodeReader(frame, it)::read;
     };
   }
 }

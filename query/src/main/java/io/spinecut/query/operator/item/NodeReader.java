@@ -29,6 +29,7 @@ final class NodeReader {
 
   private final Texts texts;
   private final Field.Whole whole;
+  private final @Nullable Label member;
   private final long[] ranks;
   private final long[] expandedRanks;
   private final int expandedRows;
@@ -36,10 +37,11 @@ final class NodeReader {
   private final List<Label> labels;
   private final @Nullable ValueColumn attributeValues;
 
-  NodeReader(Frame frame, Texts texts, Field.Whole whole) {
+  NodeReader(Frame frame, Field.NodeCase shown) {
     this.frame = frame;
-    this.texts = texts;
-    this.whole = whole;
+    this.texts = frame.get(shown.column());
+    this.whole = shown.whole();
+    this.member = shown.member();
     ranks = frame.scratch().longs();
     frame.tile().ranks(ranks);
     rows = frame.owner() instanceof Frame owner ? owner : frame;
@@ -55,6 +57,11 @@ final class NodeReader {
 
   Datum read(int row) {
     int at = Searches.lastAtMost(expandedRanks, expandedRows, ranks[row]);
+    int own = at;
+    while (member != null && !isMember(labels.get(codes[at]), member)) {
+      at++;
+    }
+    long position = Nodes.positionOf(frame, row) + expandedRanks[at] - expandedRanks[own];
     Label label = labels.get(codes[at]);
     var attributes = new LinkedHashMap<String, String>();
     Slice value = new Slice();
@@ -72,8 +79,11 @@ final class NodeReader {
     boolean textIsCut = !leaf && shorten(value);
     return new Datum.Reference(
         new Answer.Node(
-            Nodes.positionOf(frame, row),
-            frame.origin().depth() + rows.shape().depths()[row] + (rows == frame ? 0 : 1),
+            position,
+            frame.origin().depth()
+                + rows.shape().depths()[row]
+                + (rows == frame ? 0 : 1)
+                + (member == null ? 0 : 1),
             label.kind().name().toLowerCase(Locale.ROOT).replace('_', '-'),
             label.name(),
             attributes,
@@ -81,6 +91,10 @@ final class NodeReader {
             label.type() == JsonType.NONE ? "" : label.type().name().toLowerCase(Locale.ROOT),
             cut || textIsCut,
             leaf));
+  }
+
+  private static boolean isMember(Label label, Label member) {
+    return label.kind() == member.kind() && label.name().equals(member.name());
   }
 
   /** Narrows a text to the part that is shown, and says whether there was more. */

@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,18 @@ final class PickedTexts extends Texts {
       Slice text =
           (known == null ? picks.get(row) : picks.lookup().apply(known.visitors[~source])).text();
       into.set(text.bytes(), text.start(), text.end());
+    }
+  }
+
+  @Override
+  public void retain(Predicate<Slice> test, long[] rows) {
+    if (!scratch.isEmpty(rows)
+        && scratch.isWithin(rows, picks.valid())
+        && sources() instanceof Sources known
+        && known.rows.equals(Picks.Provenance.OWN_ROW)) {
+      known.texts.retain(test, rows);
+    } else {
+      super.retain(test, rows);
     }
   }
 

@@ -257,13 +257,16 @@ final class ColumnStrings {
 
   private void testSpelled(Predicate<Slice> test, long[] slots, long[] passing) {
     Slice value = new Slice();
+    boolean mayPass = spelled.mayPass(test);
     for (int slot = Bits.next(slots, 0, places.count);
         slot >= 0;
         slot = Bits.next(slots, slot + 1, places.count)) {
       if (spelled.has(slot)) {
-        spelled.read(slot, value);
         Bits.clear(passing, slot);
-        passing[slot >>> 6] |= test.test(value) ? 1L << slot : 0;
+        if (mayPass) {
+          spelled.read(slot, value);
+          passing[slot >>> 6] |= test.test(value) ? 1L << slot : 0;
+        }
       }
     }
   }

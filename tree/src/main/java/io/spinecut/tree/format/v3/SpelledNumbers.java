@@ -1,14 +1,18 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Spellings;
+import io.spinecut.tree.TextRange;
+import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The values of a column that have no stored text, because their numbers spell them. By slot. */
@@ -18,6 +22,9 @@ final class SpelledNumbers {
 
   /** Each slot's room in {@link #texts}. Timestamps have their own length. */
   private static final int ROOM = 26;
+
+  private static final String ALPHABET = "0123456789+-.:eE";
+  private static final int CASE_BIT = 0x20;
 
   private final ColumnHeader header;
   private final ColumnNumbers numbers;
@@ -43,6 +50,31 @@ final class SpelledNumbers {
     scratch = numbers.scratch();
     clock = header.clockForm();
     any = header.spellings() > 1 || header.spelling() != Spellings.NONE;
+  }
+
+  /**
+   * False if a test wants the empty string, or only words that none of these values can have in it.
+   */
+  boolean mayPass(Predicate<Slice> test) {
+    List<Needle> words = WordTest.wordsOf(test);
+    return words.isEmpty()
+        ? !(test instanceof TextRange range && range.isOneString())
+        : words.stream().anyMatch(this::maySpell);
+  }
+
+  /** A timestamp's separator and suffix may be any bytes. Case is ignored, as the word may ask. */
+  private boolean maySpell(Needle word) {
+    long others = clock == null ? 0 : clock.code();
+    for (byte next : word.bytes()) {
+      boolean found = ALPHABET.indexOf(next) >= 0;
+      for (long rest = others; rest != 0; rest >>>= Byte.SIZE) {
+        found |= ((byte) rest | CASE_BIT) == (next | CASE_BIT);
+      }
+      if (!found) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether any slot is spelled. */
