@@ -20,3 +20,5 @@ In a JVM's twentieth round everything takes three to six times as long.
   0.1 to 0.6 ms on repeated queries only, so none was added.
 
 A query with `group by` is also translated a second time within each of these, to learn its totals first. That is left.
+
+The figures in a loop misled us. [The planner](the-planner.md) has those on a cluster, and what replaced this.

@@ -82,3 +82,4 @@ Each row is measured on top of those above it, and before the new columns of num
 - **The compiler still emits operators straight from the syntax,** and a worker still gets the text and translates it. Literals aren't
   parameters. A translation takes 0.2 to 1 ms, which was 20 to 30% of the cheapest queries on 256 MB, and falls with the size. Literals decide
   abridgements, JSON spellings and folded constants in many places, so keeping plans by form is a rewrite of the compiler, for under 1 ms a query.
+  That was a wrong estimate: [the planner](the-planner.md) followed.
