@@ -66,7 +66,7 @@ final class Speculation {
         moved.add(latest);
       }
     }
-    return moved;
+    return List.copyOf(moved);
   }
 
   /** Pins the query, and offers the outcome that it already has, if any. */
