@@ -59,8 +59,7 @@ scans would gain 1.25 times there, and the empty slots would take some of it bac
 
 Against that, every operator would need a second notion of order, and the packed forests on which sums run today would need a twin.
 A hybrid that keeps preorder and moves marks over for each scan loses, since a move costs as much as the scan. Storing only tiles without
-lanes or empty slots in level order remains the way to the plain shapes' aim, and wasn't built. Neither were bounds on each tile's sums,
-which would let Q3 skip most tiles.
+lanes or empty slots in level order remains the way to the plain shapes' aim, and wasn't built.
 
 ## What preorder gained instead
 
@@ -78,3 +77,50 @@ followed by the full scan. Q1 to Q4 on the plain shapes now take 0.8 to 1.05 tim
 
 Two things failed. Taking the running sum, compressing it and keeping its total in one loop was slower than the stack; as two loops it is
 quicker. And a sum over the parent in ints was never reached, since queries ask for the parent's value as a maximum.
+
+## The second comparison
+
+Preorder then got [links](scans-on-links.md) and [bounds on sums](bounds-on-sums.md), and the same command ran again, at a load of about 55.
+Preorder's times include reading its links or parentheses. The sibling axis and the numbering are only for documents whose tiles mostly have no spine.
+
+| Document | Parent | Ancestor | Descendant | Sibling | Sum above | Sum below | Fold | Slots a row | Ordering | Moving a column | Numbering |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| balanced | 0.31 / 0.07 | 0.18 / 0.07 | 0.21 / 0.21 | 0.30 / 0.04 | 1.51 / 0.31 | 1.77 / 0.39 | 3.36 / 0.55 | 1.03 | 10.1 | 0.9 | 0.8 |
+| random | 0.36 / 0.07 | 0.24 / 0.07 | 0.33 / 0.12 | 0.34 / 0.05 | 1.62 / 0.31 | 2.01 / 0.33 | 3.38 / 0.51 | 1.03 | 18.1 | 0.8 | 0.8 |
+| chain | 0.20 / 0.07 | 0.09 / 0.05 | 0.12 / 0.12 |  | 0.64 / 0.66 | 0.73 / 1.20 | 2.75 / 1.80 | 1.00 | 12.2 | 0.8 |  |
+| caterpillar | 0.22 / 0.06 | 0.11 / 0.06 | 0.14 / 0.11 |  | 0.67 / 0.40 | 0.79 / 0.60 | 3.45 / 0.95 | 1.00 | 10.1 | 0.7 |  |
+| left comb | 0.23 / 0.06 | 0.11 / 0.05 | 0.14 / 0.12 |  | 0.71 / 0.45 | 0.82 / 0.73 | 2.69 / 1.18 | 1.00 | 10.3 | 0.7 |  |
+| right comb | 0.21 / 0.06 | 0.10 / 0.05 | 0.13 / 0.11 |  | 0.65 / 0.47 | 0.68 / 0.72 | 4.01 / 1.16 | 1.00 | 10.7 | 0.7 |  |
+| `threads` | 0.26 / 0.12 | 0.15 / 0.11 | 0.20 / 0.21 |  | 1.33 / 0.57 | 1.55 / 0.51 | 2.75 / 0.74 | 2.09 | 9.6 | 1.2 |  |
+| `wiki` | 0.26 / 0.28 | 0.15 / 0.28 | 0.38 / 0.56 | 0.25 / 0.19 | 1.83 / 2.00 | 1.90 / 1.48 | 3.24 / 2.80 | 4.94 | 10.3 | 3.2 | 3.1 |
+| `comments` | 0.15 / 0.06 | 0.10 / 0.06 | 0.20 / 0.12 | 0.23 / 0.04 | 0.68 / 0.29 | 0.79 / 0.26 | 2.63 / 0.80 | 1.01 | 10.3 | 0.8 | 1.3 |
+| `map` | 0.26 / 0.15 | 0.15 / 0.14 | 0.27 / 0.28 | 0.25 / 0.09 | 1.55 / 0.80 | 2.32 / 0.70 | 3.43 / 1.84 | 2.28 | 10.6 | 1.8 | 1.9 |
+| `commits` | 0.24 / 0.10 | 0.13 / 0.09 | 0.16 / 0.20 |  | 1.74 / 0.56 | 2.10 / 0.59 | 3.39 / 0.90 | 1.54 | 14.1 | 1.2 |  |
+| `posts` | 0.14 / 0.06 | 0.10 / 0.06 | 0.11 / 0.12 | 0.22 / 0.04 | 0.65 / 0.23 | 0.74 / 0.23 | 2.27 / 0.72 | 1.01 | 9.4 | 0.7 | 1.2 |
+| `entities` | 0.22 / 0.06 | 0.12 / 0.06 | 0.14 / 0.12 | 0.21 / 0.04 | 1.18 / 0.24 | 1.29 / 0.24 | 2.37 / 0.40 | 1.19 | 8.8 | 0.7 | 0.6 |
+| `clades` | 0.22 / 0.06 | 0.11 / 0.05 | 0.13 / 0.10 |  | 1.35 / 0.27 | 1.86 / 0.32 | 2.66 / 0.53 | 1.00 | 11.7 | 0.6 |  |
+
+On Boolean scans the level order's lead on a random tree fell from 7 to 15 times to 3 to 5, which is 13 to 22 ms a GB of a query's 80. **On sums and folds it keeps its 5 to 6 times.**
+
+### On the busy hour
+
+No query ran in level order, so this is a model. We profiled each of the hour's 61 forms, and scaled the time in scans by its own document's ratios above.
+The last column also scales the time in loops over masks and columns by the slots a row. Both leave out positions and listings, and so favour the level order.
+Task ms a GB, as the mean over forms:
+
+| Schema | Forms | Preorder | Of that, Boolean scans | Scans of numbers | Level order | With its empty slots |
+|---|---|---|---|---|---|---|
+| `threads` | 11 | 27.9 | 11% | 33% | 21.2 | 23.7 |
+| `wiki` | 7 | 13.9 | 18% | 6% | 14.9 | 20.1 |
+| `comments` | 8 | 16.6 | 0% | 0% | 16.5 | 16.5 |
+| `map` | 6 | 13.0 | 10% | 7% | 12.2 | 14.3 |
+| `commits` | 7 | 29.0 | 9% | 20% | 24.1 | 26.1 |
+| `posts` | 7 | 5.9 | 0% | 0% | 5.9 | 5.9 |
+| `entities` | 8 | 18.3 | 10% | 1% | 17.3 | 18.0 |
+| `clades` | 7 | 37.3 | 10% | 15% | 30.8 | 30.8 |
+| all | 61 | 20.8 | 9% | 15% | 18.2 | 19.7 |
+
+So it would gain the hour 5 to 14%, and lose on `wiki`. Against that, a tile whose positions are read, or that is exported, pays 0.6 to 3.1 ns a row to be numbered and as much again
+for each column, which is the cost of a sum. Ingest pays 9 to 18 ns a row and the same for each column, where it has no time to spare.
+
+Preorder stays. The price is Q5 and Q6 on bushy trees, which cost what they did in the release and by these kernels would be two to three times quicker in level order.

@@ -23,6 +23,8 @@ The design that these replaced is in commit 5a5f30b.
 
 ## Boolean scans
 
+These have since moved [to links](scans-on-links.md). The parentheses are still paired to find the forest of a selection.
+
 A word of 64 parentheses is cut like a chunk: what it can't pair is a run of closes, then a run of opens. Within the word,
 nodes are paired in rounds from the leaves up, and one addition carries a bit across all the nodes of a round. A stack of
 one bit a level joins the words. No depth or parent is ever written out.
