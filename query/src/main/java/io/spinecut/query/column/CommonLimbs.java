@@ -192,9 +192,8 @@ public final class CommonLimbs {
   public Numbers column(long[] valid, List<Integers> sums, Selection packing) {
     List<Narrow> terms = new ArrayList<>();
     for (int at = 0; at < size(); at++) {
-      Integers packed = sums.get(at);
-      Store store = Store.deferred(scratch, scratch::none, rows -> rows.repack(packed, packing));
-      terms.add(new Narrow(scratch, valid, limbs.get(at).scale, limbs.get(at).mass, store));
+      Limb limb = limbs.get(at);
+      terms.add(Narrow.packed(scratch, valid, packing, sums.get(at), limb.scale, limb.mass));
     }
     return Limbs.sum(scratch, valid, terms);
   }

@@ -1,12 +1,14 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.DoubleLanes;
-import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A range of doubles for each row that surely holds its number. A quotient costs much more than its
@@ -26,11 +28,37 @@ final class Estimates {
   /** Makes up for the rounding of an error itself. */
   private static final double MARGIN = 1.01;
 
+  /** Makes a column's estimates when they are asked for, and only on the rows that they are. */
+  static final class Source {
+    private final Function<Selection, Estimates> maker;
+    private @Nullable Estimates last;
+
+    private Source(Function<Selection, Estimates> maker) {
+      this.maker = maker;
+    }
+
+    /** Estimates for some rows, and maybe for others. */
+    Estimates covering(Scratch scratch, long[] rows) {
+      return last != null && last.selection.covers(rows) ? last : on(scratch.atLeast(rows));
+    }
+
+    private Estimates on(Selection selection) {
+      if (last == null || last.selection != selection) {
+        last = maker.apply(selection);
+      }
+      return last;
+    }
+  }
+
   private final Scratch scratch;
+  private final Selection selection;
+
+  // Both are packed.
   private final double[] values;
   private final double[] errors;
 
-  private Estimates(Scratch scratch) {
+  private Estimates(Scratch scratch, Selection selection) {
+    this.selection = selection;
     this.scratch = scratch;
     values = scratch.doubles();
     errors = scratch.doubles();
@@ -51,7 +79,7 @@ final class Estimates {
     if (result.isConstant() || !areCheap(left) || !areCheap(right)) {
       return result;
     }
-    Lazy<Estimates> estimates = new Lazy<>(() -> body.apply(of(left), of(right)));
+    Source estimates = new Source(rows -> body.apply(of(left, rows), of(right, rows)));
     return switch (result) {
       case Limbs limbs -> limbs.estimatedBy(estimates);
       case Wide wide -> wide.estimatedBy(estimates);
@@ -67,30 +95,35 @@ final class Estimates {
         : attach(result, left, right, body);
   }
 
-  private static Estimates of(Numbers numbers) {
+  private static Estimates of(Numbers numbers, Selection rows) {
     return numbers.estimates != null
-        ? numbers.estimates.get()
-        : ofTerms(numbers.scratch, Limbs.of(numbers).terms());
+        ? numbers.estimates.on(rows)
+        : ofTerms(numbers.scratch, Limbs.of(numbers).terms(), rows);
   }
 
-  private static Estimates ofTerms(Scratch scratch, List<Narrow> terms) {
-    Estimates sum = new Estimates(scratch);
-    int rows = scratch.rows();
+  private static Estimates ofTerms(Scratch scratch, List<Narrow> terms, Selection selection) {
+    Estimates sum = new Estimates(scratch, selection);
+    int rows = selection.count();
     double[] values = sum.values;
     double[] errors = sum.errors;
     Arrays.fill(values, 0, rows, 0);
     Arrays.fill(errors, 0, rows, 0);
     for (Narrow term : terms) {
       DoubleLanes.addTerm(
-          term.values(), Math.pow(10, -term.scale()), TERM_ERROR, values, errors, rows);
+          term.values(selection).longs(),
+          Math.pow(10, -term.scale()),
+          TERM_ERROR,
+          values,
+          errors,
+          rows);
     }
     return sum;
   }
 
   Estimates plus(int sign, Estimates others) {
-    Estimates sums = new Estimates(scratch);
+    Estimates sums = new Estimates(scratch, selection);
     double factor = sign;
-    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+    for (int row = 0, rows = selection.count(); row < rows; row++) {
       double value = values[row] + factor * others.values[row];
       sums.values[row] = value;
       sums.errors[row] = MARGIN * (errors[row] + others.errors[row]) + Math.abs(value) * TERM_ERROR;
@@ -99,8 +132,8 @@ final class Estimates {
   }
 
   Estimates times(Estimates others) {
-    Estimates products = new Estimates(scratch);
-    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+    Estimates products = new Estimates(scratch, selection);
+    for (int row = 0, rows = selection.count(); row < rows; row++) {
       double value = values[row] * others.values[row];
       double error =
           errors[row] * (Math.abs(others.values[row]) + others.errors[row])
@@ -113,8 +146,8 @@ final class Estimates {
 
   /** The estimates of the rounded quotients. */
   Estimates over(Estimates divisors) {
-    Estimates quotients = new Estimates(scratch);
-    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
+    Estimates quotients = new Estimates(scratch, selection);
+    for (int row = 0, rows = selection.count(); row < rows; row++) {
       double value = values[row] / divisors.values[row];
       double room = Math.abs(divisors.values[row]) - divisors.errors[row];
       // A divisor that may be 0 gives infinity or NaN.
@@ -129,12 +162,15 @@ final class Estimates {
   /** The rows whose number is surely above a mark for a sign of 1, or below it for -1. */
   long[] beyond(BigDecimal mark, int sign) {
     double limit = Math.nextUp(sign * mark.doubleValue());
-    return DoubleLanes.above(values, sign, errors, limit, scratch.mask(), scratch.rows());
+    return selection.unpack(
+        DoubleLanes.above(values, sign, errors, limit, scratch.mask(), selection.count()));
   }
 
   /** Those of some rows that may have the largest number for a sign of 1, or the smallest. */
   long[] contenders(long[] rows, int sign) {
-    double assured = DoubleLanes.greatestLowerBound(values, sign, errors, rows, scratch.rows());
+    double assured =
+        DoubleLanes.greatestLowerBound(
+            values, sign, errors, selection.pack(rows), selection.count());
     return Double.isFinite(assured)
         ? scratch.andNot(rows, beyond(new BigDecimal(sign * assured), -sign))
         : rows;

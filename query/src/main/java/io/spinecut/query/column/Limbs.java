@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public final class Limbs extends Numbers {
       long[] valid,
       List<Narrow> terms,
       List<Narrow> outlying,
-      @Nullable Supplier<Estimates> estimates) {
+      Estimates.@Nullable Source estimates) {
     super(scratch, valid, estimates);
     this.outlying = outlying;
     this.terms = terms;
@@ -270,7 +269,7 @@ public final class Limbs extends Numbers {
     return sum;
   }
 
-  Limbs estimatedBy(Supplier<Estimates> given) {
+  Limbs estimatedBy(Estimates.Source given) {
     return new Limbs(scratch, valid, terms, outlying, given);
   }
 

@@ -53,6 +53,12 @@ public final class Narrow extends Numbers {
     return new Narrow(scratch, valid, scale, bound, Store.byRow(scratch, values));
   }
 
+  /** The same for values that are packed for a selection, which has the valid rows. */
+  public static Narrow packed(
+      Scratch scratch, long[] valid, Selection packing, Integers values, int scale, long bound) {
+    return new Narrow(scratch, valid, scale, bound, Store.packed(scratch, packing, values));
+  }
+
   /**
    * Whole numbers that never fall from one valid row to the next, and are computed on first use.
    */
@@ -281,7 +287,7 @@ public final class Narrow extends Numbers {
     return new Narrow(scratch, rows, scale, bound, gathered);
   }
 
-  static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
+  public static Narrow constant(Scratch scratch, long[] valid, long unscaled, int scale) {
     return new Narrow(scratch, valid, scale, Math.abs(unscaled), Store.constant(scratch, unscaled));
   }
 

@@ -278,8 +278,9 @@ public final class NumberMath {
     long[] above = scratch.none();
     long[] doubtful = scratch.copy(rows);
     if (numbers.estimates != null) {
-      above = numbers.estimates.get().beyond(mark, 1);
-      doubtful = scratch.andNot(rows, scratch.or(above, numbers.estimates.get().beyond(mark, -1)));
+      Estimates estimates = numbers.estimates.covering(scratch, rows);
+      above = estimates.beyond(mark, 1);
+      doubtful = scratch.andNot(rows, scratch.or(above, estimates.beyond(mark, -1)));
     }
     Sieve.Sides sides =
         numbers instanceof Limbs limbs

@@ -54,7 +54,11 @@ public final class NumberTotals {
     Numbers contenders =
         numbers.estimates == null
             ? numbers
-            : numbers.where(numbers.estimates.get().contenders(numbers.valid, sign));
+            : numbers.where(
+                numbers
+                    .estimates
+                    .covering(numbers.scratch, numbers.valid)
+                    .contenders(numbers.valid, sign));
     if (contenders instanceof Limbs limbs) {
       return Optional.of(Sieve.extreme(limbs, sign));
     }

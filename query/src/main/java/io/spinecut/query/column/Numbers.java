@@ -4,7 +4,6 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,9 @@ public abstract sealed class Numbers permits Narrow, Limbs, Wide {
   final long[] valid;
 
   /** Only for numbers that cost much more than these. */
-  final @Nullable Supplier<Estimates> estimates;
+  final Estimates.@Nullable Source estimates;
 
-  Numbers(Scratch scratch, long[] valid, @Nullable Supplier<Estimates> estimates) {
+  Numbers(Scratch scratch, long[] valid, Estimates.@Nullable Source estimates) {
     this.estimates = estimates;
     this.scratch = scratch;
     this.valid = valid;

@@ -85,6 +85,13 @@ final class Store {
     return store;
   }
 
+  /** The rows that the selection lacks have 0. */
+  static Store packed(Scratch scratch, Selection packing, Integers values) {
+    Store store = deferred(scratch, scratch::none, rows -> rows.repack(values, packing));
+    store.computed.add(new Packed(packing, values));
+    return store;
+  }
+
   static Store constant(Scratch scratch, long constant) {
     return new Store(
         scratch,

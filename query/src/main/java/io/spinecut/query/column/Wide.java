@@ -5,7 +5,6 @@ import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers of any size, each computed when it is first asked for. */
@@ -23,7 +22,7 @@ public final class Wide extends Numbers {
       Scratch scratch,
       long[] valid,
       IntFunction<BigDecimal> compute,
-      @Nullable Supplier<Estimates> estimates) {
+      Estimates.@Nullable Source estimates) {
     super(scratch, valid, estimates);
     this.compute = compute;
     this.constant = null;
@@ -44,7 +43,7 @@ public final class Wide extends Numbers {
         : new Wide(left.scratch, valid, row -> body.apply(left.get(row), right.get(row)));
   }
 
-  Wide estimatedBy(Supplier<Estimates> given) {
+  Wide estimatedBy(Estimates.Source given) {
     return new Wide(scratch, valid, compute, given);
   }
 

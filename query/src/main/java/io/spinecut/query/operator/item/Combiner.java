@@ -47,6 +47,11 @@ public interface Combiner<V> extends Codec<V> {
     return work.apply(cells, visitors);
   }
 
+  /** The same cells, for a caller that wants only a few. */
+  default Cells<V> oneByOne(Cells<V> cells) {
+    return cells;
+  }
+
   /** So many totals, place by place, of one list and of another that starts some places later. */
   default List<@Nullable V> overlay(
       List<@Nullable V> near, List<@Nullable V> far, int shift, int size) {

@@ -2,10 +2,14 @@ package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Limbs;
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.RowOrder;
+import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Lazy;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
@@ -32,11 +36,14 @@ public sealed interface Ledger<V> {
   /** The value of a row that has one. */
   long ofRow(int row);
 
-  /** Writes the entries of some listed rows, with nothing for those that aren't valid. */
-  default void ofRows(long[] valid, int[] listed, int count, long[] into) {
-    for (int at = 0; at < count; at++) {
-      into[listed[at]] = Bits.get(valid, listed[at]) ? ofRow(listed[at]) : nothing();
+  /** A new array of the entries of a selection, packed, with nothing for rows that aren't valid. */
+  default long[] ofRows(Scratch scratch, long[] valid, Selection rows) {
+    long[] entries = scratch.longs();
+    int[] listed = scratch.ints();
+    for (int at = 0, count = Bits.list(rows.mask(), scratch.rows(), listed); at < count; at++) {
+      entries[at] = Bits.get(valid, listed[at]) ? ofRow(listed[at]) : nothing();
     }
+    return entries;
   }
 
   /** One of the values from beyond the tile that the ledger was made for. */
@@ -62,6 +69,12 @@ public sealed interface Ledger<V> {
 
   /** The values of the entries on the valid rows. */
   Cells<V> cells(long[] valid, long[] entries);
+
+  /** The same for entries that are packed for a selection. */
+  default Cells<V> cells(Scratch scratch, long[] valid, long[] entries, Selection rows) {
+    var packed = io.spinecut.query.kernel.Integers.of(scratch, entries, rows.count());
+    return cells(valid, scratch.everyRow().repack(packed, rows).longs());
+  }
 
   /** Serves any combiner, by keeping its values in a list. */
   final class Listed<V> implements Ledger<V> {
@@ -274,27 +287,22 @@ public sealed interface Ledger<V> {
     Cells<V> decode(long[] valid, long[] numbers);
   }
 
-  /** The same for whole lists, with no object for each value. */
-  interface ListCoding<V> extends Coding<V> {
+  /** The same for whole lists and packed columns, with no object for each value. */
+  interface BulkCoding<V> extends Coding<V> {
     long[] encode(List<@Nullable V> values, long nothing);
 
     List<@Nullable V> decode(long[] numbers, int count, long nothing);
+
+    Cells<V> decode(long[] valid, long[] numbers, Selection rows);
   }
 
   /**
    * Serves values that are in effect integers, whose totals are known to fit.
    *
    * @param sign 0 for sums, 1 for maxima and -1 for minima
-   * @param only the number of every row, if there is no array of them
    */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Integers<V>(
-      int sign, boolean isUniform, long only, long @Nullable [] rows, Coding<V> coding)
+  record Integers<V>(int sign, boolean isUniform, Narrow rows, Coding<V> coding)
       implements Ledger<V> {
-    public static <V> Ledger<V> of(int sign, long[] rows, Coding<V> coding) {
-      return new Integers<>(sign, false, 0, rows, coding);
-    }
-
     @Override
     public long nothing() {
       return -sign * Long.MAX_VALUE;
@@ -307,16 +315,28 @@ public sealed interface Ledger<V> {
 
     @Override
     public long ofRow(int row) {
-      return rows == null ? only : rows[row];
+      return rows.unscaled(row);
     }
 
     @Override
-    public void ofRows(long[] valid, int[] listed, int count, long[] into) {
-      long nothing = nothing();
-      for (int at = 0; at < count; at++) {
-        int row = listed[at];
-        into[row] = nothing ^ ((nothing ^ ofRow(row)) & -(valid[row >>> 6] >>> row & 1));
-      }
+    public long[] ofRows(Scratch scratch, long[] valid, Selection selection) {
+      long[] places = selection.pack(valid);
+      return rows.isConstant()
+          ? Lanes.choose(
+              places, rows.constantValue(), nothing(), scratch.longs(), selection.count())
+          : Lanes.choose(
+              places,
+              rows.values(selection).longs(),
+              nothing(),
+              scratch.longs(),
+              selection.count());
+    }
+
+    @Override
+    public Cells<V> cells(Scratch scratch, long[] valid, long[] entries, Selection selection) {
+      return coding instanceof BulkCoding<V> lists
+          ? lists.decode(valid, entries, selection)
+          : Ledger.super.cells(scratch, valid, entries, selection);
     }
 
     @Override
@@ -326,14 +346,14 @@ public sealed interface Ledger<V> {
 
     @Override
     public long[] enterAll(List<@Nullable V> values) {
-      return coding instanceof ListCoding<V> lists
+      return coding instanceof BulkCoding<V> lists
           ? lists.encode(values, nothing())
           : Ledger.super.enterAll(values);
     }
 
     @Override
     public List<@Nullable V> export(long[] entries, int count, Combiner<V> combiner) {
-      return coding instanceof ListCoding<V> lists
+      return coding instanceof BulkCoding<V> lists
           ? lists.decode(entries, count, nothing())
           : Ledger.super.export(entries, count, combiner);
     }

@@ -5,7 +5,9 @@ import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -54,12 +56,14 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
     }
     Scaled coding = new Scaled(scratch, own.scale(), Math.max(own.bound(), entered.bound) * terms);
     if (!own.isConstant() && !scratch.isEmpty(valid)) {
-      return Ledger.Integers.of(sign, own.values(), coding);
+      return new Ledger.Integers<>(sign, false, own, coding);
     }
     long first =
         scratch.isEmpty(valid) && entered.bound > 0 ? entered.unscaled[0] : own.constantValue();
     boolean uniform = sign != 0 && LongStream.of(entered.unscaled).allMatch(it -> it == first);
-    return new Ledger.Integers<>(sign, uniform, first, null, coding);
+    Narrow only =
+        Narrow.constant(scratch, scratch.all(), first == NumberList.NULL ? 0 : first, own.scale());
+    return new Ledger.Integers<>(sign, uniform, only, coding);
   }
 
   /** Sums each limb by itself, with the digits of the visitors that belong to its scale. */
@@ -100,7 +104,7 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
   }
 
   private record Scaled(Scratch scratch, int scale, long bound)
-      implements Ledger.ListCoding<BigDecimal> {
+      implements Ledger.BulkCoding<BigDecimal> {
     @Override
     public long encode(BigDecimal value) {
       return Narrow.unscale(value, scale);
@@ -127,6 +131,12 @@ public record NumberCells(Numbers numbers) implements IntFunction<BigDecimal> {
     @Override
     public BigDecimal decode(long number) {
       return BigDecimal.valueOf(number, scale);
+    }
+
+    @Override
+    public Cells<BigDecimal> decode(long[] valid, long[] numbers, Selection rows) {
+      Integers packed = Integers.of(scratch, numbers, rows.count());
+      return of(Narrow.packed(scratch, valid, rows, packed, scale, bound));
     }
 
     @Override

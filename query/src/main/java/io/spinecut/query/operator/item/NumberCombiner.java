@@ -66,6 +66,13 @@ public enum NumberCombiner implements Combiner<BigDecimal> {
   }
 
   @Override
+  public Cells<BigDecimal> oneByOne(Cells<BigDecimal> cells) {
+    return cells.values() instanceof NumberCells(Numbers numbers)
+        ? new Cells<>(cells.valid(), numbers::getOne)
+        : cells;
+  }
+
+  @Override
   public String title() {
     return name().toLowerCase(Locale.ROOT);
   }

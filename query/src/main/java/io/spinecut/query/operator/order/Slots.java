@@ -1,10 +1,10 @@
 package io.spinecut.query.operator.order;
 
+import io.spinecut.query.kernel.Forest;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.operator.item.Ledger;
 import io.spinecut.query.operator.order.Window.Line;
-import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 
 /**
@@ -13,10 +13,9 @@ import java.util.Arrays;
  * at the bottom, and those in the hole are pushed when the hole is visited.
  */
 final class Slots {
+  final Selection visited;
   private final int rows;
-  private final int[] listed;
   private final int hole;
-  private final int holeStep;
   private final long[] counted;
   private final boolean backward;
   private final boolean fromFloor;
@@ -36,19 +35,17 @@ final class Slots {
   /**
    * So many counted rows are seen outside the tile, and inside its hole.
    *
-   * @param visited every row or, for a window of ancestors, some rows with all their ancestors
+   * @param visited every row or, for a window of ancestors, some and the hole. Rows are numbered by
+   *     their places in it
    */
-  Slots(Window window, Shape shape, long[] visited, long[] counted, int outside, int inside) {
+  Slots(Window window, Shape shape, Selection visited, long[] counted, int outside, int inside) {
     Scratch scratch = shape.scratch();
     Line line = window.line();
-    this.listed = scratch.ints();
-    this.rows = Bits.list(visited, shape.rows(), listed);
-    this.holeStep =
-        shape.hole() < 0 || !Bits.get(visited, shape.hole())
-            ? rows
-            : line.isForward() ? rows - 1 - shape.hole() : Bits.rank(visited, shape.hole());
-    this.hole = shape.hole();
-    this.counted = counted;
+    Forest forest = shape.forest(visited);
+    this.visited = visited;
+    this.rows = forest.rows();
+    this.hole = forest.hole();
+    this.counted = visited.pack(counted);
     this.backward = line.isForward();
     this.fromFloor = line == Line.LAST_DESCENDANTS;
     this.follows = line == Line.FOLLOWING;
@@ -62,18 +59,17 @@ final class Slots {
     int[] levels = scratch.ints();
     this.lastTop =
         switch (line) {
-          case ANCESTORS -> climb(shape.depths(), levels, outside);
+          case ANCESTORS -> climb(forest.depths(), levels, outside);
           case PRECEDING_SIBLINGS, FOLLOWING_SIBLINGS ->
-              sweepLevels(shape.depths(), levels, outside, inside);
+              sweepLevels(forest.depths(), levels, outside, inside);
           case FOLLOWING, AFTER, DESCENDANTS, LAST_DESCENDANTS ->
-              sweepSubtrees(shape.depths(), levels, outside, inside);
+              sweepSubtrees(forest.depths(), levels, outside, inside);
         };
   }
 
   private int climb(char[] depths, int[] levels, int outside) {
     levels[0] = outside;
-    for (int step = 0; step < rows; step++) {
-      int row = listed[step];
+    for (int row = 0; row < rows; row++) {
       int top = levels[depths[row]];
       tops[row] = top;
       levels[depths[row] + 1] = top + pushes(row);
@@ -122,11 +118,9 @@ final class Slots {
     return rows;
   }
 
-  /** A ledger's entries for the visited rows, in a new array. */
-  long[] entries(Ledger<?> ledger, long[] valid, Scratch scratch) {
-    long[] entries = scratch.longs();
-    ledger.ofRows(valid, listed, rows, entries);
-    return entries;
+  /** The hole's row, or -1. */
+  int hole() {
+    return hole;
   }
 
   /** More than any slot. */
@@ -136,12 +130,12 @@ final class Slots {
 
   /** The row that is visited at a step. */
   int row(int step) {
-    return backward ? rows - 1 - step : listed[step];
+    return backward ? rows - 1 - step : step;
   }
 
-  /** The step of the hole, or the number of steps if it isn't visited. */
+  /** The step of the hole, or the number of steps if there is none. */
   int holeStep() {
-    return holeStep;
+    return hole < 0 ? rows : row(hole);
   }
 
   /** 1 for a counted row, and otherwise 0. */

@@ -4,6 +4,7 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Ledger;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link WindowScan} does on one tile. */
 final class WindowTile<V> {
+  /** The numbers of so many rows are read without those of the others. */
+  private static final int FEW_ROWS = 32;
+
   private final Window window;
   private final Line line;
   private final Combiner<V> combiner;
@@ -46,11 +50,12 @@ final class WindowTile<V> {
 
   /** The totals of some rows' windows, given the targets around the tile and in its hole. */
   Cells<V> totals(long[] wanted, Stretch<V> outside, Stretch<V> inside) {
-    long[] visited =
-        line != Line.ANCESTORS || scratch.isSame(wanted, frame.real())
-            ? scratch.all()
-            : scratch.or(wanted, shape.seeing(Axis.DESCENDANT, wanted));
-    long[] targets = scratch.and(counted, visited);
+    long[] targets = counted;
+    Selection visited = scratch.everyRow();
+    if (line == Line.ANCESTORS && !scratch.isSame(wanted, frame.real())) {
+      targets = scratch.and(counted, scratch.or(wanted, shape.seeing(Axis.DESCENDANT, wanted)));
+      visited = scratch.atLeast(shape.withHole(scratch.or(wanted, targets)));
+    }
     Slots slots = new Slots(window, shape, visited, targets, outside.count(), inside.count());
     return combiner.inParts(
         scratch,
@@ -73,7 +78,7 @@ final class WindowTile<V> {
         eager instanceof Ledger.Listed
             ? new Ledger.Deferred<>(combiner, cells, shape.rows())
             : eager;
-    long[] entries = slots.entries(ledger, cells.valid(), scratch);
+    long[] entries = ledger.ofRows(scratch, cells.valid(), slots.visited);
     boolean idempotent = combiner.isIdempotent() || !(ledger instanceof Ledger.Deferred);
     Spans spans = Spans.of(slots, ledger, window.width(), idempotent, scratch);
     long[] entered = ledger.enterAll(visitors);
@@ -81,10 +86,10 @@ final class WindowTile<V> {
     spans.visit(0, slots.holeStep(), entries);
     if (slots.holeStep() < slots.steps()) {
       spans.visit(slots.holeStep(), slots.holeStep() + 1, entries);
-      push(inside, entered, outside.totals().size(), slots.slot(shape.hole()), spans, ledger);
+      push(inside, entered, outside.totals().size(), slots.slot(slots.hole()), spans, ledger);
       spans.visit(slots.holeStep() + 1, slots.steps(), entries);
     }
-    return column(ledger, entries, wanted);
+    return column(ledger, entries, wanted, slots.visited);
   }
 
   private Cells<V> valuesOn(long[] rows) {
@@ -107,8 +112,8 @@ final class WindowTile<V> {
   Cells<V> totalsBack(Stretch<V> outside, Stretch<V> inside) {
     Cells<V> cells = valuesOn(frame.real());
     Ledger<V> ledger = combiner.ledger(scratch, cells, visitors(outside, inside));
-    Slots slots = new Slots(window, shape, scratch.all(), counted, 0, inside.count());
-    long[] entries = slots.entries(ledger, cells.valid(), scratch);
+    Slots slots = new Slots(window, shape, scratch.everyRow(), counted, 0, inside.count());
+    long[] entries = ledger.ofRows(scratch, cells.valid(), slots.visited);
     var spans = Spans.reversible(slots, ledger, window.width(), false, scratch);
     spans.clear();
     give(outside, 0, slots.lastTop(), spans, ledger);
@@ -119,7 +124,7 @@ final class WindowTile<V> {
       give(inside, slots.floor(shape.hole()), top, spans, ledger);
     }
     spans.visitBack(0, slots.holeStep(), entries);
-    return column(ledger, entries, counted);
+    return column(ledger, entries, counted, slots.visited);
   }
 
   /** Gives the slots from a floor to a top what they get from starts beyond them. */
@@ -147,13 +152,14 @@ final class WindowTile<V> {
             outside.totals(), inside.totals(), shift, shift + inside.totals().size());
   }
 
-  private Cells<V> column(Ledger<V> ledger, long[] entries, long[] rows) {
+  private Cells<V> column(Ledger<V> ledger, long[] entries, long[] rows, Selection visited) {
     long nothing = ledger.nothing();
-    if (ledger.isValue(nothing)) {
-      return ledger.cells(rows, entries);
-    }
-    long[] empty = Integers.of(scratch, entries, shape.rows()).between(nothing, nothing);
-    return ledger.cells(scratch.andNot(rows, empty), entries);
+    long[] empty =
+        ledger.isValue(nothing)
+            ? scratch.none()
+            : visited.unpack(
+                Integers.of(scratch, entries, visited.count()).between(nothing, nothing));
+    return ledger.cells(scratch, scratch.andNot(rows, empty), entries, visited);
   }
 
   /** The counted rows among some, from the end at which the window begins. */
@@ -165,12 +171,23 @@ final class WindowTile<V> {
     if (count == 0) {
       return Stretch.ofCount(0);
     }
-    Cells<V> cells = valuesOn(rows);
+    int first = listed[ascending ? 0 : all - count];
+    long[] nearest =
+        scratch.and(
+            scratch.and(rows, counted),
+            scratch.range(first, listed[ascending ? count - 1 : all - 1] + 1));
+    Cells<V> cells = valuesOn(nearest);
+    if (count <= FEW_ROWS) {
+      cells = combiner.oneByOne(cells);
+    }
     Ledger<V> ledger = combiner.ledger(scratch, cells, List.of());
-    long[] entries = scratch.longs();
-    for (int at = 0; at < count; at++) {
-      int row = listed[ascending ? at : all - 1 - at];
-      entries[at] = Bits.get(cells.valid(), row) ? ledger.ofRow(row) : ledger.nothing();
+    long[] entries = ledger.ofRows(scratch, cells.valid(), scratch.exactly(nearest));
+    if (!ascending) {
+      for (int low = 0, high = count - 1; low < high; low++, high--) {
+        long entry = entries[low];
+        entries[low] = entries[high];
+        entries[high] = entry;
+      }
     }
     return Stretch.trimmed(count, ledger.export(entries, count, combiner));
   }
@@ -205,7 +222,7 @@ final class WindowTile<V> {
   /** The slots with nothing around the tile, or in its hole. */
   private Slots alone() {
     if (alone == null) {
-      alone = new Slots(window, shape, scratch.all(), counted, 0, 0);
+      alone = new Slots(window, shape, scratch.everyRow(), counted, 0, 0);
     }
     return alone;
   }

@@ -130,8 +130,8 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
       visitors.stream()
           .filter(Objects::nonNull)
           .forEach(visitor -> byPosition.put(visitor.position, visitor));
-      return Ledger.Integers.of(
-          this == LAST ? 1 : -1, positions.values(), new ByPosition(scratch, picks, byPosition));
+      return new Ledger.Integers<>(
+          this == LAST ? 1 : -1, false, positions, new ByPosition(scratch, picks, byPosition));
     }
     return Combiner.super.ledger(scratch, cells, visitors);
   }
