@@ -101,6 +101,11 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
 
     boolean insideBit(S inside);
 
+    /** Whether a part whose outside bit is set adds nothing to what lies above it. */
+    default boolean isSaturating() {
+      return false;
+    }
+
     /** A boundary that acts like any other with these bits. */
     Boundary<S> boundary(boolean outside, boolean inside);
   }

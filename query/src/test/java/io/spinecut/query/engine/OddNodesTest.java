@@ -99,7 +99,9 @@ class OddNodesTest {
       assertThat(((Answer.Scalar) result.answer()).value().text()).as(parts[0]).isEqualTo(parts[1]);
       long passes = result.supersteps() / 2;
       assertThat(result.reading().tiles() / passes).isGreaterThan(2 * ODD_NODES);
-      assertThat(read(result) - read(usual)).as(parts[0]).isLessThanOrEqualTo(passes * ODD_NODES);
+      // The two documents are cut in other places, and a cut may go through a record.
+      long allowed = passes * ODD_NODES + odd.chunks().size();
+      assertThat(read(result) - read(usual)).as(parts[0]).isLessThanOrEqualTo(allowed);
     }
   }
 

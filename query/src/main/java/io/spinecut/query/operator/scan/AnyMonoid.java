@@ -145,6 +145,11 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
     }
 
     @Override
+    public boolean isSaturating() {
+      return axis == Axis.ANCESTOR;
+    }
+
+    @Override
     public boolean insideBit(Summary<Boolean> inside) {
       return inside.outward();
     }
