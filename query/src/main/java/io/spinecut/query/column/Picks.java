@@ -26,7 +26,8 @@ public record Picks(
    *
    * @param sources if known without positions, the row that each valid row has picked, or else the
    *     complement of an index among the visitors
-   * @param own a row's own node, if that is what each row has picked and they are in document order
+   * @param node the node on a row of those columns
+   * @param isInOrder whether each row has picked its own node, and they are in document order
    */
   public record Provenance(
       Supplier<Texts> texts,
@@ -34,7 +35,8 @@ public record Picks(
       RowFinder finder,
       long[] visitors,
       @Nullable IntUnaryOperator sources,
-      @Nullable IntFunction<Picked> own) {
+      IntFunction<Picked> node,
+      boolean isInOrder) {
 
     /** The sources where each row's values are on that row of the columns. */
     public static final IntUnaryOperator OWN_ROW = row -> row;
@@ -44,8 +46,9 @@ public record Picks(
         Supplier<Texts> texts,
         Supplier<Numbers> numbers,
         RowFinder finder,
-        @Nullable IntFunction<Picked> own) {
-      this(texts, numbers, finder, new long[0], OWN_ROW, own);
+        IntFunction<Picked> node,
+        boolean isInOrder) {
+      this(texts, numbers, finder, new long[0], OWN_ROW, node, isInOrder);
     }
 
     /** The index among the visitors of the node at a position, or -1. */
@@ -64,7 +67,8 @@ public record Picks(
           finder,
           LongStream.concat(LongStream.of(visitors), more).toArray(),
           picked,
-          null);
+          node,
+          false);
     }
   }
 

@@ -242,6 +242,8 @@ final class Guesses {
               frame.lacksPrerequisite(id) || frame.isAbsent(id)
                   ? NOTHING
                   : outcome(frame, id, mayPutOff);
+        } else if (isSaturated(frame, id)) {
+          outcome = frame.tile().hole() < 0 ? graph.scan(id).empty() : graph.scan(id).hole();
         } else {
           outcome =
               isShifted(id)
@@ -262,6 +264,15 @@ final class Guesses {
   /** The bits that an outcome depends on. A scan's summary doesn't on its own boundary. */
   private int tellingBits(int id) {
     return dependence[id] & ~outsideBit[id] & ~insideBit[id];
+  }
+
+  /** Whether a tile above this one has settled a scan for all below it, in every world. */
+  private boolean isSaturated(TileFrame frame, int id) {
+    boolean isSet = outsideBit[id] != 0 && twoValued(id).isSaturating();
+    for (int world = 0; isSet && world < worlds(); world++) {
+      isSet = !frame.mayBeIn(world) || (world & outsideBit[id]) != 0;
+    }
+    return isSet;
   }
 
   private Object outcome(TileFrame frame, int sink, boolean mayPutOff) {

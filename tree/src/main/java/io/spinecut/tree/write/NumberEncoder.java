@@ -152,15 +152,13 @@ final class NumberEncoder {
     }
   }
 
-  /** The first limb's values, if all numbers hold it, they aren't ids, and any sum of them fits. */
+  /** The first limb's values, with 0 for the numbers that lack it, if any sum of them fits. */
   long @Nullable [] summableLimb() {
-    if (limbs.isEmpty() || hasFilter()) {
+    if (limbs.isEmpty()) {
       return null;
     }
     LimbHeader limb = limbs.getFirst();
-    if (limb.holders() < count
-        || !Limb.fits(limb.minimum(), count)
-        || !Limb.fits(limb.maximum(), count)) {
+    if (!Limb.fits(limb.minimum(), count) || !Limb.fits(limb.maximum(), count)) {
       return null;
     }
     if (limbs.size() > 1) {

@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.order.Window.Line;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tile's counted rows on a stack. The rows are visited so that each comes after its targets, and
@@ -31,6 +32,8 @@ final class Slots {
 
   private final int lastTop;
   private final int size;
+  private final Scratch scratch;
+  private int @Nullable [][] bounds;
 
   /**
    * So many counted rows are seen outside the tile, and inside its hole.
@@ -39,7 +42,7 @@ final class Slots {
    *     their places in it
    */
   Slots(Window window, Shape shape, Selection visited, long[] counted, int outside, int inside) {
-    Scratch scratch = shape.scratch();
+    this.scratch = shape.scratch();
     Line line = window.line();
     Forest forest = shape.forest(visited);
     this.visited = visited;
@@ -166,6 +169,20 @@ final class Slots {
   /** The slot after a row's axis. What follows a row is all but its own subtree. */
   int top(int row) {
     return follows ? floors[row] : tops[row] + (self & pushes(row));
+  }
+
+  /** Each row's {@link #from}, and then its {@link #to}, which all limbs of a sum share. */
+  int[][] bounds() {
+    if (bounds == null) {
+      int[] froms = scratch.ints();
+      int[] tos = scratch.ints();
+      for (int row = 0; row < rows; row++) {
+        froms[row] = from(floor(row), top(row));
+        tos[row] = to(floor(row), top(row));
+      }
+      bounds = new int[][] {froms, tos};
+    }
+    return bounds;
   }
 
   /** The first slot of the window on an axis. It is empty if that is {@link #to}. */

@@ -100,13 +100,13 @@ abstract class Spans {
 
     @Override
     void visit(int firstStep, int endStep, long[] entries) {
+      int[] froms = slots.bounds()[0];
+      int[] tos = slots.bounds()[1];
       for (int step = firstStep; step < endStep; step++) {
         int row = slots.row(step);
         // A row that isn't counted leaves its slot above the top, where it does no harm.
         push(slots.slot(row), entries[row]);
-        int floor = slots.floor(row);
-        int top = slots.top(row);
-        entries[row] = below[slots.to(floor, top)] - below[slots.from(floor, top)];
+        entries[row] = below[tos[row]] - below[froms[row]];
       }
     }
 

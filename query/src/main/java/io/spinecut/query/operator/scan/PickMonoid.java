@@ -19,7 +19,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -57,11 +56,18 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     if (frame.scratch().isEmpty(valid)) {
       return Optional.empty();
     }
-    IntFunction<Picked> own = picks.provenance() == null ? null : picks.provenance().own();
-    if (own != null) {
-      Scratch scratch = frame.scratch();
+    Scratch scratch = frame.scratch();
+    // A summary often wants the one pick of the hole's parent, and no other row's position.
+    if (picks.provenance() instanceof Picks.Provenance known
+        && known.sources() instanceof IntUnaryOperator sources
+        && (known.isInOrder() || scratch.count(valid) == 1)) {
+      int source =
+          sources.applyAsInt(sign < 0 ? scratch.next(valid, 0) : Bits.last(valid, scratch.rows()));
       return Optional.of(
-          copy(own.apply(sign < 0 ? scratch.next(valid, 0) : Bits.last(valid, scratch.rows()))));
+          copy(
+              source < 0
+                  ? picks.lookup().apply(known.visitors()[~source])
+                  : known.node().apply(source)));
     }
     return NumberTotals.extreme(picks.positions().get().where(valid), sign)
         .map(position -> picks.lookup().apply(position.longValue()))
@@ -106,7 +112,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           provenance == null ? null : provenance.with(visitors, null));
     }
     // Where a row sees only one other, it takes over that row's source, whatever the order.
-    boolean inOrder = provenance.own() != null;
+    boolean inOrder = provenance.isInOrder();
     int firstVisitor = provenance.visitors().length;
     IntUnaryOperator sourceOf = seen -> seen < 0 ? seen - firstVisitor : held.applyAsInt(seen);
     if (axis == Axis.CHILD

@@ -47,9 +47,8 @@ public final class Picking {
                     () -> frame.get(text),
                     () -> frame.get(number),
                     (position, near) -> Nodes.rowAt(frame, position, near),
-                    frame.tile().isInDocumentOrder()
-                        ? row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number)
-                        : null)));
+                    row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number),
+                    frame.tile().isInDocumentOrder())));
   }
 
   private static Picked picked(
