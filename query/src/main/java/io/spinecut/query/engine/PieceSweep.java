@@ -27,6 +27,9 @@ import java.util.function.IntPredicate;
 final class PieceSweep {
   private static final int[] NO_TARGETS = {};
 
+  /** The last tile of a piece is one of so many, since the piece's hole may follow it. */
+  private static final int LAST_PARTS = 2;
+
   private final Plan plan;
   private final Pass pass;
   private final Graph graph;
@@ -158,6 +161,12 @@ final class PieceSweep {
         out);
   }
 
+  /** Whether the tiles had best be visited from the piece's end, and can be in any order. */
+  private boolean seeksBest() {
+    return pass.guesses().isEmpty()
+        && Arrays.stream(pass.collected()).anyMatch(id -> graph.sink(id).keepsBest());
+  }
+
   /** Whether a tile's roots are the piece's. */
   private boolean isTopmost(int part) {
     return origins[part].depth() == origins[0].depth();
@@ -169,8 +178,11 @@ final class PieceSweep {
     int[] relayed = relays.isEmpty() ? NO_TARGETS : relays.stream().mapToInt(Relay::id).toArray();
     int[] both = Arrays.copyOf(relayed, relayed.length + targets.length);
     System.arraycopy(targets, 0, both, relayed.length, targets.length);
-    for (int done = 0; done < skeleton.size(); done++) {
-      int part = rising ? skeleton.size() - 1 - done : done;
+    // Down a long path a key often only rises, so that each tile would beat all before it.
+    int size = skeleton.size();
+    int first = relays.isEmpty() && seeksBest() ? Math.max(0, size - LAST_PARTS) : 0;
+    for (int done = 0; done < size; done++) {
+      int part = rising ? size - 1 - done : (first + done) % size;
       boolean isTile = part != skeleton.hole();
       boolean works = isTile && wanted.test(part);
       boolean passesOn = isTile && !relays.isEmpty() && relays.getFirst().needsSummary(part);

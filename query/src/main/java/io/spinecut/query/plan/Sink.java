@@ -49,6 +49,11 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
     return false;
   }
 
+  /** Whether it keeps the best rows by some key, and so does less where it has seen good ones. */
+  public boolean keepsBest() {
+    return false;
+  }
+
   /** The result had {@code amount} been added to an input that this sink {@link #shiftsWith}. */
   public R shift(R partial, BigDecimal amount) {
     throw new UnsupportedOperationException(name() + " shifts with no input");

@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's total over the targets of a {@link Walker}, each taken once however many walks lead to
@@ -170,10 +171,10 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
       return Cells.none();
     }
     Boundary<Circuit<V>> boundary = frame.boundary(this);
-    List<V> visitors =
-        Stream.of(boundary.outside(), boundary.inside())
-            .flatMap(circuit -> circuit.shares().stream().map(Share::total))
-            .toList();
+    List<@Nullable V> visitors = new ArrayList<>();
+    for (Circuit<V> circuit : List.of(boundary.outside(), boundary.inside())) {
+      circuit.shares().forEach(share -> visitors.add(share.total()));
+    }
     Ledger<V> ledger = combiner.ledger(frame.scratch(), frame.get(input), visitors);
     long[] valid = frame.scratch().emptyMask();
     return ledger.cells(valid, onBoard(ledger, board -> totals(frame, board, valid)));

@@ -61,7 +61,12 @@ public record Ranks(Ordering order, boolean lastFirst, int low, int high) {
 
   private int compare(Placed<?> left, Placed<?> right) {
     int sign = left.keys.isEmpty() ? 0 : order.compare(left.keys, right.keys);
-    return sign != 0 ? sign : Long.compare(left.position, right.position) * (lastFirst ? -1 : 1);
+    if (sign != 0) {
+      return sign;
+    }
+    return lastFirst
+        ? Long.compare(right.position, left.position)
+        : Long.compare(left.position, right.position);
   }
 
   /** On each row of the mask, the front of just that node, whether or not it has an object. */

@@ -223,6 +223,11 @@ public final class Listing extends Sink<Shortlist> {
   }
 
   @Override
+  public boolean keepsBest() {
+    return !keys.isEmpty();
+  }
+
+  @Override
   public boolean isSmall() {
     return keep == 1;
   }

@@ -18,6 +18,8 @@ final class TileRanks {
   private final StoredTile tile;
   private final Scratch scratch;
   private @Nullable Placement all;
+  private int countedGaps;
+  private int countedNodes;
 
   TileRanks(StoredTile tile) {
     this.tile = tile;
@@ -100,14 +102,24 @@ final class TileRanks {
     scratch.temporary.release(mark);
     forEachCell(mask -> rank[0] += Bits.rank(mask, rows), owner -> rank[0] += owner < rows ? 1 : 0);
     if (gaps > 0) {
-      FoldedRuns runs = tile.runs();
-      int folded = 0;
-      for (int gap = 0; gap < gaps; gap++) {
-        folded += runs.nodes[runs.runOf()[gap]];
-      }
-      rank[0] += folded;
+      rank[0] += nodesInGaps(gaps);
     }
     return rank[0];
+  }
+
+  /** The nodes of so many gaps from the first. It counts on from the last answer. */
+  private int nodesInGaps(int gaps) {
+    int[] nodes = tile.runs().nodes;
+    int[] runOf = tile.runs().runOf();
+    int between = 0;
+    for (int gap = Math.min(gaps, countedGaps), end = Math.max(gaps, countedGaps);
+        gap < end;
+        gap++) {
+      between += nodes[runOf[gap]];
+    }
+    countedNodes += gaps < countedGaps ? -between : between;
+    countedGaps = gaps;
+    return countedNodes;
   }
 
   /** Which parenthesis opens a row. */
