@@ -1,11 +1,11 @@
 package io.spinecut.query;
 
-import io.spinecut.query.engine.Messages;
 import io.spinecut.query.logical.PlanReader;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.plan.Arguments;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.query.rewrite.LiteralsAsParameters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ record Form(ByteBuffer bytes, Arguments arguments, List<Integer> places) {
   static Form of(Program written, Source source) {
     LiteralsAsParameters.Split split = LiteralsAsParameters.apply(written);
     List<Integer> places = new ArrayList<>();
-    byte[] bytes = Messages.encode(out -> PlanWriter.write(split.plan(), out, places::add));
+    byte[] bytes = Wire.encode(out -> PlanWriter.write(split.plan(), out, places::add));
     Arguments.Pointer pointer = position -> source.pointAt(places.get(position));
     return new Form(ByteBuffer.wrap(bytes), new Arguments(split.values()).with(pointer), places);
   }
@@ -29,6 +29,6 @@ record Form(ByteBuffer bytes, Arguments arguments, List<Integer> places) {
   Program plan() {
     byte[] written = new byte[bytes.capacity()];
     bytes.get(0, written);
-    return Messages.decode(written, PlanReader::read);
+    return Wire.decode(written, PlanReader::read);
   }
 }

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.spinecut.query.analyze.Advice;
 import io.spinecut.query.analyze.NameSearch;
-import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Expr;
@@ -14,6 +13,7 @@ import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.plan.Output;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
@@ -79,7 +79,7 @@ final class Planner {
           var _ = new Plan(output, WantedRows.FIRST);
           return new Accepted(
               plan,
-              ByteBuffer.wrap(Messages.encode(out -> PlanWriter.write(plan, out, _ -> {}))),
+              ByteBuffer.wrap(Wire.encode(out -> PlanWriter.write(plan, out, _ -> {}))),
               output.result() instanceof Output.Table table ? table.columns() : null,
               output.expanded(),
               plan.contains(it ->

@@ -1,6 +1,5 @@
 package io.spinecut.query;
 
-import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.engine.WantedRows;
@@ -50,7 +49,7 @@ record Recipe(Plan plan, byte[] shared) {
     Plan plan = new Plan(output.withColumns(columns), rows, layout);
     return new Recipe(
         plan,
-        Messages.encode(out -> {
+        Wire.encode(out -> {
           request.write(out);
           Wire.writeBytes(out, answers.toByteArray());
           rows.write(out);
@@ -60,7 +59,7 @@ record Recipe(Plan plan, byte[] shared) {
 
   /** What workers are sent for one query. */
   byte[] bytes(Arguments arguments, byte[] shelf) {
-    return Messages.encode(out -> {
+    return Wire.encode(out -> {
       Wire.writeLong(out, ENGINE_VERSION);
       Wire.writeBytes(out, shared);
       Wire.writeBytes(out, shelf);
@@ -81,7 +80,7 @@ record Recipe(Plan plan, byte[] shared) {
         kept.get(
             ByteBuffer.wrap(shared),
             arguments,
-            () -> Messages.decode(shared, bytes -> plan(bytes, arguments)));
+            () -> Wire.decode(shared, bytes -> plan(bytes, arguments)));
     return plan.bind(shelf.length == 0 ? arguments : arguments.with(shelves.open(shelf)));
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.spinecut.query.engine.Messages;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Reduction;
 import io.spinecut.query.engine.Sweep;
@@ -40,7 +39,7 @@ public final class TaskRunner {
     Planned(byte[] recipe, KeptPlans<ByteBuffer, Plan> forms, Shelf.Opener shelves) {
       this(
           recipe,
-          Messages.decode(recipe, in -> Recipe.follow(in, forms, shelves)),
+          Wire.decode(recipe, in -> Recipe.follow(in, forms, shelves)),
           Collections.synchronizedMap(new WeakHashMap<>()));
     }
   }
@@ -103,7 +102,7 @@ public final class TaskRunner {
         shared,
         () ->
             reductions
-                .get(shared, () -> Messages.decode(shared, this::prepareReduction))
+                .get(shared, () -> Wire.decode(shared, this::prepareReduction))
                 .run(partition, input, cancelled));
   }
 
@@ -153,7 +152,7 @@ public final class TaskRunner {
    * One output that stands for these, of a {@linkplain Superstep#mergeable mergeable} superstep.
    */
   public byte[] merge(byte[] shared, List<byte[]> outputs) {
-    return Heap.within(() -> Messages.encode(out -> prepared(shared).sweep.merge(outputs, out)));
+    return Heap.within(() -> Wire.encode(out -> prepared(shared).sweep.merge(outputs, out)));
   }
 
   /** Drops all that it keeps. */
@@ -181,8 +180,8 @@ public final class TaskRunner {
     Scratch idle = idleScratch.pollFirst();
     Scratch scratch = idle == null ? new Scratch() : idle;
     try {
-      return Messages.encode(out ->
-          prepared.sweep.run(number, chunk, kept, scratch, cancelled, Messages.reader(input), out));
+      return Wire.encode(out ->
+          prepared.sweep.run(number, chunk, kept, scratch, cancelled, Wire.reader(input), out));
     } finally {
       if (prepared.sweep.isLast() && !prepared.sweep.isOnly()) {
         summaries.remove(chunk);
@@ -194,7 +193,7 @@ public final class TaskRunner {
   }
 
   private Prepared prepared(byte[] shared) {
-    return sweeps.get(shared, () -> Messages.decode(shared, this::prepare));
+    return sweeps.get(shared, () -> Wire.decode(shared, this::prepare));
   }
 
   private Prepared prepare(DataInput shared) throws IOException {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,8 +33,9 @@ public class SmallHeapTest {
   @CsvSource({
     "operators, " + REFUSED,
     // These groups don't fit at once, so they go to disk.
-    "groups, a table",
-    "digits, (a table|" + REFUSED + ")",
+    "groups, 240000 rows; the 1000th starts 999 999 1000",
+    // Here even one tile's totals don't.
+    "digits, " + REFUSED,
     // Summaries pile up in the same heap, so no one task can tell whose fault it is.
     "strings, (QUERY_)?OUT_OF_MEMORY",
     "long-string, " + REFUSED,
@@ -111,6 +113,13 @@ public class SmallHeapTest {
     }
   }
 
+  private static String describe(Answer.Table table) {
+    List<Answer.Cell> row = table.rows().get(999);
+    return table.total()
+        + " rows; the 1000th starts "
+        + list(3, " ", at -> ((Answer.Atom) row.get(at)).text());
+  }
+
   private static String products(int count) {
     return "count(//a["
         + list(
@@ -141,7 +150,9 @@ public class SmallHeapTest {
         try {
           Answer answer = Query.parse(text).run(document.manifest(), Page.FIRST, executor).answer();
           System.out.println(
-              answer instanceof Answer.Scalar scalar ? scalar.value().text() : "a table");
+              answer instanceof Answer.Scalar scalar
+                  ? scalar.value().text()
+                  : describe((Answer.Table) answer));
         } catch (SpinecutException e) {
           System.out.println(e.getMessage() + "\n" + e.code());
         }

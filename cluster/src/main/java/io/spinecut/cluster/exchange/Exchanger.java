@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -107,7 +108,8 @@ public final class Exchanger implements AutoCloseable {
     }
   }
 
-  private void tell(List<Member> workers, Function<ExchangeGrpc.ExchangeFutureStub, ?> call) {
+  private void tell(
+      List<Member> workers, Function<ExchangeGrpc.ExchangeFutureStub, Future<?>> call) {
     for (Member worker : workers) {
       var _ =
           call.apply(

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * A reducer's end of one fetch. A busy holder may take any time over it, so it has no deadline.
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeUnit;
  * alone may mean that this process stood still.
  */
 final class SentFetch extends ClientCall.Listener<Portion> {
+  private static final int PINGS = 2;
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
   private static final Executor AFTER_A_WHILE =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
@@ -79,7 +81,7 @@ final class SentFetch extends ClientCall.Listener<Portion> {
     if (result.isDone()) {
       return;
     }
-    if (answers() || answers()) {
+    if (IntStream.range(0, PINGS).anyMatch(_ -> answers())) {
       AFTER_A_WHILE.execute(this::watch);
     } else {
       result.completeExceptionally(LostInput.error("silent for " + patience.toMillis() + " ms"));
@@ -88,7 +90,7 @@ final class SentFetch extends ClientCall.Listener<Portion> {
 
   private boolean answers() {
     try {
-      var _ = ping(channel, patience.dividedBy(2)).get();
+      var _ = ping(channel, patience.dividedBy(PINGS)).get();
       return true;
     } catch (ExecutionException e) {
       return false;

@@ -3,7 +3,7 @@ package io.spinecut.cluster.results;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.storage.Envelope;
-import io.spinecut.query.engine.Messages;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
@@ -19,12 +19,12 @@ final class Records {
   private Records() {}
 
   static ByteString write(StoredTable table, Shelf shelf) {
-    byte[] index = Messages.encode(table::write);
+    byte[] index = Wire.encode(table::write);
     var record = ResultRecord.newBuilder().setFormat(FORMAT);
     if (index.length <= MOST_INDEX_BYTES) {
       record.setIndex(ByteString.copyFrom(index));
     } else {
-      record.setIndexBlocks(ByteString.copyFrom(Messages.encode(Run.holding(index, shelf)::write)));
+      record.setIndexBlocks(ByteString.copyFrom(Wire.encode(Run.holding(index, shelf)::write)));
     }
     return ByteString.copyFrom(Envelope.wrap(record.build()));
   }
@@ -38,7 +38,7 @@ final class Records {
     byte[] index =
         record.getIndexBlocks().isEmpty()
             ? record.getIndex().toByteArray()
-            : Messages.decode(record.getIndexBlocks().toByteArray(), Run::read).content(shelf);
-    return Optional.of(Messages.decode(index, StoredTable::read));
+            : Wire.decode(record.getIndexBlocks().toByteArray(), Run::read).content(shelf);
+    return Optional.of(Wire.decode(index, StoredTable::read));
   }
 }

@@ -15,7 +15,7 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.WorkerStore;
-import io.spinecut.query.engine.Messages;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
@@ -68,11 +68,11 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   @Override
   public byte[] merge(MergeRequest request) {
     Shelf shelf = shelves.open(request.getShelf().toByteArray());
-    Merge merge = Messages.decode(request.getMerge().toByteArray(), Merge::read);
+    Merge merge = Wire.decode(request.getMerge().toByteArray(), Merge::read);
     try {
       Run run =
           CompletableFuture.supplyAsync(() -> Heap.within(() -> merge.run(shelf)), mergers).join();
-      return Messages.encode(run::write);
+      return Wire.encode(run::write);
     } catch (CompletionException e) {
       throw RpcErrors.fromStatus(e);
     }

@@ -9,7 +9,7 @@ import io.spinecut.cluster.results.proto.PutRequest;
 import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
 import io.spinecut.cluster.storage.FileName;
-import io.spinecut.query.engine.Messages;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.results.store.Ahead;
 import io.spinecut.results.store.Extent;
 import io.spinecut.results.store.Merge;
@@ -180,7 +180,7 @@ final class WorkerShelf implements Shelf {
     MergeRequest request =
         MergeRequest.newBuilder()
             .setShelf(address.toByteString())
-            .setMerge(UnsafeByteOperations.unsafeWrap(Messages.encode(merge::write)))
+            .setMerge(UnsafeByteOperations.unsafeWrap(Wire.encode(merge::write)))
             .build();
     List<Keeper> candidates = new ArrayList<>(List.of(firstChoice));
     candidates.addAll(shuffled(address.getKeepersList()));
@@ -191,7 +191,7 @@ final class WorkerShelf implements Shelf {
             MERGE_PATIENCE.plusSeconds(merge.bytes() / SLOWEST_MERGED_BYTES_PER_SECOND),
             (_, worker) -> worker.merge(request));
     return values(replies).stream()
-        .map(run -> Messages.decode(run, Run::read))
+        .map(run -> Wire.decode(run, Run::read))
         .findFirst()
         .orElseThrow(() ->
             SpinecutException.unavailable(

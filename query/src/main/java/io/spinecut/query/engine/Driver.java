@@ -8,6 +8,7 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Layout;
@@ -200,7 +201,7 @@ public final class Driver implements AutoCloseable {
       received.set(task);
       boolean mergedIntoAnother = mergeable && output.length == 0;
       if (!mergedIntoAnother && (stage != null || !small.keep(task, output))) {
-        readOutput(task, Messages.reader(output));
+        readOutput(task, Wire.reader(output));
       }
     }
 

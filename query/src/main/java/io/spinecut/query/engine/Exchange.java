@@ -22,7 +22,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,13 +39,22 @@ import org.jspecify.annotations.Nullable;
  * {@link Round}s that merge them, and has the tasks whose runs were lost run again.
  */
 final class Exchange implements AutoCloseable {
-  /** How long a holder may be silent. It doubles with each loss, in case all are merely slow. */
+  /**
+   * How long a holder may be silent. It doubles with each loss, in case all are merely slow, and is
+   * at least a quarter of the query's time so far, since a loss repeats some of that.
+   */
   private static final Duration FIRST_PATIENCE = Duration.ofMillis(300);
 
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
 
   /** How often the same tasks are sent before the query fails, to be retried. */
   private static final int MAX_ATTEMPTS = 12;
+
+  /** Each reads from every run and every holder, so from here on they grow for a while instead. */
+  private static final int MANY_PARTITIONS = 1_024;
+
+  /** About the most groups that come to the driver, from all workers together. */
+  private static final int MOST_INLINE = 640_000;
 
   /** Reads what a task gave, unless it lost an input. */
   @FunctionalInterface
@@ -60,6 +68,7 @@ final class Exchange implements AutoCloseable {
   private final @Nullable ExchangeExecutor executor;
   private final IntSupplier nextSuperstep;
   private final long id = ThreadLocalRandom.current().nextLong();
+  private final long startNanos = System.nanoTime();
   private final List<Spread> all = new ArrayList<>();
 
   /** By sink. */
@@ -134,7 +143,14 @@ final class Exchange implements AutoCloseable {
       executor().open(id);
     }
     ExchangeSettings settings = executor().settings();
-    return new Ticket(id, settings.inlineGroups(), settings.runBytes(), again, patience);
+    int inline =
+        Math.min(settings.inlineGroups(), MOST_INLINE / Math.max(1, executor().reducers()));
+    return new Ticket(id, inline, settings.runBytes(), again, patience());
+  }
+
+  private Duration patience() {
+    long nanos = Math.max(patience.toNanos(), (System.nanoTime() - startNanos) / 4);
+    return Duration.ofNanos(Math.min(nanos, LONGEST_PATIENCE.toNanos()));
   }
 
   /** Counts the receipts that end a task's output. */
@@ -248,11 +264,11 @@ final class Exchange implements AutoCloseable {
   private int partitions(List<Spread> parted) {
     long footprint = parted.stream().mapToLong(Spread::footprint).sum();
     long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
-    // Each partition takes a call to every holder, which should bring more than a few groups.
-    long bytes =
-        executor().settings().partitionBytes() * Math.clamp(executor().reducers() / 32, 1, 4);
-    long small = Math.ceilDiv(footprint, bytes);
-    return Math.clamp(Math.max(small, Math.min(useful, executor().reducers())), 1, Buckets.COUNT);
+    long bytes = executor().settings().partitionBytes();
+    long small = Math.ceilDiv(footprint, Math.clamp(footprint / MANY_PARTITIONS, bytes, 6 * bytes));
+    int reducers = executor().reducers();
+    long wanted = small > reducers ? Math.ceilDiv(small, reducers) * reducers : small;
+    return Math.clamp(Math.max(wanted, Math.min(useful, reducers)), 1, Buckets.COUNT);
   }
 
   private List<Spread> spreadsOf(List<Integer> sinks) {
@@ -337,7 +353,7 @@ final class Exchange implements AutoCloseable {
       if (!lost.isEmpty()) {
         lostHolders.addAll(lost);
         all.forEach(spread -> lost.forEach(spread::lose));
-        patience = Collections.min(List.of(patience.multipliedBy(2), LONGEST_PATIENCE));
+        patience = patience().multipliedBy(2);
       }
     }
   }

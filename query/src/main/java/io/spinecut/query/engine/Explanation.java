@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.exchange.Partitioned;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -44,6 +45,10 @@ public final class Explanation {
       line("solve the skeleton for", pass.summarized());
       line("combine", pass.collected());
       line("solve the skeleton and combine", guessed);
+    }
+    if (IntStream.range(0, plan.graph().size())
+        .anyMatch(id -> plan.graph().operator(id) instanceof Partitioned)) {
+      text.append("if there are many groups, workers merge them by key, in further supersteps\n");
     }
     if (passes > 0) {
       text.append("where\n");

@@ -54,8 +54,8 @@ final class GroupSources {
     for (int id = sink; id >= 0; id = reached.previousSetBit(id - 1)) {
       List<Integer> parted = partedInputs(id, found.source);
       for (int input : graph.inputs(id)) {
-        (!graph.isSink(input) ? reached : parted.contains(input) ? found.parted : found.whole)
-            .set(input);
+        BitSet sinks = parted.contains(input) ? found.parted : found.whole;
+        (graph.isSink(input) ? sinks : reached).set(input);
       }
     }
     return found;
@@ -78,7 +78,9 @@ final class GroupSources {
 
   /** The sinks over one sink's groups. */
   IntStream over(int source) {
-    return needs.keySet().stream().mapToInt(id -> id).filter(id -> needs.get(id).source == source);
+    return needs.entrySet().stream()
+        .filter(it -> it.getValue().source == source)
+        .mapToInt(Map.Entry::getKey);
   }
 
   /** Whether no sink over these groups needs a whole table, which every worker would be sent. */

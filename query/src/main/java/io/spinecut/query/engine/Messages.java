@@ -21,24 +21,8 @@ import java.io.IOException;
  *       much was read. With a ticket, its receipts follow.
  * </ul>
  */
-public final class Messages {
+final class Messages {
   private Messages() {}
-
-  public static byte[] encode(Wire.Writer writer) {
-    return Wire.encode(writer);
-  }
-
-  public static <T> T decode(byte[] message, Wire.Reader<T> reader) {
-    return Wire.decode(message, reader);
-  }
-
-  public static DataInput reader(byte[] message) {
-    return Wire.reader(message);
-  }
-
-  static DataInput reader(byte[] bytes, int offset, int length) {
-    return Wire.reader(bytes, offset, length);
-  }
 
   static void writeReading(Reading reading, DataOutput out) throws IOException {
     Wire.writeLong(out, reading.tiles());

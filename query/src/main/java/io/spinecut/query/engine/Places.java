@@ -58,7 +58,7 @@ final class Places {
     }
     offsets = new int[size + 1];
     encoded =
-        Messages.encode(out -> {
+        Wire.encode(out -> {
           for (int place = 0; place < size; place++) {
             Wire.writeLong(out, layout.slotOf(pieces[place]));
             Wire.writeLong(out, layout.crown().lineageOf(pieces[place]));
@@ -110,7 +110,7 @@ final class Places {
   }
 
   private byte[] input(int chunk, IntPredicate wanted, Known known) {
-    return Messages.encode(out -> {
+    return Wire.encode(out -> {
       Wire.writeLong(out, count(chunk, wanted));
       for (int place = first(chunk); place < first(chunk + 1); place++) {
         if (wanted.test(pieces[place])) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ final class SmallOutputs {
     for (int task = 0; task < starts.length; task++) {
       int start = starts[task];
       if (start > 0) {
-        reader.read(task, Messages.reader(bytes, start + 1, Byte.toUnsignedInt(bytes[start])));
+        reader.read(task, Wire.reader(bytes, start + 1, Byte.toUnsignedInt(bytes[start])));
       }
     }
   }

@@ -154,7 +154,7 @@ public final class Sweep {
     Reading reading = Reading.NONE;
     List<Receipt> receipts = new ArrayList<>();
     for (byte[] output : outputs) {
-      DataInput in = Messages.reader(output);
+      DataInput in = Wire.reader(output);
       for (int at = 0; at < partials.length; at++) {
         partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
       }

@@ -9,8 +9,8 @@ import io.spinecut.tree.error.SpinecutException;
  *     distinct ones than this
  * @param runBytes a task's table is put away once it takes this much heap, or a few times as much
  *     if its keys repeat
- * @param partitionBytes about what one partition's table is to take, or a few times as much in a
- *     large cluster
+ * @param partitionBytes about what one partition's table is to take, or a few times as much if
+ *     there are over a thousand
  * @param broadcastBytes a larger table is not sent to every worker: tasks ask for their keys
  * @param maxGroups the most groups or distinct values of a query
  * @param maxKeyBytes the most bytes in all their keys, of which those of under eight take none

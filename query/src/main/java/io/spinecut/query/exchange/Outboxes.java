@@ -25,16 +25,22 @@ public final class Outboxes {
    */
   private static final int LARGER = 8;
 
+  /** A worker that has kept so many groups makes larger runs too, since each is read in parts. */
+  private static final int MANY_KEPT = 4_000_000;
+
+  /** The first groups, up to one in so many of those that may go, aren't worth hashing. */
+  private static final int UNHASHED = 8;
+
   /** What the tasks have made of one sink so far. */
   private static final class Seen {
     final KeySketch sketch = new KeySketch();
     final AtomicLong groups = new AtomicLong();
     volatile boolean many;
 
-    /** How many groups the tasks have kept, and whether those are mostly the same ones. */
+    /** How many groups the tasks have kept, and whether they are to make larger runs. */
     long kept;
 
-    volatile boolean repeats;
+    volatile boolean larger;
   }
 
   private final @Nullable Ticket ticket;
@@ -86,7 +92,7 @@ public final class Outboxes {
       long footprint = table.footprint();
       if (footprint <= small
           || (footprint <= LARGER * small
-              && (table.size() <= ticket.inlineGroups() || seen(id).repeats))) {
+              && (table.size() <= ticket.inlineGroups() || seen(id).larger))) {
         return table;
       }
       keep(id, kind, table);
@@ -114,7 +120,7 @@ public final class Outboxes {
       }
       Seen all = seen(id);
       boolean stays = ticket.again() || all.many || table.footprint() > 2 * ticket.runBytes();
-      if (!stays && all.groups.addAndGet(table.size()) <= ticket.inlineGroups()) {
+      if (!stays && all.groups.addAndGet(table.size()) <= ticket.inlineGroups() / UNHASHED) {
         return partial;
       }
       GroupHashes hashes = groups.hashes(table, ticket.exchange());
@@ -158,7 +164,7 @@ public final class Outboxes {
           all.sketch.add(receipt.sketch);
           receipt.sketch.dropBelow(all.sketch);
           all.kept += receipt.groups;
-          all.repeats = all.kept > 2 * all.sketch.estimate();
+          all.larger = all.kept > Math.min(MANY_KEPT, 2 * all.sketch.estimate());
         }
       }
       if (hasReceipts()) {

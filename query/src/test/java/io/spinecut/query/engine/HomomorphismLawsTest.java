@@ -13,6 +13,7 @@ import io.spinecut.query.plan.Arguments;
 import io.spinecut.query.plan.Boundary;
 import io.spinecut.query.plan.Homomorphism;
 import io.spinecut.query.plan.Origin;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Profile;
@@ -205,12 +206,12 @@ class HomomorphismLawsTest {
   }
 
   private static byte[] encoded(Homomorphism<Object, ?> scan, Object summary) {
-    return Messages.encode(out -> scan.write(summary, out));
+    return Wire.encode(out -> scan.write(summary, out));
   }
 
   private static Object decoded(Homomorphism<Object, ?> scan, Object summary) {
     try {
-      return scan.read(Messages.reader(encoded(scan, summary)));
+      return scan.read(Wire.reader(encoded(scan, summary)));
     } catch (IOException e) {
       throw new AssertionError(e);
     }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
-import io.spinecut.query.engine.Messages;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.plan.Wire;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
@@ -46,7 +46,7 @@ class GroupTableTest {
       for (int tile = 0; tile < 3; tile++) {
         addTile(random, bits, table, expected);
       }
-      merged.addAll(Messages.reader(Messages.encode(table::write)));
+      merged.addAll(Wire.reader(Wire.encode(table::write)));
     }
     assertThat(merged.size()).isEqualTo(expected.size());
     Scratch scratch = new Scratch();
@@ -147,7 +147,7 @@ class GroupTableTest {
     table.add(count, each(count, (_, row, into) -> into.addNumber(numbers.get(row))));
     table.add(count, each(count, (_, row, into) -> into.addString(Slice.of(strings.get(row)))));
     GroupTable merged = new GroupTable(1, new int[0]);
-    merged.addAll(Messages.reader(Messages.encode(table::write)));
+    merged.addAll(Wire.reader(Wire.encode(table::write)));
     merged.add(
         count,
         each(count, (_, row, into) -> into.addNumeral(Slice.of(numbers.get(row).toPlainString()))));
