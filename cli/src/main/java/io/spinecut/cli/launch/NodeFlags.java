@@ -44,6 +44,8 @@ public final class NodeFlags {
   private static final List<String> COMPILE_EARLY =
       List.of(
           "-XX:Tier0InvokeNotifyFreqLog=4",
+          // What was compiled while the optimizer was behind would stay so for 2,048 calls.
+          "-XX:Tier2InvokeNotifyFreqLog=7",
           "-XX:Tier3InvocationThreshold=16",
           "-XX:Tier3MinInvocationThreshold=8",
           "-XX:Tier3InvokeNotifyFreqLog=8",

@@ -112,7 +112,7 @@ final class ApiRehearsal implements AutoCloseable {
   /** Throws if the query is refused. */
   void ask(int document, String query) {
     try {
-      var url = server.url().resolve("/v1/queries/" + UUID.randomUUID()).toURL();
+      var url = server.url().resolve("/v1/queries/" + UUID.randomUUID() + "?wait=60000").toURL();
       var request = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
       request.setRequestMethod("PUT");
       request.setRequestProperty("Authorization", "Bearer " + token);

@@ -94,7 +94,7 @@ final class Coordinator {
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
     if (config.warmup()) {
-      parts.add(new Warmup(Warmup.Course.COORDINATOR, config.dir(), () -> {})).start(identity);
+      parts.add(new Warmup(config.dir(), catalog)).start(identity);
       parts.add(Warmup.startOnLedger(catalog));
     }
 

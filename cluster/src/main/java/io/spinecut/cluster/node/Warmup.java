@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -66,6 +67,12 @@ final class Warmup implements AutoCloseable {
 
   private static final int QUIET_ROUNDS = 3;
   private static final int FIRST_SAMPLES = 2;
+
+  /** A coordinator's ends with a trickle of queries: see {@link #trickle}. */
+  private static final int TRICKLED_A_ROUND = 100;
+
+  private static final int TRICKLED_A_LEDGER_CALL = 4;
+  private static final Duration TRICKLE_GAP = Duration.ofMillis(5);
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
 
   /** How large the documents are, and the most rounds. */
@@ -93,12 +100,23 @@ final class Warmup implements AutoCloseable {
   private final Course course;
   private final Path scratch;
   private final Runnable giveWay;
+  private final Runnable askLedger;
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private volatile boolean running;
   private volatile boolean closed;
 
   /** {@code giveWay} holds it back while real queries need the cores. */
   Warmup(Course course, Path nodeFolder, Runnable giveWay) {
+    this(course, nodeFolder, giveWay, () -> {});
+  }
+
+  /** A coordinator's, which also takes the catalog's voters through their part of a query. */
+  Warmup(Path nodeFolder, Catalog catalog) {
+    this(Course.COORDINATOR, nodeFolder, () -> {}, () -> lookUpNothing(catalog, 1));
+  }
+
+  private Warmup(Course course, Path nodeFolder, Runnable giveWay, Runnable askLedger) {
+    this.askLedger = askLedger;
     this.scratch = nodeFolder.resolve("warm-up");
     this.course = course;
     this.giveWay = giveWay;
@@ -170,17 +188,20 @@ final class Warmup implements AutoCloseable {
    * does, so the voters compile that path too. It changes nothing.
    */
   static AutoCloseable startOnLedger(Catalog catalog) {
-    Runnable warm =
-        () -> {
-          try {
-            for (int i = 0; i < LEDGER_CALLS && !Thread.currentThread().isInterrupted(); i++) {
-              var _ = catalog.query("warm-up", "no such ID");
-            }
-          } catch (SpinecutException e) {
-            LOG.info("the catalog was not warmed up: {}", e.getMessage());
-          }
-        };
-    return Thread.ofVirtual().name("ledger-warm-up").start(warm)::interrupt;
+    return Thread.ofVirtual()
+            .name("ledger-warm-up")
+            .start(() -> lookUpNothing(catalog, LEDGER_CALLS))
+        ::interrupt;
+  }
+
+  private static void lookUpNothing(Catalog catalog, int times) {
+    try {
+      for (int i = 0; i < times && !Thread.currentThread().isInterrupted(); i++) {
+        var _ = catalog.query("warm-up", "no such ID");
+      }
+    } catch (SpinecutException e) {
+      LOG.info("the catalog was not warmed up: {}", e.getMessage());
+    }
   }
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
@@ -256,12 +277,32 @@ final class Warmup implements AutoCloseable {
           }
         }
       } while (goOn.test(++round));
+      if (api != null) {
+        trickle(api, samples.getFirst().queries(), round * TRICKLED_A_ROUND);
+      }
       return round;
     } finally {
       documents.forEach(LocalDocument::close);
       if (groups != null) {
         groups.close();
       }
+    }
+  }
+
+  /**
+   * During the rounds the optimizing compiler is far behind, and drops from its queue most of what
+   * runs only once a query. This keeps that code in use, for little CPU, while it catches up.
+   */
+  private void trickle(ApiRehearsal api, List<String> templates, int queries) {
+    long start = System.nanoTime();
+    for (int asked = 0;
+        asked < queries && !closed && System.nanoTime() - start < LONGEST.toNanos() / 2;
+        asked++) {
+      api.ask(0, templates.get(asked % 2).formatted(990));
+      if (asked % TRICKLED_A_LEDGER_CALL == 0) {
+        askLedger.run();
+      }
+      LockSupport.parkNanos(TRICKLE_GAP.toNanos());
     }
   }
 
