@@ -53,7 +53,7 @@ final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
 
   private boolean mayBeat(Numbers column, BigDecimal best) {
     return !(NumberTotals.limit(column, monoid.sign) instanceof BigDecimal limit)
-        || monoid.sign * limit.compareTo(best) > 0;
+        || monoid.sign * Integer.signum(limit.compareTo(best)) > 0;
   }
 
   @Override
@@ -72,7 +72,7 @@ final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
   public int compare(Optional<BigDecimal> left, Optional<BigDecimal> right) {
     return left.isEmpty() || right.isEmpty()
         ? Boolean.compare(left.isPresent(), right.isPresent())
-        : monoid.sign * left.get().compareTo(right.get());
+        : monoid.sign * Integer.signum(left.get().compareTo(right.get()));
   }
 
   @Override
