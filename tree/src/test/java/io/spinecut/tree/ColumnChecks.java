@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that every operation of a column agrees with its strings. */
@@ -86,6 +89,7 @@ public final class ColumnChecks {
                   && values[row] != null
                   && test.test(Objects.requireNonNull(values[row])));
     }
+    checkLists(column, values, random);
     int[] codes = new int[rows + 128];
     int bound = column.codes(codes);
     Map<Integer, String> meanings = new HashMap<>();
@@ -97,6 +101,35 @@ public final class ColumnChecks {
       }
     }
     return values;
+  }
+
+  private static void checkLists(ValueColumn column, @Nullable String[] values, Random random) {
+    int rows = values.length;
+    for (int oneIn : new int[] {1, 2, 100}) {
+      long[] chosen = mask(rows, row -> values[row] != null && random.nextInt(oneIn) == 0);
+      List<@Nullable String> expected = new ArrayList<>();
+      IntStream.range(0, rows)
+          .filter(row -> Bits.get(chosen, row))
+          .forEach(row -> expected.add(values[row]));
+      List<@Nullable String> listed = new ArrayList<>();
+      column.list(chosen, rows, value -> listed.add(value.toString()));
+      assertThat(listed).isEqualTo(expected);
+      if (column.dictionary() instanceof ValueColumn.Dictionary dictionary) {
+        List<String> entries = new ArrayList<>();
+        dictionary.list(mask(dictionary.size(), _ -> true), value -> entries.add(value.toString()));
+        int[] packed = new int[rows + 128];
+        dictionary.pack(chosen, packed);
+        assertThat(Arrays.stream(packed, 0, expected.size()).mapToObj(entries::get).toList())
+            .isEqualTo(expected);
+      }
+    }
+    int longest =
+        Arrays.stream(values)
+            .filter(Objects::nonNull)
+            .mapToInt(it -> Slice.of(it).length())
+            .max()
+            .orElse(0);
+    assertThat(column.mayBeLongerThan(longest - 1)).isTrue();
   }
 
   private static void checkSynopsis(

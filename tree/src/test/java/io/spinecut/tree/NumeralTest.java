@@ -3,7 +3,9 @@ package io.spinecut.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -91,5 +93,22 @@ class NumeralTest {
             .isEqualTo(spelled.length - Numeral.format(number, 0, spelled, spelled.length));
       }
     }
+  }
+
+  @Test
+  void spellsEveryLengthOfLong() {
+    Random random = new Random(1);
+    long[] numbers = new long[20_000];
+    Arrays.setAll(numbers, at -> random.nextLong() >> at % Long.SIZE);
+    for (int digits = 0; digits <= Numeral.MAX_DIGITS; digits++) {
+      numbers[2 * digits] = Numeral.powerOfTen(digits);
+      numbers[2 * digits + 1] = Numeral.powerOfTen(digits) - 1;
+    }
+    numbers[numbers.length - 1] = Long.MAX_VALUE;
+    numbers[numbers.length - 2] = -Long.MAX_VALUE;
+    List<String> spelled = new ArrayList<>();
+    StringSink sink = text -> spelled.add(text.toString());
+    sink.addIntegers(numbers, numbers.length);
+    assertThat(spelled).isEqualTo(Arrays.stream(numbers).mapToObj(Long::toString).toList());
   }
 }

@@ -234,10 +234,11 @@ final class TileChecks {
     @Nullable String[] own = ColumnChecks.strings(tile.value(ANY), rows);
     @Nullable String[] values = ColumnChecks.strings(unfolded.tile.value(ANY), unfolded.rows);
     int[][] fields = new int[tile.fields()][rows];
-    Arrays.stream(fields).forEach(places -> Arrays.fill(places, -1));
+    Arrays.stream(fields).forEach(lane -> Arrays.fill(lane, -1));
     int[] rowAtDepth = new int[unfolded.rows];
     boolean[] holds = new boolean[rows];
     boolean hasBlanks = false;
+    int[] places = new int[rows];
     int row = 0;
     for (int place = 0; place < unfolded.rows; place++) {
       Label label = unfolded.labels.get(place);
@@ -245,6 +246,7 @@ final class TileChecks {
       if (row < rows && ranks[row] == unfolded.ranks[place] && labels.get(row).equals(label)) {
         assertThat(depths[row]).isEqualTo(depth);
         assertThat(own[row]).isEqualTo(values[place]);
+        places[row] = place;
         rowAtDepth[depth] = row++;
         continue;
       }
@@ -254,17 +256,47 @@ final class TileChecks {
         assertThat(values[place]).isBlank();
         hasBlanks = true;
       } else {
-        int[] places = fields[tile.findField(LabelTest.named(NodeKind.ELEMENT, label.name()))];
-        assertThat(places[parent]).isEqualTo(-1);
-        places[parent] = place;
+        int[] lane = fields[tile.findField(LabelTest.named(NodeKind.ELEMENT, label.name()))];
+        assertThat(lane[parent]).isEqualTo(-1);
+        lane[parent] = place;
       }
     }
     assertThat(row).isEqualTo(rows);
     assertThat(tile.hasFoldedText()).isEqualTo(hasBlanks);
     assertThat(tile.findField(LabelTest.named(NodeKind.ELEMENT, "absent"))).isEqualTo(-1);
     assertMask(holders, rows, holder -> holds[holder]);
+    if (fields.length > 0 || hasBlanks) {
+      checkJoinedText(unfolded, values, places);
+    }
     for (int lane = 0; lane < fields.length; lane += 1 + random.nextInt(1 + fields.length / 4)) {
       checkLane(tile.field(lane), fields[lane], unfolded, values);
+    }
+  }
+
+  /** The places are the unfolded rows of those here. */
+  private void checkJoinedText(TileChecks unfolded, @Nullable String[] values, int[] places) {
+    LabelTest hasText = LabelTest.of(NodeKind.ELEMENT, NodeKind.TEXT, NodeKind.TEXT_FRAGMENT);
+    int[] tops = random.ints(4, 0, rows).filter(row -> row != tile.hole()).toArray();
+    int[] starts = new int[rows + 128];
+    int[] ends = new int[rows + 128];
+    byte[] text =
+        tile.joinText(
+            ColumnChecks.mask(rows, row -> Arrays.stream(tops).anyMatch(top -> top == row)),
+            Slice.of("[hole]").bytes(),
+            starts,
+            ends);
+    for (int top : tops) {
+      StringBuilder expected = new StringBuilder();
+      int place = places[top];
+      do {
+        if (place == unfolded.tile.hole()) {
+          expected.append("[hole]");
+        } else if (values[place] != null && hasText.matches(unfolded.labels.get(place))) {
+          expected.append(values[place]);
+        }
+      } while (++place < unfolded.rows && unfolded.depths[place] > depths[top]);
+      assertThat(new Slice().set(text, starts[top], ends[top]).toString())
+          .isEqualTo(expected.toString());
     }
   }
 

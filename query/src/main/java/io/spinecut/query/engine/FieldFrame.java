@@ -76,6 +76,15 @@ final class FieldFrame extends MemoFrame {
     return real;
   }
 
+  /** The test isn't ruled out, so it is for this name or any. */
+  @Override
+  boolean areKnownToPass(LabelTest test, long[] rows) {
+    return real != null
+        && test.passesEveryType()
+        && test.refinement() == null
+        && scratch().isWithin(rows, real);
+  }
+
   @Override
   public int fieldAt(long position) {
     long offset = position - origin().start();

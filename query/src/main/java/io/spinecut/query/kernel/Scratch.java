@@ -118,7 +118,8 @@ public final class Scratch {
 
   public long[] all() {
     if (all == null) {
-      all = range(0, rows);
+      all = mask();
+      Bits.fill(all, rows);
     }
     return all;
   }

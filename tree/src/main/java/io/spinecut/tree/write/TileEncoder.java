@@ -9,7 +9,6 @@ import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobWriter;
 import io.spinecut.tree.file.Packing;
-import io.spinecut.tree.format.v3.RowSets;
 import io.spinecut.tree.format.v3.TileHeader;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
@@ -99,8 +98,7 @@ final class TileEncoder {
     if (tile.roots < tile.rows) {
       out.body().writeLongs(tile.parentheses(), Bits.words(2 * tile.rows));
       out.end(Section.PARENTHESES);
-      RowSets.write(tile.rootRows, tile.roots, tile.rows, out.body());
-      out.end(Section.ROOTS);
+      out.addRoots(tile.rootRows);
     }
     labels.writeRowCodes(out);
     if (folder.isFolded()) {

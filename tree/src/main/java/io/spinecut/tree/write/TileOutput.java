@@ -82,6 +82,15 @@ final class TileOutput implements ColumnOutput {
     return increment(Count.SETS);
   }
 
+  /** The roots are the first set as well as a section, since records' fields are often on them. */
+  void addRoots(long[] mask) {
+    int start = body.size();
+    int at = TileHeader.REFERENCE_BYTES * addSet(mask);
+    int target = TileHeader.reference(Section.ROOTS);
+    System.arraycopy(sets.array(), at, header.bytes(), target, TileHeader.REFERENCE_BYTES);
+    Bytes.setInt(header.bytes(), target + Integer.BYTES, body.size() - start);
+  }
+
   /** The column is -1 if the lane has none. */
   void addLane(int firstLabel, int set, int column, boolean isInDocumentOrder) {
     for (int field : new int[] {firstLabel, set, column + 1, isInDocumentOrder ? 1 : 0}) {

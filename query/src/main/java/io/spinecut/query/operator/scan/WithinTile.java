@@ -59,6 +59,12 @@ class WithinTile extends Filter {
 
   private void retainParents(Frame frame, long[] rows) {
     Scratch scratch = frame.scratch();
+    List<Frame> fields = frame.fieldsWith(marks);
+    if (fields.size() == 1 && frame.isRuledOut(marks)) {
+      Bits.and(fields.getFirst().real(), rows, scratch.rows());
+      fields.getFirst().retain(marks, rows);
+      return;
+    }
     long[] rest = withoutMarkedField(frame, rows);
     Bits.andNot(rows, rest, rows, scratch.rows());
     if (!frame.isRuledOut(marks) && !scratch.isEmpty(rest)) {

@@ -79,7 +79,11 @@ final class StoredTile implements Tile {
 
   @Override
   public void roots(long[] into) {
-    RowSets.read(sections.read(Section.ROOTS), 0, header.get(Count.ROOTS), rows, into);
+    if (header.hasRootsAsFirstSet()) {
+      Bits.copy(sections.set(0), into, rows);
+    } else {
+      RowSets.read(sections.read(Section.ROOTS), 0, header.get(Count.ROOTS), rows, into);
+    }
   }
 
   @Override

@@ -134,6 +134,13 @@ public final class TileHeader {
     return pageReference(get(Count.PAGES)) + REFERENCE_BYTES * set;
   }
 
+  boolean hasRootsAsFirstSet() {
+    return get(Count.SETS) > 0
+        && size(setReference(0)) == get(Count.ROOTS)
+        && start(setReference(0)) == start(reference(Section.ROOTS))
+        && size(reference(Section.ROOTS)) > 0;
+  }
+
   int start(int reference) {
     return Bytes.getInt(bytes, reference);
   }
