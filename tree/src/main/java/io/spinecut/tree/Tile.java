@@ -75,7 +75,13 @@ public interface Tile {
   }
 
   /** Writes each row's index into the returned list. */
-  List<Label> labels(int[] into);
+  Labels labels(int[] into);
+
+  /** A tile's labels by code. */
+  interface Labels extends List<Label> {
+    /** Makes no label. The bytes stay valid while the tile is in use. */
+    void readName(int code, Slice into);
+  }
 
   /**
    * Visits the labels here that pass, those of attributes and folded nodes too, without reading a

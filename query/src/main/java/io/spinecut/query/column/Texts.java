@@ -84,19 +84,12 @@ public abstract class Texts {
     };
   }
 
-  /** Strings given by a code below {@code bound} on each row, each computed once. */
-  public static Texts coded(Scratch scratch, int[] codes, int bound, IntFunction<byte[]> decode) {
+  /** Strings given by a code below {@code bound} on each row, whose reader takes the code. */
+  public static Texts byCode(Scratch scratch, int[] codes, int bound, Reader entries) {
     return new Texts(scratch) {
-      private final byte[][] entries = new byte[bound][];
-
       @Override
       public void read(int row, Slice into) {
-        int code = codes[row];
-        if (entries[code] == null) {
-          entries[code] = decode.apply(code);
-          Heap.expect(entries[code].length);
-        }
-        into.set(entries[code], 0, entries[code].length);
+        entries.read(codes[row], into);
       }
 
       @Override
@@ -105,6 +98,22 @@ public abstract class Texts {
         return bound;
       }
     };
+  }
+
+  /** The same for entries that are computed, each once. */
+  public static Texts coded(Scratch scratch, int[] codes, int bound, IntFunction<byte[]> decode) {
+    byte[][] entries = new byte[bound][];
+    return byCode(
+        scratch,
+        codes,
+        bound,
+        (code, into) -> {
+          if (entries[code] == null) {
+            entries[code] = decode.apply(code);
+            Heap.expect(entries[code].length);
+          }
+          into.set(entries[code], 0, entries[code].length);
+        });
   }
 
   /** Points the slice at a row's string. The bytes stay valid while the tile is in hand. */

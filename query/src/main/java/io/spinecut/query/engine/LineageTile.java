@@ -76,7 +76,7 @@ record LineageTile(List<Label> ancestors) implements Tile {
   }
 
   @Override
-  public List<Label> labels(int[] into) {
+  public Labels labels(int[] into) {
     throw onlyLabels();
   }
 

@@ -249,39 +249,55 @@ public final class KeyList implements StringSink {
   private void keep(byte[] from, int start, int length) {
     if (size >= starts.length) {
       Heap.expect(6L * size);
-      starts = Arrays.copyOf(starts, size + size / 2 + 16);
+      starts = Arrays.copyOf(starts, Math.max(words.length, size + size / 2 + 16));
     }
     long needed = (long) used + Integer.BYTES + length;
     if (needed > bytes.length) {
       if (needed > Integer.MAX_VALUE - 8) {
         throw Heap.tooLarge();
       }
-      int capacity = (int) Math.min(Integer.MAX_VALUE - 8, needed + used / 2 + 256);
+      int capacity =
+          (int) Math.min(Integer.MAX_VALUE - 8, needed + (size < DOUBLED ? used : used / 2) + 256);
       Heap.expect(capacity);
       bytes = Arrays.copyOf(bytes, capacity);
     }
     Bytes.setInt(bytes, used, length);
     starts[size] = used + Integer.BYTES;
-    System.arraycopy(from, start, bytes, starts[size], length);
+    copyLong(from, start, bytes, starts[size], length);
     used = (int) needed;
     longBytes += length;
+  }
+
+  /** A long value has a word or more, and most have so few that a call would cost more. */
+  private static void copyLong(byte[] from, int start, byte[] into, int at, int length) {
+    if (length > 2 * Long.BYTES) {
+      System.arraycopy(from, start, into, at, length);
+    } else {
+      Bytes.setLong(into, at, Bytes.getLong(from, start));
+      Bytes.setLong(
+          into, at + length - Long.BYTES, Bytes.getLong(from, start + length - Long.BYTES));
+    }
   }
 
   int length(int at) {
     return Bytes.getInt(bytes, starts[at] - Integer.BYTES);
   }
 
-  /** Whether two long values have the same bytes. */
+  /** Whether two long values have the same bytes. It is asked of equal hashes, so they will. */
   boolean sameBytes(int at, KeyList other, int otherAt) {
+    int length = length(at);
+    if (length != other.length(otherAt)) {
+      return false;
+    }
     int start = starts[at];
     int otherStart = other.starts[otherAt];
-    return Arrays.equals(
-        bytes,
-        start,
-        start + length(at),
-        other.bytes,
-        otherStart,
-        otherStart + other.length(otherAt));
+    int last = length - Long.BYTES;
+    long differs =
+        Bytes.getLong(bytes, start + last) ^ Bytes.getLong(other.bytes, otherStart + last);
+    for (int done = 0; done < last; done += Long.BYTES) {
+      differs |= Bytes.getLong(bytes, start + done) ^ Bytes.getLong(other.bytes, otherStart + done);
+    }
+    return differs == 0;
   }
 
   int form(int at) {

@@ -7,7 +7,6 @@ import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -121,7 +120,7 @@ record RandomTile(int[] depths, int[] parents, int hole) implements Tile {
   }
 
   @Override
-  public List<Label> labels(int[] into) {
+  public Labels labels(int[] into) {
     throw new UnsupportedOperationException();
   }
 

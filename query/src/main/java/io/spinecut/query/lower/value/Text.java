@@ -233,8 +233,9 @@ public sealed interface Text {
     @Override
     public Column column() {
       return Text.of(
-              Nodes.labelText(
-                  local ? "local-name" : "name", (Label label) -> of(local, label.name())))
+              local
+                  ? Nodes.labelText("local-name", (Label label) -> of(local, label.name()))
+                  : Nodes.name())
           .column();
     }
   }

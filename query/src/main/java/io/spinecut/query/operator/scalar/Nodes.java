@@ -161,7 +161,19 @@ public final class Nodes {
     }
   }
 
-  /** A string made from each row's label, such as its name. The name tells functions apart. */
+  /** Each row's name, as it is written. */
+  public static Operator<Texts> name() {
+    return stored(
+        "name",
+        List.of("label"),
+        frame -> {
+          int[] codes = frame.scratch().ints();
+          Tile.Labels labels = frame.tile().labels(codes);
+          return Texts.byCode(frame.scratch(), codes, labels.size(), labels::readName);
+        });
+  }
+
+  /** A string made from each row's label, such as its type. The name tells functions apart. */
   public static Operator<Texts> labelText(String name, Function<Label, String> body) {
     return stored(
         name,

@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
@@ -108,7 +107,7 @@ final class ExpandedTile extends TileView {
   }
 
   @Override
-  public List<Label> labels(int[] into) {
+  public Labels labels(int[] into) {
     Arrays.fill(into, 0, rows, labels.textCode());
     int[] codes = stored.attributes().labels;
     int[] places = attributePlaces();

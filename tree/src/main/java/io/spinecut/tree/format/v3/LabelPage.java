@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.Bytes;
 import java.util.Arrays;
@@ -75,6 +76,10 @@ public final class LabelPage {
       labels[index] = label;
     }
     return label;
+  }
+
+  void readName(int code, Slice into) {
+    into.set(bytes, nameStart(code - firstCode), nameStart(code - firstCode + 1));
   }
 
   /** The first code here that lies in a range and passes, or -1. */

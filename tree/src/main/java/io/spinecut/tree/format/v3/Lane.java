@@ -7,7 +7,6 @@ import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,7 @@ final class Lane implements Tile {
   }
 
   @Override
-  public List<Label> labels(int[] into) {
+  public Labels labels(int[] into) {
     Arrays.fill(into, 0, rows(), firstLabel);
     for (int code = firstLabel + 1; code < endLabel; code++) {
       long[] mask = rowsWith(code);

@@ -153,7 +153,7 @@ final class StoredTile implements Tile {
   }
 
   @Override
-  public List<Label> labels(int[] into) {
+  public Labels labels(int[] into) {
     codes().unpack(into);
     if (hole >= 0) {
       into[hole] = labels.holeCode();

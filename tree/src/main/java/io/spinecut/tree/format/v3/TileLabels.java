@@ -4,7 +4,9 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
+import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.format.v3.TileHeader.Count;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The labels of the frequent names are in the header. The others are spread over pages by the
  * hash of their name, so a look-up in a tile with thousands of names reads one small page at most.
  */
-final class TileLabels extends AbstractList<Label> implements RandomAccess {
+final class TileLabels extends AbstractList<Label> implements RandomAccess, Tile.Labels {
   static final Label HOLE = new Label(NodeKind.HOLE, "", JsonType.NONE);
   static final Label TEXT = new Label(NodeKind.TEXT, "", JsonType.NONE);
 
@@ -62,6 +64,15 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess {
       return pageWith(code).label(code);
     }
     return code == holeCode() ? HOLE : TEXT;
+  }
+
+  @Override
+  public void readName(int code, Slice into) {
+    if (code < stored) {
+      pageWith(code).readName(code, into);
+    } else {
+      into.clear();
+    }
   }
 
   boolean isField(int code) {

@@ -130,7 +130,7 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   }
 
   @Override
-  public List<Label> labels(int[] into) {
+  public Labels labels(int[] into) {
     int mark = scratch.temporary.mark();
     int[] codes = scratch.temporary.ints(stored.rows());
     stored.labels(codes);
