@@ -51,7 +51,7 @@ lighter would have put a test into the tokenizers' loops, and would have been wr
 
 The first plan learnt only from finished tiles. But a slice is 8 MiB and makes about three, so the first is now sized by folding 4,096
 rows of it on trial. Tiles a GB: `posts` 360, `comments` 380, `threads` 420, `wiki` 460, `commits` 550, `clades` 680, `map` 800 and
-`entities` 1,020. The last three are full by their rows.
+`entities` 1,020. The last three are full by their rows; `map` and `entities` [now have half as many](what-a-tile-costs.md#what-each-change-gained).
 
 A cut used to take a heavy node together with its earlier siblings, which on a chain are its parent's fields. One stranded record in
 each tile is enough to put the name on the piece's rim and make every tile a mixed one. A cut now leaves the leaves at both ends of a
@@ -81,6 +81,7 @@ in doubt. A sink's buffers grew from 5 to 12 MB to 17 to 40 MB, so a worker now 
 A query that needs the unfolded view pays to lay it out: 1.3 ns a node on flat records, and 2 to 4.5 where gaps are as many as rows.
 The aim was 1 to 2. On pretty-printed XML such queries take about twice the release's time: `count(//clade/*[last()])` 910 ms a GB against
 390, and `count(//title[contains(., 'Network')])` on DBLP, where a few titles have children, 935 against 450. On JSON they are about level.
+The second of those [no longer unfolds](searching-text.md#values-with-children). The first still does, and takes about 0.7 of what it did.
 
 ## What failed
 
@@ -92,6 +93,8 @@ The aim was 1 to 2. On pretty-printed XML such queries take about twice the rele
   spread evenly over its lines. The remaining cure is for the tokenizers to emit runs themselves, which wasn't tried.
 - **Placing every value of a view** to read a few strings made the DBLP query three times the release's. A view now goes from a row to its
   value in a few steps. For dense reads that was no quicker than placing all, so it is used below one value in eight.
+- **Unfolding by whole words.** Putting each word of a view's masks together in a register, and placing rows with no store that a later load needs, changed
+  `count(//clade/*[last()])` from 585 to 563 and two like it for the worse. Its time is spread over six passes on gaps. What would help is a sibling scan that works on runs, and it wasn't built.
 - **Scratch arrays kept by the order of requests.** With tiles of megabytes, any slot can grow to the largest array. They are now shelved
   by size. This was changed on reasoning, and not measured by itself.
 

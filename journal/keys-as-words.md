@@ -41,6 +41,8 @@ They include the gains of fields as columns. What remains is spread over finding
 On 2 GB, with four workers on 8 of those busy cores, C4's median wait was 119 ms and its least 75, before merging went by slots.
 The filter alone then waited 55 to 83 ms. It wasn't measured on a quiet machine.
 
+[Keys in bulk](keys-in-bulk.md) has what came next for the tasks.
+
 ## A cold coordinator
 
 On 16 machines, C4 and C7 were the whole of the busy hour's p99 of 1 s, and C7 spent 200 to 500 ms in the driver after its superstep.

@@ -69,8 +69,29 @@ The filter itself takes about 0.4 ns a byte of prose. On DBLP the largest items 
 - **Prefetching** by a load from each cache line, for 16 blocks at a time, gained 0 to 15% when alternated in one process, which was within the noise. It was removed.
 - I took memory for 0.1 ns a byte. With the other cores busy, and several streams of small parts, it was 0.2 to 0.3.
 
+## Values with children
+
+One value that is cut into fragments, or one title with `<i>` in it, used to unfold its tile for any search of that field. That was most of the time on
+the synthetic threads, and made DBLP twice as slow as release 0.1.0. The stored tile now walks just the subtrees that are wanted (`SubtreeTexts`), and reads
+each folded node's text from its lane. Task ms a GB, measured as in [what a tile costs](what-a-tile-costs.md); the last five in two processes, on real samples repeated to 125 MB or on `clades`:
+
+| Search | Before | After |
+|---|---|---|
+| T10, bodies of which a few are huge | 87 | 39 |
+| W3, the same in XML | 54 | 33 |
+| DBLP's titles | 341 | 71 |
+| PubMed's abstracts | 346 | 63 |
+| XMark's descriptions, all of which have children | 1,479 | 573 |
+| a small element with two fields | 2,690 | 796 |
+| whole records of DBLP | 5,459 | 2,729 |
+
+The first version called a visitor for each node and grew a new array for each tile. Writing into a pooled array, and keeping each distinct whitespace at hand, took a quarter to a third off the last three.
+After `lower-case`, and for `matches`, the tile stays folded only if nothing folded lies below a wanted row.
+
+Storing huge values as planes would spare their decompression, which is a third of T10. It wasn't done, since a document of nothing but such values would double in size.
+
 ## Left
 
 - A common word costs a read of all the text, two to four times the floor. Words of under four bytes have no grams.
 - Packed lists have no gram filter. It would be larger than their compressed text.
-- A tile with a value long enough to be cut into fragments is unfolded for any search of that field, which is most of the time on the synthetic threads and wiki.
+- A search of whole records joins every value, with no filter to skip any.

@@ -40,13 +40,20 @@ Opening every tile of 256 MB and asking `mayHave`, `mayHaveParents` and `findFie
 At 360 to 1,020 tiles a GB that is 0.05 to 0.4 ms a GB. In a query the headers aren't in the cache: opening tiles was 2% of the samples
 over 22 forms of the matrix, reading entries 1%, and copying and checking sections 9%.
 
-The index's gain in whole queries wasn't measured by itself, since the ranges and filters that make skipping worthwhile came with it, and
-neither was the gain on a cold disk.
+Its gain in whole queries was measured later, by a build in which no range or filter rules a tile out, as in [what a tile costs](what-a-tile-costs.md). Task ms a GB:
+
+| | T8 | W4 | C6 | M2 | G4 | P2 | E3 | L2 | C1, which skips nothing |
+|---|---|---|---|---|---|---|---|---|---|
+| Without | 8.0 | 10.3 | 4.4 | 3.5 | 7.9 | 2.7 | 7.5 | 9.1 | 3.2 |
+| With | 2.2 | 2.5 | 1.4 | 1.1 | 2.1 | 0.8 | 1.5 | 1.8 | 3.2 |
+
+The floor above was too low: a header that isn't in the cache costs 0.55 µs. The gain on a cold disk wasn't measured.
 
 ## What it costs
 
 The fixed part of a header is 200 bytes. A label adds 7 and its name, a set 12, a lane 8, and a column 4 and its entry. Tiles of plain XML
 grew from 15.3% of their source to 15.4%, and their ingest was within 2% of the release's with folding switched off.
+All synopses together are 0.14 to 0.70% of the stored bytes of the eight schemas.
 
 ## What failed
 
