@@ -221,6 +221,36 @@ final class Guesses {
     return below;
   }
 
+  /** Whether more is learned from the tiles below a tile than from those above it. */
+  boolean rises() {
+    return insideBits == worlds() - 1 && Arrays.stream(scans).anyMatch(this::saturatesFromBelow);
+  }
+
+  /** The mirror of {@link #worldsBelow}: those of the tile that has this one in its hole. */
+  int worldsAbove(Object[][][] outcomes, int part, int possible) {
+    int set = 0;
+    for (int at = 0; at < scans.length; at++) {
+      int id = scans[at];
+      boolean isSet = saturatesFromBelow(id);
+      for (int world = 0; isSet && world < worlds(); world++) {
+        isSet =
+            (possible >>> world & 1) == 0
+                || (world & insideBit[id]) != 0
+                || twoValued(id).insideBit(outcomes[world][at][part]);
+      }
+      set |= isSet ? insideBit[id] : 0;
+    }
+    int above = 0;
+    for (int world = 0; world < worlds(); world++) {
+      above |= (world & set) == set ? 1 << world : 0;
+    }
+    return above;
+  }
+
+  private boolean saturatesFromBelow(int id) {
+    return insideBit[id] != 0 && twoValued(id).isSaturating();
+  }
+
   /**
    * Adds a tile's outcome in every world that it may be in, with limits if the tile can be visited
    * again.
@@ -266,11 +296,12 @@ final class Guesses {
     return dependence[id] & ~outsideBit[id] & ~insideBit[id];
   }
 
-  /** Whether a tile above this one has settled a scan for all below it, in every world. */
+  /** Whether another tile on its path has settled a scan for this one, in every world. */
   private boolean isSaturated(TileFrame frame, int id) {
-    boolean isSet = outsideBit[id] != 0 && twoValued(id).isSaturating();
+    int bit = outsideBit[id] | insideBit[id];
+    boolean isSet = bit != 0 && twoValued(id).isSaturating();
     for (int world = 0; isSet && world < worlds(); world++) {
-      isSet = !frame.mayBeIn(world) || (world & outsideBit[id]) != 0;
+      isSet = !frame.mayBeIn(world) || (world & bit) != 0;
     }
     return isSet;
   }

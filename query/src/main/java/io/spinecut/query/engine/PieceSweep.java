@@ -44,6 +44,9 @@ final class PieceSweep {
   /** The guessed worlds that a part's children may be in: by part plus one, with the top at 0. */
   private final int[] worlds;
 
+  /** Those that a part may be in, going by its children: by part plus one too. */
+  private final int[] worldsByChildren;
+
   private Reading reading = Reading.NONE;
 
   /** The scans that the next visit of the tiles settles. They all go the same way. */
@@ -70,6 +73,7 @@ final class PieceSweep {
     this.cancelled = cancelled;
     this.worlds = new int[skeleton.size() + 1];
     Arrays.fill(worlds, Guesses.ANY_WORLD);
+    this.worldsByChildren = worlds.clone();
     Origin hole = skeleton.hole() < 0 ? origin : origins[skeleton.hole()];
     frame.begin(
         piece.rim(), origin.start(), hole.start() + (skeleton.hole() < 0 ? 0 : origin.skipped()));
@@ -139,8 +143,11 @@ final class PieceSweep {
           }
           guesses.add(frame, outcomes, part, /* mayPutOff= */ skeleton.size() > 1);
           if (skeleton.hasChildren(part) && guesses.worlds() > 1) {
-            worlds[part + 1] =
-                guesses.worldsBelow(outcomes, part, worlds[skeleton.parent(part) + 1]);
+            worlds[part + 1] = guesses.worldsBelow(outcomes, part, worldsOf(part));
+          }
+          if (skeleton.parent(part) >= 0 && guesses.worlds() > 1) {
+            worldsByChildren[skeleton.parent(part) + 1] &=
+                guesses.worldsAbove(outcomes, part, worldsOf(part));
           }
         });
     for (int at = 0; at < summarized.length; at++) {
@@ -167,6 +174,10 @@ final class PieceSweep {
         && Arrays.stream(pass.collected()).anyMatch(id -> graph.sink(id).keepsBest());
   }
 
+  private int worldsOf(int part) {
+    return worlds[skeleton.parent(part) + 1] & worldsByChildren[part + 1];
+  }
+
   /** Whether a tile's roots are the piece's. */
   private boolean isTopmost(int part) {
     return origins[part].depth() == origins[0].depth();
@@ -174,7 +185,7 @@ final class PieceSweep {
 
   /** Does some work, for those targets, on the tiles that want it, and settles the relays. */
   private void forEachTile(int[] targets, IntPredicate wanted, IntConsumer work) {
-    boolean rising = !relays.isEmpty() && relays.getFirst().rises();
+    boolean rising = relays.isEmpty() ? pass.guesses().rises() : relays.getFirst().rises();
     int[] relayed = relays.isEmpty() ? NO_TARGETS : relays.stream().mapToInt(Relay::id).toArray();
     int[] both = Arrays.copyOf(relayed, relayed.length + targets.length);
     System.arraycopy(targets, 0, both, relayed.length, targets.length);
@@ -193,7 +204,8 @@ final class PieceSweep {
       }
       for (Relay relay : relays) {
         Homomorphism<Object, ?> scan = graph.scan(relay.id());
-        relay.add(part, passesOn ? scan.summarize(frame) : Solver.blank(skeleton, scan, part));
+        boolean matters = passesOn && !relay.isSaturated(part);
+        relay.add(part, matters ? scan.summarize(frame) : Solver.blank(skeleton, scan, part));
       }
       reading = tile == null ? reading : reading.plus(Reading.ofTile(tile.bytesRead()));
     }
@@ -209,7 +221,7 @@ final class PieceSweep {
     Tile tile = piece.tile(part);
     frame.open(
         part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));
-    frame.restrict(worlds[skeleton.parent(part) + 1]);
+    frame.restrict(worldsOf(part));
     frame.unfoldFor(targets);
     return tile;
   }

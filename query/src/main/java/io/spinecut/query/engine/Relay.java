@@ -44,6 +44,17 @@ abstract sealed class Relay {
   /** Whether another part sees this one. If not, any summary will do. */
   abstract boolean needsSummary(int part);
 
+  /** Whether the next part passes the same on whatever its rows are. */
+  boolean isSaturated(int part) {
+    if (!(scan instanceof Homomorphism.TwoValued<?> bits) || !bits.isSaturating()) {
+      return false;
+    }
+    @SuppressWarnings("unchecked")
+    var sides = (Homomorphism.TwoValued<Object>) bits;
+    Boundary<Object> boundary = boundary(part);
+    return rises() ? sides.insideBit(boundary.inside()) : sides.outsideBit(boundary.outside());
+  }
+
   abstract void add(int part, Object summary);
 
   /** The boundary of the next part. */

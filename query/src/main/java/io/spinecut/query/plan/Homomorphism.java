@@ -101,7 +101,7 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
 
     boolean insideBit(S inside);
 
-    /** Whether a part whose outside bit is set adds nothing to what lies above it. */
+    /** Whether it has one bit, and a part for which that is set passes it on whatever its rows. */
     default boolean isSaturating() {
       return false;
     }

@@ -30,7 +30,7 @@ class SkippingBySumsTest {
     final LocalDocument document;
 
     /** With a descent of 1 it is a chain. */
-    Tree(double descent, int least, int greatest, boolean asFields) {
+    Tree(double descent, int least, int greatest, boolean asFields, int chunks) {
       SplittableRandom random = new SplittableRandom(5);
       StringBuilder xml = new StringBuilder();
       List<Integer> path = new ArrayList<>();
@@ -49,7 +49,11 @@ class SkippingBySumsTest {
         }
       }
       document =
-          LocalIngest.inMemory(xml.toString(), IngestOptions.of(Format.XML).withTileRows(400));
+          LocalIngest.inMemory(
+              xml.toString(),
+              IngestOptions.of(Format.XML)
+                  .withTileRows(400)
+                  .withChunkBytes(xml.length() / chunks + 1));
     }
 
     long[] above(IntPredicate gives) {
@@ -105,7 +109,7 @@ class SkippingBySumsTest {
   void answersAreThoseOfAPlainLoop(double descent) {
     for (int least : new int[] {-1500, -500, 100}) {
       boolean asFields = (least < -1000) == (descent < 0.6);
-      Tree tree = new Tree(descent, least, least + 1000, asFields);
+      Tree tree = new Tree(descent, least, least + 1000, asFields, least < 0 ? 3 : 1);
       String weight = asFields ? "w" : "@w";
       long[] above = tree.above(_ -> true);
       long[] below = tree.below(_ -> true);
@@ -136,12 +140,27 @@ class SkippingBySumsTest {
 
   @Test
   void fewTilesHaveTheirNumbersRead() {
-    Tree tree = new Tree(0.4, -1000, 1000, false);
+    Tree tree = new Tree(0.4, -1000, 1000, false, 1);
     long all = tree.bytesRead("count(//*[@w > 0])");
 
     assertThat(tree.bytesRead("max(//*/sum(ancestor-or-self::*/@w))")).isLessThan(all / 3);
     assertThat(tree.bytesRead("max(//*/@w)")).isLessThan(all / 3);
     assertThat(tree.bytesRead("count(//*[sum(ancestor::*/@w) > 1000])")).isLessThan(all / 3);
     assertThat(tree.bytesRead("count(//*[sum(descendant::*/@w) > 100000])")).isLessThan(all / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aMarkSettlesTheTilesAboveItOnAChain(int chunks) {
+    Tree chain = new Tree(1, -1000, 1000, false, chunks);
+    String query = "count(//a[.//b[@w > 9]])";
+    int last =
+        IntStream.range(0, ITEMS)
+            .filter(item -> !chain.isA[item] && chain.weights[item] > 900)
+            .max()
+            .orElseThrow();
+
+    chain.assertAnswer(query, "" + chain.ofEachA(item -> item).filter(it -> it < last).count());
+    assertThat(chain.bytesRead(query)).isLessThan(chain.bytesRead("count(//*[@w > 0])") / 3);
   }
 }

@@ -146,7 +146,7 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
 
     @Override
     public boolean isSaturating() {
-      return axis == Axis.ANCESTOR;
+      return axis == Axis.ANCESTOR || axis == Axis.DESCENDANT;
     }
 
     @Override
