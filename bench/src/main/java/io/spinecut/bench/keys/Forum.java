@@ -80,6 +80,7 @@ public record Forum(int posts, int textBytes, long seed) {
   }
 
   /** The document, as XML. */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else lazily.
   public InputStream open() {
     int blocks = Math.ceilDiv(posts, BLOCK);
     int ahead = Math.min(8, Runtime.getRuntime().availableProcessors());

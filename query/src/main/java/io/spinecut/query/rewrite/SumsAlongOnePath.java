@@ -56,7 +56,7 @@ final class SumsAlongOnePath {
       steps.addFirst(path.right());
     }
     steps.addFirst(rest);
-    return steps;
+    return List.copyOf(steps);
   }
 
   /** Whether it is one step to ancestors, perhaps from a variable, and then children. */

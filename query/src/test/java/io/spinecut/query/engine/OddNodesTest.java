@@ -33,7 +33,7 @@ class OddNodesTest {
   private static final LocalDocument CLEAN_JSON = records(Format.JSON, null);
 
   /** An odd record's fields, and then queries with their answers. */
-  private enum Oddity {
+  enum Oddity {
     FIELD_WITH_CHILDREN(
         "<note>a <b>bold</b> one</note><size>2</size>",
         "\"note\":{\"b\":\"a bold one\"},\"size\":2",
