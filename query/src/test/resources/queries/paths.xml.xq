@@ -133,3 +133,6 @@ declare function local:f($n) { max(($n/@w, sum($n/*/*[1]/local:f(.)) + sum($n/*/
 (: A fold's constant 1 isn't the kernel's 1 once a fraction has raised the scale :)
 declare function local:f($n) { (if ($n/*) then 1 else 0.5) + sum($n/*/local:f(.)) }; local:f(/*) (: => 10.5 :)
 declare function local:f($n) { $n/round(1, 1) + sum($n/*/local:f(.)) }; local:f(/*), sum(//a/local:f(.)) (: => 14; 18 :)
+
+(: A walk that has nothing to carry still has a column as long as the tile :)
+for $n in //nothing group by $g := name($n) return [$g, count($n/preceding::*[1]), sum($n/./w)] (: =>  :)

@@ -168,7 +168,7 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
   @Override
   public Cells<V> evaluate(Frame frame) {
     if (isNever(frame)) {
-      return Cells.none();
+      return new Cells.Builder<V>(frame.scratch()).build();
     }
     Boundary<Circuit<V>> boundary = frame.boundary(this);
     List<@Nullable V> visitors = new ArrayList<>();
