@@ -55,6 +55,27 @@ Held to AVX2, both builds side by side, Q1, Q2 and Q4 on `random` went from 180,
 | sums over children as differences of a running sum over only those children, where each parent's come in one run | M4 32 → 13, W2 28 → 19 |
 | `.//a/b` as `.//b[parent::a]` where the start is no `a`: a scan of a mask for one of numbers | T5 45 → 28 |
 
+## Not scanning at all
+
+On a deep document one marked row settles a scan of ancestors for every tile below it, and a scan of descendants for every tile above. So a piece
+is visited in the direction in which its answer spreads, and a settled tile reads only its names. On the chain Q2 went from 68 to 14, and Q4 from 73 to 25.
+Marks on rows without siblings need no pairing either, which took Q1 there from 75 to 58.
+
+## Against the release
+
+Every run behind [the table in the docs](../docs/performance.md#plain-shapes), which also has [the bounds on sums](bounds-on-sums.md):
+
+| | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 |
+|---|---|---|---|---|---|---|
+| balanced, release 0.1.0 | 109, 138, 134 | 104, 110, 85 | 257, 288, 288 | 81, 112, 102 | 362, 388, 393 | 470, 437, 464 |
+| random, release 0.1.0 | 173, 184, 169 | 116, 124, 114 | 288, 212, 295 | 136, 141, 149 | 432, 410, 398 | 387, 401, 308 |
+| chain, release 0.1.0 | 94, 88, 83 | 85, 83, 53 | 197, 183, 119 | 68, 87, 65 | 155, 224, 157 | 396, 366, 248 |
+| caterpillar, release 0.1.0 | 95, 106, 95 | 97, 78, 92 | 192, 151, 173 | 95, 82, 96 | 236, 178, 266 | 332, 355, 344 |
+| balanced, now | 102, 100, 65 | 96, 82, 58 | 104, 64, 64 | 104, 89, 84 | 400, 362, 276 | 375, 364, 324 |
+| random, now | 86, 80, 93 | 68, 81, 76 | 35, 40, 37 | 81, 84, 89 | 372, 387, 349 | 395, 356, 342 |
+| chain, now | 58, 60, 39 | 16, 22, 25 | 27, 36, 36 | 26, 27, 26 | 91, 141, 57 | 227, 325, 236 |
+| caterpillar, now | 75, 76, 76 | 26, 24, 24 | 32, 32, 40 | 34, 36, 38 | 173, 105, 72 | 317, 308, 304 |
+
 ## What it costs
 
 | | Plain shapes | Realistic schemas |
@@ -64,7 +85,7 @@ Held to AVX2, both builds side by side, Q1, Q2 and Q4 on `random` went from 180,
 
 A tile gets no links if they might add more than a fifth to it, as for bare names with no values. Such tiles, those stored before, and the unfolded
 and expanded views work the links out, which takes the old pairing first. On `random` that made Q1, Q2 and Q4 take 1.5, 1.35 and 0.9 times what they did,
-and on the caterpillar 0.8 to 0.9. We took that over keeping two sets of scans.
+and on the caterpillar 0.8 to 0.9. Its joining loop has since lost three of its four reversals, which wasn't timed. We took that over keeping two sets of scans.
 
 ## What failed
 
