@@ -19,8 +19,8 @@ Later pages aren't recorded either. They are a function of the pinned text and v
 ## Not waiting for the pin
 
 A pin takes [6 to 9 ms](catalog.md#latency) at the median, and the workers need only the version. So they start on the version that this
-coordinator saw last, and their work is used only if the pin names the same upload. A guess costs nothing but work when it is wrong, which is
-about once for each coordinator after an ingest. A query that has to wait for a place doesn't guess. A short query now also [sends its answer with the pin](the-floor.md).
+coordinator saw last, and their work is used only if the pin names the same upload. A guess costs nothing but work when it is wrong, which was
+about once for each coordinator after an ingest, until coordinators [followed new versions](a-shorter-path.md#new-versions) in the background. A query that has to wait for a place doesn't guess. A short query now also [sends its answer with the pin](the-floor.md).
 
 ## Who goes first
 

@@ -1,6 +1,7 @@
 # The floor: what a query on a tiny document waits for
 
 **The problem.** On release 0.1.0 such a query took 16 ms on one host and 40 ms across machines 2 ms apart. Once tasks are cheap, that is most of the wait.
+This was the first round. [The second](a-shorter-path.md) halved it again.
 
 ## The floor on paper
 
@@ -63,6 +64,6 @@ the rest of its pin, which it used to overlap. Nothing holds the files before th
 ## Tried, or left
 
 - Only the quick compiler, with no profiling: 23.9 ms against 23.8, on two VMs. No gain.
-- A stream in place of each unary call between voters. Headers were about a fifth of the network threads' samples, so perhaps 1 ms. It needs the old calls beside it for upgrades. Not built.
+- A stream in place of each unary call between voters. Headers were about a fifth of the network threads' samples, so perhaps 1 ms. It needs the old calls beside it for upgrades. Built in the second round.
 - Accepting the query while the workers run would hide up to 1 ms. Not built.
 - Ratis's applier can miss its signal in the same way, for 100 ms. It is out of our reach, and we have not seen it happen.

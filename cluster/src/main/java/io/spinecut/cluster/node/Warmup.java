@@ -78,9 +78,9 @@ final class Warmup implements AutoCloseable {
   /** How large the documents are, and the most rounds. */
   enum Course {
     /** Enough nodes for the kernels to be compiled. */
-    WORKER(40_000, 1 << 20, 60, 4),
+    WORKER(40_000, 1 << 20, 60, 4, 4),
     /** Many small chunks: a coordinator plans, schedules and solves, and runs no kernel. */
-    COORDINATOR(120, 512, 20, 1);
+    COORDINATOR(120, 512, 20, 1, 1);
 
     private final int elements;
     private final int chunkBytes;
@@ -89,7 +89,11 @@ final class Warmup implements AutoCloseable {
     /** How often each task runs. Planning would otherwise take longer than the kernels. */
     private final int repeats;
 
-    Course(int elements, int chunkBytes, int rounds, int repeats) {
+    /** On a worker the many groups take longer than the rest of a round, and would crowd it out. */
+    private final int roundsPerGrouping;
+
+    Course(int elements, int chunkBytes, int rounds, int repeats, int roundsPerGrouping) {
+      this.roundsPerGrouping = roundsPerGrouping;
       this.repeats = repeats;
       this.elements = elements;
       this.chunkBytes = chunkBytes;
@@ -244,7 +248,7 @@ final class Warmup implements AutoCloseable {
           manifests.replaceAll(manifest -> Manifest.fromBytes(manifest.toBytes()));
           rehearseUpload(round % makers.size(), samples, course);
         }
-        if (round > 0) {
+        if (round > 0 && (round - 1) % course.roundsPerGrouping == 0) {
           groups =
               groups != null
                   ? groups
