@@ -43,6 +43,8 @@ and had dropped the samples in the JVM's copy routines with them. Those are a qu
 The first three rows were measured in two processes on quiet cores. The larger tiles store 1 to 4% less. Their ingest took 0.84, 1.10 and 1.04 of the
 time on `entities`, `map` and `commits`, in ten turns, which is within the noise. No other change touches ingest, and all earlier chunks read as they did.
 
+**Larger tiles cost a rare key.** More of them have it, and each is read whole: E8, a sum under one of thousands of keys, went from 20 to 22, and reads 35 MB a GB where it read 25 before this and the links.
+
 We expected `Prerequisites` to halve a look-up. It spares calls, but none of the three reads.
 
 ## What wasn't built
@@ -53,6 +55,24 @@ We expected `Prerequisites` to halve a look-up. It spares calls, but none of the
 | A view of just the roots of flat records, so that masks are a tenth as long | Masks are about a quarter of E1, and each set would first have to be moved to the view's rows |
 | Each label's parents' labels in the synopsis, so that `a/b` needs no scan | It adds a pass to ingest, which has no time to spare, and scans by links had just made that step cheap |
 | Code for one form, such as a count over one lane | It could reach 2 ms a GB on C1, and would serve no query that differs |
+
+## All together
+
+`spinecut bench matrix --seconds 0.8` on the eight tuned schemas: commit 90b9b704 and this work, side by side on four quiet cores each, three times. The later build also has
+[keys in bulk](keys-in-bulk.md), scans by links, bounds on sums and kept plans, so the gain is not this page's alone.
+
+| | Before | After |
+|---|---|---|
+| Weighted by the mix | 28.4, 25.3, 27.1 | 16.3, 14.2, 13.6 |
+| Geometric mean | 19.1, 18.6, 17.0 | 8.8, 9.7, 9.7 |
+
+| Median of the three | C1 | C2 | C3 | C4 | C5 | C6 | E1 | E2 | E3 | E4 | E5 | E8 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 6.6 | 8.7 | 12.1 | 50 | 30 | 2.2 | 16.0 | 21 | 5.5 | 46 | 38 | 22 |
+| After | 2.7 | 4.2 | 9.7 | 28 | 17 | 1.1 | 7.2 | 12.1 | 1.2 | 37 | 8.1 | 28 |
+
+Beside DuckDB on 1 GB and 8 cores (`bench/peers.sh --records 1GB --runs 9`), DuckDB's wait ÷ ours ran from 0.17 to 1.24, with a geometric mean of 0.43. That size says little about tasks: they
+account for 5 ms at most of waits of 15 to 37 ms, and of 104 for C4, on nine processes that had just started.
 
 ## What is left
 
