@@ -30,7 +30,8 @@ class BenchTest {
 
   private static List<String> bench(Path dir, String line) {
     List<String> arguments = new ArrayList<>(List.of(line.split(" ")));
-    arguments.addAll(List.of("--dir", dir.toString(), "--seed", "1", "--size", "300KB"));
+    arguments.addAll(List.of("--dir", dir.toString(), "--seed", "1"));
+    arguments.addAll(line.startsWith("keys") ? List.of() : List.of("--size", "300KB"));
     var out = new ByteArrayOutputStream();
     var terminal = new Terminal(InputStream.nullInputStream(), out, System.err, Map.of(), false);
     assertThat(Bench.run(terminal, arguments.toArray(String[]::new))).isZero();
@@ -98,6 +99,9 @@ class BenchTest {
 
       List<String> forms = bench(dir, "forms --forms C1,G7 --runs 1 --warmups 0");
       assertThat(forms.getLast()).matches("busy-hour forms \\(2\\): .* geometric mean [0-9.]+");
+
+      assertThat(bench(dir, "keys --posts 70000 --runs 1").getLast())
+          .isEqualTo("every answer was right");
 
       List<String> busy = bench(dir, "busy-hour --seconds 4 --fault kill-worker --fault-seconds 2");
       assertThat(busy).anyMatch(line -> line.startsWith("kill-worker (w"));
