@@ -17,10 +17,13 @@ import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.query.exchange.RunStore;
 import io.spinecut.query.exchange.Site;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * A worker's part in exchanges: it serves its own runs, and fetches others'. Runs are merged on
@@ -32,6 +35,9 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   static final Duration LEASE = Duration.ofSeconds(20);
 
   private static final int PORTION_BYTES = 512 << 10;
+
+  private static final int ATTEMPTS_ON_A_FULL_HEAP = 25;
+  private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(200);
 
   private final RunStore runs;
   private final Channels channels;
@@ -64,8 +70,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
     reply.setOnCancelHandler(() -> {});
     merging.execute(() -> {
       try {
-        byte[] table =
-            reply.isCancelled() ? new byte[0] : runs.serve(request.getRequest().toByteArray());
+        byte[] table = serve(request.getRequest().toByteArray(), reply::isCancelled);
         for (int from = 0; from < table.length; from += PORTION_BYTES) {
           int length = Math.min(PORTION_BYTES, table.length - from);
           reply.onNext(
@@ -80,6 +85,24 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
         reply.onError(RpcErrors.toStatus(Heap.full()));
       }
     });
+  }
+
+  /**
+   * This worker's own tasks may fill its heap for a moment, until they run one at a time. That must
+   * not fail another worker's task, which would fare no better anywhere else.
+   */
+  private byte[] serve(byte[] request, BooleanSupplier cancelled) {
+    for (int attempt = 1; !cancelled.getAsBoolean(); attempt++) {
+      try {
+        return runs.serve(request);
+      } catch (SpinecutException e) {
+        if (!Heap.isFull(e) || attempt == ATTEMPTS_ON_A_FULL_HEAP) {
+          throw e;
+        }
+        LockSupport.parkNanos(BETWEEN_ATTEMPTS.toNanos());
+      }
+    }
+    return new byte[0];
   }
 
   @Override

@@ -111,7 +111,9 @@ final class SentFetch extends ClientCall.Listener<Portion> {
   @Override
   public void onClose(Status status, Metadata trailers) {
     if (status.isOk()) {
-      result.complete(ByteString.copyFrom(portions).toByteArray());
+      byte[] table = ByteString.copyFrom(portions).toByteArray();
+      portions.clear();
+      result.complete(table);
       return;
     }
     SpinecutException error = RpcErrors.fromStatus(status.asRuntimeException(trailers));

@@ -51,7 +51,7 @@ final class Exchange implements AutoCloseable {
   private static final int MAX_ATTEMPTS = 12;
 
   /** Each reads from every run and every holder, so from here on they grow for a while instead. */
-  private static final int MANY_PARTITIONS = 1_024;
+  private static final int MANY_PARTITIONS = 4_096;
 
   /** About the most groups that come to the driver, from all workers together. */
   private static final int MOST_INLINE = 640_000;
@@ -265,7 +265,7 @@ final class Exchange implements AutoCloseable {
     long footprint = parted.stream().mapToLong(Spread::footprint).sum();
     long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
     long bytes = executor().settings().partitionBytes();
-    long small = Math.ceilDiv(footprint, Math.clamp(footprint / MANY_PARTITIONS, bytes, 6 * bytes));
+    long small = Math.ceilDiv(footprint, Math.clamp(footprint / MANY_PARTITIONS, bytes, 3 * bytes));
     int reducers = executor().reducers();
     long wanted = small > reducers ? Math.ceilDiv(small, reducers) * reducers : small;
     return Math.clamp(Math.max(wanted, Math.min(useful, reducers)), 1, Buckets.COUNT);

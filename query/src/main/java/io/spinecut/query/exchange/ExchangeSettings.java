@@ -10,7 +10,7 @@ import io.spinecut.tree.error.SpinecutException;
  * @param runBytes a task's table is put away once it takes this much heap, or a few times as much
  *     if its keys repeat
  * @param partitionBytes about what one partition's table is to take, or a few times as much if
- *     there are over a thousand
+ *     there are thousands
  * @param broadcastBytes a larger table is not sent to every worker: tasks ask for their keys
  * @param maxGroups the most groups or distinct values of a query
  * @param maxKeyBytes the most bytes in all their keys, of which those of under eight take none
@@ -31,14 +31,14 @@ public record ExchangeSettings(
         (int) number("inlineGroups", 10_000),
         number("runBytes", 500_000),
         number("partitionBytes", 700_000),
-        number("broadcastBytes", 16 << 20),
+        number("broadcastBytes", 8 << 20),
         MAX_GROUPS,
         MAX_KEY_BYTES);
   }
 
   /** How much of a process's heap its runs may take before they go to disk. */
   public static long memoryBytes() {
-    return number("memoryBytes", Runtime.getRuntime().maxMemory() / 8);
+    return number("memoryBytes", Runtime.getRuntime().maxMemory() / 16);
   }
 
   private static long number(String name, long fallback) {

@@ -26,7 +26,7 @@ public final class Outboxes {
   private static final int LARGER = 8;
 
   /** A worker that has kept so many groups makes larger runs too, since each is read in parts. */
-  private static final int MANY_KEPT = 4_000_000;
+  private static final int MANY_KEPT = 40_000_000;
 
   /** The first groups, up to one in so many of those that may go, aren't worth hashing. */
   private static final int UNHASHED = 8;
