@@ -36,7 +36,8 @@ The last row would be about 1 ms on one host, and 7 where a round trip is 2. Few
 | *on a third:* before, four times | 15.3 to 17.1 | 10.7 to 12.7 |
 | all of the above | 8.8 to 10.4 | 5.9 to 7.1 |
 | *on a fourth:* all of the above | 8.0 to 8.9 | 5.3 to 5.6 |
-| 3. and a trickle at the end of the warm-up | **6.8 to 7.4** | **4.9 to 5.7** |
+| 3. and a trickle at the end of the warm-up | 6.8 to 7.4 | 4.9 to 5.7 |
+| *on a fifth:* the same | 7.4 to 8.0 | 5.1 to 5.6 |
 
 The largest step, the second, is the compiler's. The parts of the first were measured only together:
 
@@ -63,6 +64,9 @@ The first 500 queries were 3 ms slower than later ones. We guessed that real que
 cheap queries, 5 ms apart, while the compiler catches up. That costs each coordinator 20 to 30 s of CPU.
 
 More rehearsing *during* the rounds had done nothing: 7.1, 8.1 and 7.3 ms after 200 queries, with 400, 1,600 and 3,500 rehearsed. Nor had 6,000 short calls at the end of a worker's warm-up, beyond 0.1 ms, for 9 s.
+
+Meanwhile workers on those shared cores had fallen from 21 to 27 rounds in their 60 s to 3 to 9. We blamed the new rehearsal of the exchange, and ran it only in every fourth round, which gave 6 to 9 against 6.
+So that was not the cause, which we didn't find. A worker by itself ends after 14 rounds and 40 s.
 
 ### New versions
 

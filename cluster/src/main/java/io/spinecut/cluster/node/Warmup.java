@@ -89,7 +89,7 @@ final class Warmup implements AutoCloseable {
     /** How often each task runs. Planning would otherwise take longer than the kernels. */
     private final int repeats;
 
-    /** On a worker the many groups take longer than the rest of a round, and would crowd it out. */
+    /** On a worker the many groups take over half as long as the rest of a round. */
     private final int roundsPerGrouping;
 
     Course(int elements, int chunkBytes, int rounds, int repeats, int roundsPerGrouping) {
