@@ -104,8 +104,41 @@ Six was kept because filters are commoner, and read 20 planes for it and not 30.
   Numbers only a digit longer now stay with the bulk, and the sieve takes outliers' rows apart from the others.
 - **Adding 1.8e308 to a `BigDecimal` zero writes out 308 digits.** Sums now skip zeros.
 - **Patches weren't measured by themselves.** The huge value that we tried ends in zeros, and leaves the bulk's limb alone either way. A test shows that they do keep it narrow for 2⁶³ − 1.
-- **Folds miss the aim.** A maximum inside a recursion isn't linear, so `PairFold` interprets the matrix on pairs of longs, against a generated kernel for longs. Its profile is flat. Past about 30 digits from the
-  largest value's first to the smallest's last, it gives way to objects. Two passes of the generated kernel might do: one on the first limbs, and one on what those leave over. That wasn't tried.
-- **A maximum over an axis** carries row numbers and looks their keys up, which is a chain of dependent loads. With an outlier the first limb is nearly always 0, so every step compares in full.
-- **Rounding** divides once for each limb below the last place kept. A sieve could settle most rows by the first.
 - **Timestamps in mixed zones**, as in a commit log, stay text. They are parsed without objects, which wasn't timed.
+
+## Folds, maxima and rounding, a second time
+
+The table above left three cliffs. Folds ran in an interpreter on pairs of longs, and on objects past 30 digits. A maximum ordered rows by the first limb, which
+is nearly always 0 beside an outlier. Rounding divided once for each limb.
+
+| Option for folds | Verdict |
+|---|---|
+| The narrow kernel twice: on first limbs, then on what those leave over | reasoned only. The second pass needs each parent's total on its children and a column for every cell, so over three kernels' work, and it has no summary with a hole |
+| Approximate, and fold exactly only under the rows in doubt | reasoned only. It does nothing for a sum of all totals |
+| 128 bits in generated code | reasoned only. Doubles over twelve orders need 37 digits |
+| **The generated kernel on a few limbs at once** | chosen. It replaced the interpreter |
+
+`CommonLimbs` cuts all of a fold's columns at the same scales, as few as leave room for every sum: two limbs for ids and doubles, and three for the rest. Sums carry nothing.
+A comparison cuts the difference so far off at a limit, multiplies and adds the next limb's. It has no branch, and a gap of 300 digits costs nothing.
+
+ns a record and the ratio to small integers, from `bench numbers` on eight cores kept apart on a busy VM. "Before" is one run of 90b9b704, and "after" two runs at the same time.
+
+| Query | Small | Ids | Doubles | Over 12 orders | One in 5,000 huge |
+|---|---|---|---|---|---|
+| fold, before | 18 | 172 (9.5) | 211 (12) | 678 (37) | 834 (46) |
+| after | 19, 20 | 49, 53 (2.6, 2.7) | 71, 53 (3.8, 2.7) | 119, 88 (6.3, 4.5) | 95, 90 (5.0, 4.6) |
+| maximum over descendants, before | 9.7 | 29 (3.0) | 30 (3.1) | 45 (4.6) | 86 (8.9) |
+| after | 7.9, 5.9 | 19, 13 (2.4, 2.2) | 18, 13 (2.3, 2.3) | 35, 33 (4.4, 5.6) | 36, 32 (4.6, 5.4) |
+| rounded products, before | 4.1 | 9.9 (2.4) | 17 (4.2) | 22 (5.4) | 7.9 (1.9) |
+| after | 3.5, 3.1 | 8.7, 6.7 (2.5, 2.2) | 6.0, 4.7 (1.7, 1.5) | 8.3, 8.0 (2.4, 2.6) | 7.2, 6.7 (2.1, 2.2) |
+
+- **The first version of the kernel gave 2.9, 5.4, 8.9 and 5.2.** It did three comparisons on every row. Telling items from arrays by a branch, which isn't worth it for one limb, and
+  splitting a term between two limbs gave 2.0, 2.5, 4.7 and 4.4 in the next run. The kernel is now under a fifth of the profile; the rest is reading limbs and the arithmetic after the fold.
+- **Maxima** scan only the rows that have a number, and order them by doubles if most lack the first limb. Explicit vectors for those keys took a fifth of the query, so plain loops make them.
+- **Rounding** takes the first terms below the last place until the rest can tip one row in 2,000, and works those rows out alone.
+- **Small integers got faster meanwhile,** by bounds that skip tiles, so several ratios rose though no time did: filters, sums and maxima now take 0.4 to 0.7 ns. Giving ids and
+  sparse limbs the same bounds took the heaviest path over ids from 7.9 ns to 2.2 to 3.5. We didn't time what that costs ingest.
+- **Reading the outliers first,** to leave the other numbers unread, gained nothing on a maximum and was dropped. Every tile has the same huge value, so no bound rules one out.
+
+**The aim of 3 is still missed** by numbers of many magnitudes and by tiles with an outlier. Sums and products have to read five or six times the bits, and sit at 3 to 4.8.
+An average and the top rows took longer on long numbers than before (43 → 62 and 24 → 39 ns on ids). Estimates on all rows, in place of packed ones, were slower still, so the cause is elsewhere, and wasn't found.

@@ -38,14 +38,46 @@ the engine landed in between. No time a GB grew by more than 1.2 at four times t
 The rows listed are 609,000 on the balanced tree and 520,000 to 597,000 on the others, but for "two steps on": 97,000, and 39,000 on the chain
 to 104,000 on the caterpillar.
 
+## The second hunt, with JSON
+
+The first hunt never ran on JSON, whose plain shapes have other names. With those bound, **128 of 1,500 random queries were over 2 on JSON, and 18 of 1,500 on XML.**
+Nearly every page of a deep JSON document was among them. After the changes below, with the same seeds on a busier machine, it is **32 on JSON, and still 18 on XML.**
+Most of those are of the first two kinds under "What remains".
+
+The worst deep shape ÷ balanced, and its task ms a GB: 16 MB of XML or 32 MB of JSON, the least of many runs, on eight cores kept apart on a busy VM. "Before" is 90b9b704, run at the same time.
+Other work on the engine is in the differences. No balanced time rose by more than a quarter but the walk's, whose code didn't change. Ratios vary by a third.
+
+| Query | Before | After | What changed |
+|---|---|---|---|
+| `count(//*/(.//*/c)[16])` | 5.8; 138,000 | 1.2; 7,530 | [starts call their nodes](positions-on-any-path.md#calling-nodes-by-their-place) |
+| sums, maxima and masks over 10,000 ancestors | 3.1 to 5.5 | 1.2 to 2.0 | [windows](windows.md#width) |
+| `for $n in //*/node() return $n/ancestor::*[1]` | 4.7; 3,170 | 0.9; 581 | only the page's nodes are read, for three more passes |
+| `for $n in //a return $n/ancestor::a[2]/b[last()]` | 3.3; 18,700 | 1.2; 1,820 | the same |
+| the walk above | 1.5; 14,200 | 1.0; 16,300 | nothing. Its 2.9 didn't come back with longer runs |
+| `//*[@w = ancestor::a/@w]` | 1.6; 26,600 | 1.1; 21,600 | nothing; other runs gave up to 2.4 |
+| a product of counts, a top ten by depth, a group by depth, `(.//b/..)[3]` | 0.8 to 1.4 | 0.7 to 1.4 | |
+| JSON: `//w/data()`, a page | 23; 1,970 | 0.6; 51 | fields before a hole are counted without unfolding, and the page's tiles are known exactly |
+| JSON: `//*/name()` | 18; 689 | 1.4; 66 | the same; other runs gave 2.1 |
+| JSON: `//_/count(preceding::w)` | 8.7; 2,510 | 0.7; 62 | all before less the ancestors: one pass for three |
+| JSON: `//*/number(string(.))` | 7.1; 178,000 | 1.1; 17,400 | a pattern that starts with `^` stops when it has failed |
+| JSON: `count(//node()//c)` | 3.5; 1,560 | 1.3; 575 | a tile below a marked ancestor needs no summary |
+| JSON: a top ten by depth | 2.5; 869 | 1.6; 487 | a piece's last tile goes first; before, each tile beat all above it |
+| JSON: `//_/(.//_[l = 'b']/..)[3]` | 1.5; 2,050 | **2.2**; 1,440 | the balanced tree gained more |
+| JSON: `//*/string(../l)` | 19; 3,410 | **2.1**; 267 | the hole's parent's pick needs no other position |
+| JSON: `count(/*/*[1])` | 37; 1,190 | **8.6**; 113 | a tile tries only the worlds that those above leave. Each piece's top tile is still unfolded |
+
+Totals of objects over one level are now lazy by row, which the first hunt had asked for. One query went from 2.2 to 1.6, which is within the noise.
+
+**Wrong guesses.** We expected positions to be the largest kind, and it was plain listing. Counting a tile's fields before its hole in a loop over gaps left
+a ratio of 3; the JIT made no vectors of it, and the bit planes of the runs did.
+
 ## What remains
 
-**The promise doesn't yet hold for every query.** Most fixes made both sides cheaper and left the ratio, because causes 1 and 2 remain.
+**The promise doesn't yet hold for every query.**
 
-- Several passes down whose inputs are dear. A summary that needs one row of a column evaluates all of it, and each pass does so again.
-  Columns that are lazy by row, or kept between passes, would fix the kind.
-- Claims for a far position on a general path cost their number on each parent. Keys are boxed; longs would lessen that.
-- Walks, windows wider than a few thousand, and sorting a node's ancestors.
-- Queries whose work is in the answer: a last descendant has ten ancestors on one shape, and all nodes on another. We didn't time these at equal counts.
-
-The hunts were stopped after some minutes each, so we have no share of queries over the bound, and they covered XML only.
+- **A query that wants few nodes, and looks up or sideways from them.** The balanced tree skips nearly all tiles, and a chain has to summarize each, since a summary can't know
+  that nobody below will ask. `//*/sum(following::w//*/w)` took 14 times as long for its first page, and queries with no match at all up to 125 times 20 ms a GB.
+  Finding the wanted tiles first, and summarizing only what lies above them, would fix pages; it costs supersteps, and wasn't built.
+- **Queries whose work is in their items.** A chain has four times the parents, and `string-join` over 20 ancestors has 16 times the items and took 17 times as long. The distinct depths of a chain took 34 times. We didn't time these at equal counts.
+- **A fold over `*` in JSON** unfolds each tile twice on a deep shape and once on the balanced one: 2 to 3.4.
+- **Ties in a sort** on fields that follow the nested child, where each tile has earlier nodes than the last: 5 to 11.

@@ -13,7 +13,8 @@ For `position() > k`, what falls off the list is added to a rest.
 | The latest pick among the starts that reach the node, as for `[1]` | Wrong for k > 1: the start whose third is latest may have this node first |
 | Group the picked positions, and look each node up | Stops at a million picks |
 | Hand each start's list down, where a target has only one start | Built, for child steps and starts that lie apart; up to 1,000 |
-| **A representative family of claims** | Built, for the rest |
+| A representative family of claims | Built for the rest, and later replaced |
+| **Each start calls its nodes by their place** | Chosen: see the end |
 
 A start claims the interval from the last node that it skips to the last that it takes. A total of claims only arrives at nodes that all
 of its starts reach. The claim that ends last therefore covers every such node but the k − 1 that it skips, and one more claim
@@ -58,3 +59,20 @@ These were over the bound of 2:
 
 A top ten by depth was at the bound, 1.9 to 2.1. Each is linear. We take the cause to be work that the balanced tree doesn't have: it is ten levels deep, and three quarters of its nodes are leaves.
 Ranges on one axis have since become [one scan](windows.md), and a [hunt](hunting-for-deep-shapes.md) has later figures.
+
+## Calling nodes by their place
+
+Claims cost up to k on each parent, and a chain has four times the parents with a full list on each: `count(//*/(.//*/c)[16])` took 6 to 10 times the balanced tree.
+We had assumed that a start's choice must travel back along the path. It needn't. The start knows where in the document its node is, and if that is in its own tile it sets a bit.
+Any other node came in through a boundary, and a boundary holds only so many, so the nodes that a whole forest calls beyond itself are few too. `Summons` is that homomorphism:
+a summary is the forest's stretches of places, and the called places outside them. It takes one pass whatever the path. A range without an end sends only its last skipped node.
+
+| Task ms a GB, 16 MB, in turn | Balanced | Worst deep shape |
+|---|---|---|
+| Claims | 23,800 | 138,000 |
+| Calling, with places as longs and lists as plain arrays | 6,300 | 7,500 |
+
+The lists that shared their items went too: with at most 16 items, a copy needs no lock and no wrapper.
+
+**Positions still have more than one mechanism.** A first or last node is a scan of numbers, which fields need at a nanosecond a row, where a list costs 50. A window is one subtraction at any width.
+A position that a walk has to follow must be an automaton, or some counts that are accepted today would be refused.

@@ -40,7 +40,8 @@ moment's main branch, so other work on the engine is in the differences.
 
 **That misses the aim of tens of ms;** G1, a count under ancestors, took 22 to 30 in the same runs. The window's own loops are about a
 quarter of the profile. The rest is spreading each limb over all rows of the tile, though only the commits have one, and estimating
-the quotients over all rows too. Keeping a window's column packed, as `NarrowScan` does, is the next step.
+the quotients over all rows too. Packing both for the rows that have a number took G3 from 524 to 386 ms a GB.
+Side by side, 90b9b704 took 710 and the engine with all later work 394. G1 took 16 to 21, so the aim is still missed: a double has four limbs, and each is a window.
 On the plain shapes a window's sum takes about three times a sum over all ancestors, and twice the passes.
 
 ## Parents
@@ -52,6 +53,15 @@ we didn't time where the work breaks even. Masks keep their own scans, which sha
 ## Width
 
 A summary holds `high` objects, so the limit is 10,000. A chain took 1.1 times the balanced tree at a width of 16, 1.5 at 1,000 and
-**4 to 5 at 10,000**, where a tile's boundary is a third as large as the tile. Summaries of longs would lessen that.
+4 to 5 at 10,000, where a tile's boundary is a third as large as the tile. Three changes mended that. The worst deep shape ÷ balanced, and its task ms a GB, at 10,000:
+
+| Query | Before | After | Change |
+|---|---|---|---|
+| a sum over ancestors | 5.5; 4,090 | 2.0; 1,090 (1.2 to 1.5 in three other runs) | a summary is an array of longs |
+| a maximum | 4.2; 8,380 | 1.8; 1,970 (1.5 and 2.6 in two others) | that gave 2.1; then blocks in place of doubling |
+| `//*/ancestor::*[position() <= 10000]` | 3.1; 13,600 | 1.2; 1,290 | a mask is a sum, which runs backwards as differences |
+
+We had dismissed blocks because a star at a block's edge recomputes it for each child. With blocks of half the width or less, a block's suffixes are first
+needed when the stack has grown a whole block past it, and that growth pays for them.
 
 Of 12,400 random queries with positions, every one that was accepted before still is, and 29 more.
