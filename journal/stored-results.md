@@ -29,6 +29,10 @@ took 7.6 of the workers' 12.5 CPU seconds, and the tasks 3.5.
 The price of the last is that lost copies aren't repaired. A result is a pure function of its pin, so it is computed again instead. Its upload's ID is a hash
 of the pin and a generation, so coordinators find it with no table, and two that store it at once do no harm.
 
+At first that upload also owned the files, and it was aborted when an attempt failed with nothing saved, or when a read found no copy. A review showed both to be wrong. Another
+coordinator could save and reply between the look and the abort. And a worker marked dead may come back, so a power cut would have deleted a result whose version was gone. Now each attempt
+has an upload of its own, which only it or a `DELETE` ends, and a failed read deletes nothing.
+
 ## One mechanism for sorted and unsorted rows
 
 Every row has a key of bytes: its sort values, then its position. A task's rows are not in document order by themselves, since fields come apart from rows,

@@ -9,6 +9,7 @@ import io.spinecut.cli.launch.LocalCluster;
 import io.spinecut.cli.launch.NodeProcess;
 import io.spinecut.cli.launch.TemporaryCluster;
 import io.spinecut.client.Answer;
+import io.spinecut.client.ApiException;
 import io.spinecut.client.QueryRequest;
 import io.spinecut.client.Request;
 import io.spinecut.client.RowFormat;
@@ -282,6 +283,34 @@ class LargeResultTest {
             });
     assertSame(text, csv(true));
     assertThat(storedRuns(rows.id())).isGreaterThan(1);
+  }
+
+  @Test
+  void aResultOutlivesItsVersionAndTheDeathOfAllItsHolders() throws Exception {
+    shell.withInput(source()).output("ingest", "brief", "-", "--format", "jsonl");
+    StoredRows rows = client.rows(QueryRequest.of("brief", UNSORTED));
+    client.remove("brief");
+    // A coordinator that reaches no worker at all marks none as dead.
+    kill(
+        workers().stream().sorted(Comparator.comparing(it -> filesOf(it).size())).skip(1).toList());
+    await(() -> refusalsOfSomeRows(rows).contains("RESULT_LOST"));
+    cluster.up();
+    assertSame(download(rows, () -> {}), csv(false));
+  }
+
+  private static List<String> refusalsOfSomeRows(StoredRows rows) throws IOException {
+    var hasty = new SpinecutClient(cluster.clientSettings().withPatience(Duration.ZERO));
+    List<String> codes = new ArrayList<>();
+    for (int offset = 0; offset < COUNT; offset += 10_000) {
+      Request row = new Request("GET", "queries", rows.id(), "rows").parameter("format", "jsonl");
+      try (InputStream in = hasty.download(row.parameter("offset", offset).parameter("limit", 1))) {
+        assertThat(new String(in.readAllBytes(), UTF_8)).startsWith("{\"id\":" + offset + ",");
+      } catch (ApiException e) {
+        assertThat(e.retryable()).as(e.code()).isTrue();
+        codes.add(e.code());
+      }
+    }
+    return codes;
   }
 
   @Test

@@ -66,7 +66,16 @@ public final class ResultService {
     if (found != null) {
       return new Rows(done, found);
     }
-    QueryState state = queries.store(entry, storing(whole), wait);
+    QueryState state;
+    try {
+      state = queries.store(entry, storing(whole), wait);
+    } catch (SpinecutException e) {
+      if (e.kind() == SpinecutException.Kind.NOT_FOUND && results.hopeFor(name)) {
+        throw SpinecutException.unavailable(
+            "RESULT_UNAVAILABLE", "a part of the result is out of reach, and its version is gone");
+      }
+      throw e;
+    }
     return state instanceof QueryState.Done
         ? new Rows(state, results.find(name).orElseThrow(StoredResults::deletedMeanwhile))
         : new Rows(state, null);

@@ -6,11 +6,10 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 
-/** Opens the upload that owns some files of a result, and keeps it open until it is closed. */
+/** Opens an upload that belongs to a result, and keeps it open until it is closed. */
 final class Lease implements AutoCloseable {
-  private static final Duration RENEW = Duration.ofMinutes(1);
+  private static final int RENEWALS_PER_LEASE = 5;
 
   private final Catalog catalog;
   private final String upload;
@@ -23,7 +22,8 @@ final class Lease implements AutoCloseable {
     if (catalog.beginResult(upload, user, kept).getState() != Upload.State.OPEN) {
       throw StoredResults.deletedMeanwhile();
     }
-    renewal = new Chore("result-lease", RENEW, RENEW, () -> catalog.renewUpload(upload, 1));
+    Duration rest = kept.dividedBy(RENEWALS_PER_LEASE);
+    renewal = new Chore("result-lease", rest, rest, () -> catalog.renewUpload(upload, 1));
   }
 
   String upload() {
@@ -40,24 +40,11 @@ final class Lease implements AutoCloseable {
 
   /** Has the files deleted, without waiting. If that fails, they go when the lease runs out. */
   void end() {
-    endUnless(() -> false);
-  }
-
-  /** The same, unless some part has been saved. */
-  void endUnlessSaved() {
-    endUnless(() -> !catalog.progress(upload).isEmpty());
-  }
-
-  private void endUnless(BooleanSupplier needed) {
     close();
     Thread.ofVirtual()
         .name("result-end")
         .uncaughtExceptionHandler((_, _) -> {})
-        .start(() -> {
-          if (!needed.getAsBoolean()) {
-            catalog.abortUpload(upload, 1, ByteString.EMPTY);
-          }
-        });
+        .start(() -> catalog.abortUpload(upload, 1, ByteString.EMPTY));
   }
 
   @Override

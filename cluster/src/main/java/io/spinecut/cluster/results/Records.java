@@ -18,9 +18,9 @@ final class Records {
 
   private Records() {}
 
-  static ByteString write(StoredTable table, Shelf shelf) {
+  static ByteString write(StoredTable table, String files, Shelf shelf) {
     byte[] index = Wire.encode(table::write);
-    var record = ResultRecord.newBuilder().setFormat(FORMAT);
+    var record = ResultRecord.newBuilder().setFormat(FORMAT).setFiles(files);
     if (index.length <= MOST_INDEX_BYTES) {
       record.setIndex(ByteString.copyFrom(index));
     } else {
@@ -30,15 +30,16 @@ final class Records {
   }
 
   /** Empty if another release wrote it in another way. */
-  static Optional<StoredTable> read(ByteString bytes, Shelf shelf) {
-    ResultRecord record = Envelope.unwrap(bytes.toByteArray(), ResultRecord.parser());
-    if (record.getFormat() != FORMAT) {
-      return Optional.empty();
-    }
+  static Optional<ResultRecord> parse(ByteString bytes) {
+    return Optional.of(Envelope.unwrap(bytes.toByteArray(), ResultRecord.parser()))
+        .filter(record -> record.getFormat() == FORMAT);
+  }
+
+  static StoredTable table(ResultRecord record, Shelf shelf) {
     byte[] index =
         record.getIndexBlocks().isEmpty()
             ? record.getIndex().toByteArray()
             : Wire.decode(record.getIndexBlocks().toByteArray(), Run::read).content(shelf);
-    return Optional.of(Wire.decode(index, StoredTable::read));
+    return Wire.decode(index, StoredTable::read);
   }
 }

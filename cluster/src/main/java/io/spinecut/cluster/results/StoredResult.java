@@ -18,12 +18,15 @@ public final class StoredResult {
   private final StoredResults results;
   private final ResultName name;
   private final String upload;
+  private final String files;
   private final StoredTable table;
 
-  StoredResult(StoredResults results, ResultName name, String upload, StoredTable table) {
+  StoredResult(
+      StoredResults results, ResultName name, String upload, String files, StoredTable table) {
     this.results = results;
     this.name = name;
     this.upload = upload;
+    this.files = files;
     this.table = table;
   }
 
@@ -33,16 +36,16 @@ public final class StoredResult {
 
   public Answer.Table page(long offset, int limit) {
     return results.guard(
-        name, upload, () -> StoredCells.page(table, results.shelfOf(upload), offset, limit));
+        name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit));
   }
 
   /** Writes some rows. If this throws, the caller must not pass off what it wrote as whole. */
   public void write(TableFormat format, long offset, long limit, OutputStream out)
       throws IOException {
-    Iterator<Buffer> texts = table.read(results.shelfOf(upload), offset, limit, format::rows);
+    Iterator<Buffer> texts = table.read(results.shelfOf(files), offset, limit, format::rows);
     long renewedNanos = System.nanoTime();
     while (texts.hasNext()) {
-      Buffer text = results.guard(name, upload, texts::next);
+      Buffer text = results.guard(name, files, texts::next);
       out.write(text.bytes(), 0, text.size());
       if (System.nanoTime() - renewedNanos > RENEW_NANOS) {
         renewedNanos = System.nanoTime();
@@ -53,7 +56,7 @@ public final class StoredResult {
 
   private void renew() {
     try {
-      var _ = results.renew(upload);
+      var _ = results.renew(files) && results.renew(upload);
     } catch (SpinecutException catalogOutOfReach) {
       // The lease lasts a while yet. If the files go first, reading them fails.
     }

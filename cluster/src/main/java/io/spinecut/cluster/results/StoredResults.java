@@ -27,15 +27,18 @@ import java.util.stream.IntStream;
 
 /**
  * A coordinator's way to the results that are stored. In the catalog a result is an upload that
- * never commits: its one part is the table's index, use renews its lease, and the lease's end is
- * the terminal state on which its files are deleted.
+ * never commits. Its parts are the table's index, and the name of another such upload for each
+ * attempt to store it, which owns that attempt's files. Use renews their leases, and a lease's end
+ * is the terminal state on which files are deleted.
  */
 public final class StoredResults {
   /** How long a result is kept after its last use. */
   private static final Duration KEPT = Duration.ofHours(1);
 
-  private static final Duration SCRATCH_KEPT = Duration.ofMinutes(5);
+  private static final Duration SCRATCH_KEPT =
+      Duration.ofMillis(Long.getLong("spinecut.results.scratchLeaseMillis", 300_000));
   private static final String PART = "table";
+  private static final String ATTEMPT = "attempt-";
   private static final int GENERATIONS_AT_ONCE = 8;
 
   private final Catalog catalog;
@@ -51,6 +54,12 @@ public final class StoredResults {
           .expireAfterWrite(Duration.ofMinutes(1))
           .build();
 
+  /**
+   * The attempts of which a read lately found no copy. They may come back, so nothing is deleted.
+   */
+  private final Cache<ResultName, String> lost =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(1)).build();
+
   /** The channels should carry no queries. */
   public StoredResults(Catalog catalog, CatalogView view, Function<String, Channel> channels) {
     this.catalog = catalog;
@@ -65,16 +74,19 @@ public final class StoredResults {
 
   private Optional<StoredResult> load(ResultName name) {
     String upload = present(name);
-    ByteString record = catalog.progress(upload).get(PART);
-    if (record == null || !renew(upload)) {
-      return Optional.empty();
-    }
-    Optional<StoredTable> table = guard(name, upload, () -> Records.read(record, shelfOf(upload)));
-    return table.map(found -> remember(name, upload, found));
+    return Optional.ofNullable(catalog.progress(upload).get(PART))
+        .flatMap(Records::parse)
+        .filter(record -> !record.getFiles().equals(lost.getIfPresent(name)))
+        .filter(record -> renew(upload) && renew(record.getFiles()))
+        .map(record -> {
+          String files = record.getFiles();
+          StoredTable table = guard(name, files, () -> Records.table(record, shelfOf(files)));
+          return remember(name, upload, files, table);
+        });
   }
 
-  private StoredResult remember(ResultName name, String upload, StoredTable table) {
-    StoredResult result = new StoredResult(this, name, upload, table);
+  private StoredResult remember(ResultName name, String upload, String files, StoredTable table) {
+    StoredResult result = new StoredResult(this, name, upload, files, table);
     known.put(name, result);
     return result;
   }
@@ -109,21 +121,30 @@ public final class StoredResults {
   /** Runs a query for a table on a shelf, and records the table. Only then may rows be shown. */
   public Query.Result store(
       ResultName name, BooleanSupplier stopped, Function<Shelf, Query.Result> query) {
-    try (var lasting = new Lease(catalog, present(name), name.user(), KEPT);
-        var scratch = scratch(name.user())) {
-      Shelf shelf = shelf(lasting.upload(), scratch.upload(), stopped);
-      try {
-        Query.Result result = query.apply(shelf);
-        StoredTable table = Objects.requireNonNull(result.table());
-        lasting.save(PART, Records.write(table, shelf));
-        var _ = remember(name, lasting.upload(), table);
-        return result;
-      } catch (RuntimeException e) {
-        // Failed attempts must not fill the disks.
-        lasting.endUnlessSaved();
-        throw e instanceof SpinecutException cause && cause.retryable() ? explained(cause) : e;
-      } finally {
-        scratch.end();
+    String attempt = newUpload();
+    try (var entry = new Lease(catalog, present(name), name.user(), KEPT)) {
+      entry.save(ATTEMPT + attempt, ByteString.EMPTY);
+      try (var files = new Lease(catalog, attempt, name.user(), KEPT);
+          var scratch = scratch(name.user())) {
+        Shelf shelf = shelf(attempt, scratch.upload(), stopped);
+        boolean mayBeRecorded = false;
+        try {
+          Query.Result result = query.apply(shelf);
+          StoredTable table = Objects.requireNonNull(result.table());
+          ByteString record = Records.write(table, attempt, shelf);
+          mayBeRecorded = true;
+          entry.save(PART, record);
+          var _ = remember(name, entry.upload(), attempt, table);
+          return result;
+        } catch (SpinecutException e) {
+          mayBeRecorded &= !e.code().equals(WorkerShelf.LOST);
+          throw e.retryable() ? explained(e) : e;
+        } finally {
+          scratch.end();
+          if (!mayBeRecorded) {
+            files.end();
+          }
+        }
       }
     }
   }
@@ -140,7 +161,11 @@ public final class StoredResults {
   }
 
   private Lease scratch(String user) {
-    return new Lease(catalog, UUID.randomUUID().toString().replace("-", ""), user, SCRATCH_KEPT);
+    return new Lease(catalog, newUpload(), user, SCRATCH_KEPT);
+  }
+
+  private static String newUpload() {
+    return UUID.randomUUID().toString().replace("-", "");
   }
 
   /** A shelf whose files are deleted once it is closed. */
@@ -159,26 +184,39 @@ public final class StoredResults {
 
   /** Has a result's files deleted now. Whoever asks for it later has it computed again. */
   public void release(ResultName name) {
-    end(name, present(name));
+    known.invalidate(name);
+    String upload = present(name);
+    List<String> attempts =
+        catalog.progress(upload).keySet().stream()
+            .filter(part -> part.startsWith(ATTEMPT))
+            .map(part -> part.substring(ATTEMPT.length()))
+            .toList();
+    end(upload);
+    attempts.forEach(this::end);
   }
 
-  private void end(ResultName name, String upload) {
-    known.invalidate(name);
+  private void end(String upload) {
     if (catalog.upload(upload).isPresent()) {
       catalog.abortUpload(upload, 1, ByteString.EMPTY);
     }
   }
 
   /** Does some reading. If that finds rows lost, the next request computes the result again. */
-  <T> T guard(ResultName name, String upload, Supplier<T> reading) {
+  <T> T guard(ResultName name, String files, Supplier<T> reading) {
     try {
       return reading.get();
     } catch (SpinecutException e) {
       if (e.code().equals(WorkerShelf.LOST)) {
-        end(name, upload);
+        lost.put(name, files);
+        known.invalidate(name);
       }
       throw e;
     }
+  }
+
+  /** Has the copies of a result tried again, and returns whether they were taken for lost. */
+  public boolean hopeFor(ResultName name) {
+    return lost.asMap().remove(name) != null;
   }
 
   /** For reading. */

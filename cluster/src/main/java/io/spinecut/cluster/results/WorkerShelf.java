@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * name, and belongs to an open upload, so the healer deletes it when that has ended.
  */
 final class WorkerShelf implements Shelf {
-  /** The code of the error when no worker that is left has a good copy of some rows. */
+  /** The code of the error when no worker that is up has a good copy of some rows. */
   static final String LOST = "RESULT_LOST";
 
   private static final Duration READ_PATIENCE = Duration.ofMillis(250);
