@@ -104,6 +104,7 @@ class LargeResultTest {
 
   /** Each test ends by showing that the files of released results are deleted. */
   @AfterEach
+  @Timeout(300)
   void mend() throws Exception {
     cluster.up();
     await(() -> files().isEmpty());
@@ -273,6 +274,8 @@ class LargeResultTest {
   @Test
   void aResultWhoseCopiesAreAllDamagedIsComputedAgain() throws Exception {
     StoredRows rows = client.rows(QueryRequest.of("rows", SORTED));
+    // The runs that were merged must not vanish under the fault's hands.
+    await(() -> files().stream().map(it -> it.getParentFile().getName()).distinct().count() == 1);
     String text =
         download(
             rows,
