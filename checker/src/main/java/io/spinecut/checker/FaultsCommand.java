@@ -2,6 +2,7 @@ package io.spinecut.checker;
 
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.load.Api;
 import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Inheritance;
 import io.spinecut.checker.load.Shelf;
@@ -116,6 +117,7 @@ final class FaultsCommand extends RecordingCommand {
             && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)
             && (from == null || awaitConversion(rig, nemesis))
             && workload.finish(Deadline.LIMIT)
+            && awaitGroupsFreed(rig)
             && history.observe(
                 Promise.RUN_IS_MEANINGFUL,
                 Copies.leftover(rig.machines()).isPresent(),
@@ -135,14 +137,31 @@ final class FaultsCommand extends RecordingCommand {
     if (!Inheritance.leave(rig.api(), shelf, Math.min(count, MOST_OLD_VERSIONS), seed, scale)) {
       return false;
     }
+    String url = rig.machines().getFirst().url();
+    // A release that knows of conversion writes today's chunk format.
+    boolean sameFormat = rig.api().unconverted(url).isEmpty();
     rig.upgrade(CONVERT_BYTES_PER_SECOND * scale);
     return awaitStart(rig)
-        && rig.api()
-            .history()
-            .observe(
-                Promise.RUN_IS_MEANINGFUL,
-                rig.api().unconverted(rig.machines().getFirst().url()).isPresent(),
-                "there are versions to convert");
+        && (sameFormat
+            || rig.api()
+                .history()
+                .observe(
+                    Promise.RUN_IS_MEANINGFUL,
+                    rig.api().unconverted(url).isPresent(),
+                    "there are versions to convert"));
+  }
+
+  private static boolean awaitGroupsFreed(Rig rig) throws IOException, InterruptedException {
+    Api api = rig.api();
+    String url = rig.machines().getFirst().url();
+    double spilled = api.metric(url, "spinecut_exchange_spilled_bytes").orElse(0.0);
+    api.history()
+        .observe(
+            Promise.RUN_IS_MEANINGFUL,
+            spilled > 0,
+            "workers have spilled " + spilled + " bytes of groups");
+    return Deadline.await(
+        api.history(), Promise.GROUPS_ARE_FREED, "after the last query", () -> api.heldGroups(url));
   }
 
   private static boolean awaitConversion(Rig rig, Nemesis nemesis)

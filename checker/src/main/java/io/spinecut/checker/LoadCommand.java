@@ -44,6 +44,8 @@ final class LoadCommand extends RecordingCommand {
       for (String url : urls) {
         Deadline.await(
             history, Promise.BACK_TO_THREE_COPIES, "after the load", () -> api.risk(url));
+        Deadline.await(
+            history, Promise.GROUPS_ARE_FREED, "after the load", () -> api.heldGroups(url));
       }
     }
   }

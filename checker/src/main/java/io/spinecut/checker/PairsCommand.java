@@ -5,7 +5,9 @@ import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.load.Client;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Downloader;
 import io.spinecut.checker.load.Saved;
+import io.spinecut.checker.load.Shelf;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Machine;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -60,7 +63,22 @@ final class PairsCommand extends RecordingCommand {
             (first + second) % 2 == 0,
             40_000,
             seed + first * 10L + second);
-    Optional<Saved> saved = store(rig, "pair-" + first + "-" + second, recipe);
+    Client client = new Client(rig.api(), new Random(seed));
+    Random random = new Random(recipe.seed());
+    List<Downloader.Stored> rows = new CopyOnWriteArrayList<>();
+    Downloader downloader = new Downloader(rig.api(), new Shelf());
+    if (!Deadline.observe(
+        history,
+        Promise.RECOVERS_UNATTENDED,
+        "a table is stored",
+        Deadline.LIMIT,
+        () ->
+            rows.add(downloader.outlive(client, "rows-" + first + "-" + second, recipe, random)))) {
+      return;
+    }
+    // Its files must differ from the removed document's, which may still be on the disks.
+    Recipe other = new Recipe(recipe.shape(), recipe.json(), recipe.nodes(), -recipe.seed());
+    Optional<Saved> saved = store(rig, "pair-" + first + "-" + second, other);
     if (saved.isEmpty()) {
       return;
     }
@@ -83,7 +101,12 @@ final class PairsCommand extends RecordingCommand {
             killed && hurt,
             "the survivors lack copies"));
     String when = "after " + victims + " were destroyed";
-    Client client = new Client(rig.api(), new Random(seed));
+    Deadline.observe(
+        history,
+        Promise.RESULTS_LAST,
+        "the table is read " + when,
+        Deadline.LIMIT,
+        () -> rows.getFirst().download(random, false));
     Deadline.Work examine = () -> client.examine(saved.get());
     if (Deadline.observe(history, Promise.DURABLE, "it answers " + when, Deadline.LIMIT, examine)) {
       Deadline.await(

@@ -13,6 +13,9 @@ import io.spinecut.checker.model.Trap;
   @JsonSubTypes.Type(Event.Ingest.class),
   @JsonSubTypes.Type(Event.Query.class),
   @JsonSubTypes.Type(Event.Page.class),
+  @JsonSubTypes.Type(Event.Result.class),
+  @JsonSubTypes.Type(Event.Download.class),
+  @JsonSubTypes.Type(Event.Release.class),
   @JsonSubTypes.Type(Event.Stumble.class),
   @JsonSubTypes.Type(Event.Export.class),
   @JsonSubTypes.Type(Event.Retain.class),
@@ -51,6 +54,31 @@ public sealed interface Event {
   record Page(
       String document, long version, String id, Table table, int offset, int limit, Reply reply)
       implements Exchange {}
+
+  /** One request to have a table's rows stored, and described. */
+  record Result(String document, long version, String id, Table table, Reply reply)
+      implements Exchange {}
+
+  /**
+   * One request for rows. A whole reply is recorded as its {@code version}, the number of {@code
+   * rows} that it says it has, and the {@code digest} of the file that it makes with the replies
+   * for all rows before {@code offset}.
+   *
+   * @param format as the API names it, or {@code subtrees} for an export of the table's nodes
+   */
+  record Download(
+      String document,
+      long version,
+      String id,
+      Table table,
+      String format,
+      int offset,
+      int limit,
+      Reply reply)
+      implements Exchange {}
+
+  /** One attempt to have a table's stored rows deleted. */
+  record Release(String document, String id, Reply reply) implements Exchange {}
 
   /** One PUT of a query that the data may cause to fail. */
   record Stumble(String document, long version, String id, Trap trap, Reply reply)

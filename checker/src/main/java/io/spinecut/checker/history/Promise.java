@@ -23,6 +23,8 @@ public enum Promise {
   NO_SILENT_ROLLBACK,
   TOKENS_HOLD,
   CONVERSION_ENDS,
+  RESULTS_LAST,
+  GROUPS_ARE_FREED,
   /** The checker's own: a run whose faults missed, or that did no work, proves nothing. */
   RUN_IS_MEANINGFUL;
 

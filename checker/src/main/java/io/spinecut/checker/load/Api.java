@@ -16,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -44,8 +45,16 @@ public final class Api implements AutoCloseable {
   /** What an ingest stores. {@code ifMatch} is 0 for no condition. */
   record Upload(String document, String key, Recipe recipe, long ifMatch) {}
 
-  /** A table's query under its ID, and the size of its pages. */
-  record Paging(Saved saved, String id, Table table, int limit) {}
+  /**
+   * A table's query under its ID, and the size of its pages.
+   *
+   * @param store whether the query says that every row will be wanted
+   */
+  record Paging(Saved saved, String id, Table table, int limit, boolean store) {
+    String text() {
+      return table.text(saved.recipe().json());
+    }
+  }
 
   private final List<String> urls;
   private final Path authority;
@@ -187,17 +196,72 @@ public final class Api implements AutoCloseable {
   Reply page(String url, Paging of, int offset) throws InterruptedException {
     Saved saved = of.saved();
     String path = "/v1/queries/" + of.id() + "?wait=3000";
-    ObjectNode body =
-        body(saved.document(), saved.version(), of.table().text(saved.recipe().json()))
-            .put("limit", of.limit());
+    ObjectNode body = body(saved.document(), saved.version(), of.text()).put("limit", of.limit());
     var request =
         offset == 0
-            ? request(url, path).PUT(HttpRequest.BodyPublishers.ofString(body.toString()))
+            ? request(url, path + (of.store() ? "&store=true" : ""))
+                .PUT(HttpRequest.BodyPublishers.ofString(body.toString()))
             : request(url, path + "&offset=" + offset + "&limit=" + of.limit());
     Reply reply = send(url, request, PATIENCE);
     history.add(
         new Event.Page(
             saved.document(), saved.version(), of.id(), of.table(), offset, of.limit(), reply));
+    return reply;
+  }
+
+  Reply result(String url, Paging of) throws InterruptedException {
+    Reply reply = send(url, request(url, "/v1/queries/" + of.id() + "/result?wait=3000"), PATIENCE);
+    history.add(
+        new Event.Result(of.saved().document(), of.saved().version(), of.id(), of.table(), reply));
+    return reply;
+  }
+
+  /** Adds a whole reply to the file, which has the rows before {@code offset}. */
+  Reply rows(String url, Paging of, RowsFile file, int offset, int limit)
+      throws InterruptedException {
+    String path =
+        "/v1/queries/%s/rows?format=%s&offset=%d&limit=%d&heading=%b"
+            .formatted(of.id(), file.format(), offset, limit, file.isEmpty());
+    Reply reply = send(url, request(url, path), PATIENCE, response -> added(response, file));
+    return recorded(of, file, offset, limit, reply);
+  }
+
+  /** Exports the table's nodes into an empty file. */
+  Reply subtrees(String url, Paging of, RowsFile file) throws InterruptedException {
+    ObjectNode body = body(of.saved().document(), of.saved().version(), of.text());
+    var request =
+        request(url, "/v1/export").POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+    Reply reply = send(url, request, INGEST_PATIENCE, response -> added(response, file));
+    return recorded(of, file, 0, Integer.MAX_VALUE, reply);
+  }
+
+  private static JsonNode added(HttpResponse<byte[]> response, RowsFile file) {
+    if (response.statusCode() != 200) {
+      return parse(response);
+    }
+    ObjectNode body = file.add(response.body()).put("version", version(response));
+    response.headers().firstValueAsLong("Spinecut-Rows").ifPresent(rows -> body.put("rows", rows));
+    return body;
+  }
+
+  Reply recorded(Paging of, RowsFile file, int offset, int limit, Reply reply) {
+    Saved saved = of.saved();
+    history.add(
+        new Event.Download(
+            saved.document(),
+            saved.version(),
+            of.id(),
+            of.table(),
+            file.format(),
+            offset,
+            limit,
+            reply));
+    return reply;
+  }
+
+  Reply release(String url, Paging of) throws InterruptedException {
+    Reply reply = send(url, request(url, "/v1/queries/" + of.id() + "/result").DELETE(), PATIENCE);
+    history.add(new Event.Release(of.saved().document(), of.id(), reply));
     return reply;
   }
 
@@ -218,12 +282,20 @@ public final class Api implements AutoCloseable {
     return reply;
   }
 
-  private static JsonNode digest(HttpResponse<String> export) {
+  private static JsonNode digest(HttpResponse<byte[]> export) {
     return export.statusCode() != 200
         ? parse(export)
         : JSON.createObjectNode()
-            .put("version", export.headers().firstValueAsLong("Spinecut-Version").orElse(0))
-            .put("digest", Digest.of(export.body()));
+            .put("version", version(export))
+            .put("digest", Digest.of(text(export)));
+  }
+
+  private static long version(HttpResponse<?> response) {
+    return response.headers().firstValueAsLong("Spinecut-Version").orElse(0);
+  }
+
+  private static String text(HttpResponse<byte[]> response) {
+    return new String(response.body(), StandardCharsets.UTF_8);
   }
 
   Reply retain(String url, String document, int keep) throws InterruptedException {
@@ -302,6 +374,24 @@ public final class Api implements AutoCloseable {
         : Optional.of(conversion.toString());
   }
 
+  /** The sum of a metric's series. Empty if there is no reply, or no such metric. */
+  public Optional<Double> metric(String url, String name) throws InterruptedException {
+    return send(
+            url, request(url, "/metrics"), PATIENCE, response -> JSON.valueToTree(text(response)))
+        .body()
+        .asText()
+        .lines()
+        .filter(line -> line.startsWith(name))
+        .map(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .reduce(Double::sum);
+  }
+
+  /** The groups that workers hold for queries, unless the coordinator says that there are none. */
+  public Optional<String> heldGroups(String url) throws InterruptedException {
+    double bytes = metric(url, "spinecut_exchange_held_bytes").orElse(Double.NaN);
+    return bytes == 0 ? Optional.empty() : Optional.of("workers hold " + bytes + " bytes");
+  }
+
   /** The coordinator's wall clock, from the header of a reply. */
   public Optional<Instant> clock(String url) throws InterruptedException {
     try {
@@ -330,12 +420,12 @@ public final class Api implements AutoCloseable {
       String url,
       HttpRequest.Builder request,
       Duration patience,
-      Function<HttpResponse<String>, JsonNode> body)
+      Function<HttpResponse<byte[]>, JsonNode> body)
       throws InterruptedException {
     long start = history.now();
-    var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     try {
-      HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<byte[]> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
       return new Reply(url, start, history.now(), response.statusCode(), body.apply(response));
     } catch (ExecutionException | TimeoutException e) {
       return new Reply(url, start, history.now(), 0, JSON.valueToTree(e.toString()));
@@ -344,11 +434,11 @@ public final class Api implements AutoCloseable {
     }
   }
 
-  private static JsonNode parse(HttpResponse<String> response) {
+  private static JsonNode parse(HttpResponse<byte[]> response) {
     try {
       return JSON.readTree(response.body());
     } catch (IOException notJson) {
-      return JSON.valueToTree(response.body());
+      return JSON.valueToTree(text(response));
     }
   }
 

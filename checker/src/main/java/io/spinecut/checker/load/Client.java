@@ -8,6 +8,7 @@ import io.spinecut.checker.model.Table;
 import io.spinecut.checker.model.Text;
 import io.spinecut.checker.model.Trap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -62,7 +63,18 @@ public final class Client {
 
   Optional<Saved> ingestByCommand(Api.Upload upload) throws InterruptedException {
     byte[] text = new Text(upload.recipe()).source();
-    return saved(upload, persist(_ -> Commands.ingest(api, upload, text)));
+    return saved(upload, persist(_ -> Commands.ingest(api, upload, text, List.of())));
+  }
+
+  /** Stores the document by two commands at once, of which each sends a half. */
+  Optional<Saved> ingestInParts(Api.Upload upload) throws InterruptedException {
+    byte[] text = new Text(upload.recipe()).source();
+    return saved(
+        upload,
+        persist(_ ->
+            sideBySide(
+                _ -> Commands.ingest(api, upload, text, List.of("--part", "1/2")),
+                _ -> Commands.ingest(api, upload, text, List.of("--part", "2/2")))));
   }
 
   /** Stores the document in steps, each through any coordinator. */
@@ -91,8 +103,9 @@ public final class Client {
 
   /** Sends a slightly different source under a version's key, which must be refused. */
   void overwrite(Saved saved, Shelf shelf) throws InterruptedException {
-    // Of what an earlier release stored, only the length is known.
-    byte[] text = new Text(saved.recipe()).altered(!shelf.isInherited(saved));
+    // The first release kept no checksum, so a length and a digit are told apart in other ways.
+    byte[] text =
+        new Text(saved.recipe()).altered(!shelf.isInherited(saved) || random.nextBoolean());
     Reply reply = persist(url -> api.overwrite(url, saved, text));
     boolean removed = reply.code().equals("UPLOAD_CLOSED") && !shelf.versions().contains(saved);
     api.history()
@@ -163,7 +176,7 @@ public final class Client {
   }
 
   /** Returns the second's reply, once both have ended. */
-  private Reply sideBySide(Attempt first, Attempt second) throws InterruptedException {
+  Reply sideBySide(Attempt first, Attempt second) throws InterruptedException {
     String url = anyUrl();
     try (ExecutorService beside = Executors.newSingleThreadExecutor()) {
       var _ = beside.submit(() -> first.at(url));
@@ -208,13 +221,19 @@ public final class Client {
   }
 
   /** Reads a table's first page and two others, each through any coordinator. */
-  void browse(Saved saved) throws InterruptedException {
-    var paging = new Api.Paging(saved, newId(), Table.draw(random), random.nextInt(1, 60));
+  void browse(Saved saved, Shelf shelf) throws InterruptedException {
+    var paging = new Api.Paging(saved, newId(), Table.draw(random), random.nextInt(1, 60), false);
+    shelf.add(paging);
     int total = persist(url -> api.page(url, paging, 0)).body().at("/answer/total").asInt();
     for (int i = 0; i < 2 && total > 1; i++) {
       int offset = random.nextInt(1, Math.min(total, FURTHEST_SORTED_PAGE));
       persist(url -> api.page(url, paging, offset));
     }
+    release(paging);
+  }
+
+  void release(Api.Paging paging) throws InterruptedException {
+    persist(url -> api.release(url, paging));
   }
 
   /** Asks twice, under one ID, a query that the data may cause to fail. */

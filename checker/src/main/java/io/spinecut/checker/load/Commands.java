@@ -1,5 +1,6 @@
 package io.spinecut.checker.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.spinecut.checker.history.Event;
@@ -27,11 +28,16 @@ final class Commands {
     List<String> in(Path folder) throws IOException;
   }
 
+  /** What stands in the history for a command's output. */
+  private interface Output {
+    JsonNode of(byte[] bytes) throws IOException;
+  }
+
   private Commands() {}
 
-  static Reply ingest(Api api, Api.Upload upload, byte[] source) throws InterruptedException {
-    Reply reply =
-        run(api, 201, folder -> arguments(upload, Files.write(folder.resolve("source"), source)));
+  static Reply ingest(Api api, Api.Upload upload, byte[] source, List<String> options)
+      throws InterruptedException {
+    Reply reply = send(api, upload, source, options);
     api.history()
         .add(
             new Event.Ingest(
@@ -39,9 +45,20 @@ final class Commands {
     return reply;
   }
 
-  private static List<String> arguments(Api.Upload upload, Path file) {
+  /** An ingest that is not recorded. */
+  static Reply send(Api api, Api.Upload upload, byte[] source, List<String> options)
+      throws InterruptedException {
+    return run(
+        api,
+        201,
+        folder -> arguments(upload, Files.write(folder.resolve("source"), source), options),
+        JSON::readTree);
+  }
+
+  private static List<String> arguments(Api.Upload upload, Path file, List<String> options) {
     List<String> words = new ArrayList<>(List.of("ingest", upload.document(), file.toString()));
-    words.addAll(List.of("--id", upload.key(), "--format", upload.recipe().format()));
+    words.addAll(List.of("--id", upload.key(), "--format", upload.recipe().format(), "--json"));
+    words.addAll(options);
     if (upload.recipe().spelling() != Recipe.Spelling.GZIP) {
       words.addAll(List.of("--connections", "3"));
     }
@@ -58,12 +75,36 @@ final class Commands {
         run(
             api,
             200,
-            _ -> List.of("query", ask.document(), text, "--id", ask.id(), "--limit", "1000"));
+            _ ->
+                List.of(
+                    "query", ask.document(), text, "--id", ask.id(), "--limit", "1000", "--json"),
+            JSON::readTree);
     api.history().add(new Event.Query(ask.document(), ask.id(), ask.question(), 0, true, reply));
     return reply;
   }
 
-  private static Reply run(Api api, int success, Arguments arguments) throws InterruptedException {
+  /** Writes all of a table's rows, or of its nodes, into an empty file. */
+  static Reply download(Api api, Api.Paging of, RowsFile file) throws InterruptedException {
+    Saved saved = of.saved();
+    List<String> words =
+        new ArrayList<>(
+            file.format().equals(RowsFile.SUBTREES)
+                ? List.of("export", saved.document(), "--path", of.text())
+                : List.of(
+                    "query",
+                    saved.document(),
+                    of.text(),
+                    "--id",
+                    of.id(),
+                    "--output",
+                    file.format()));
+    words.addAll(List.of("--version", Long.toString(saved.version())));
+    Reply reply = run(api, 200, _ -> words, out -> file.add(out).put("version", saved.version()));
+    return api.recorded(of, file, 0, Integer.MAX_VALUE, reply);
+  }
+
+  private static Reply run(Api api, int success, Arguments arguments, Output output)
+      throws InterruptedException {
     History history = api.history();
     try {
       Path folder = Files.createTempDirectory("spinecut-check-command");
@@ -71,8 +112,13 @@ final class Commands {
       try {
         int exit = exitStatus(api, arguments.in(folder), folder);
         return exit == 0
-            ? new Reply("cli", start, history.now(), success, JSON.readTree(read(folder, "out")))
-            : failure(start, history.now(), exit, read(folder, "err"));
+            ? new Reply(
+                "cli",
+                start,
+                history.now(),
+                success,
+                output.of(Files.readAllBytes(folder.resolve("out"))))
+            : failure(start, history.now(), exit, Files.readString(folder.resolve("err")));
       } finally {
         Shell.run("rm", "-rf", folder);
       }
@@ -85,7 +131,6 @@ final class Commands {
       throws IOException, InterruptedException {
     List<String> words = Shell.spinecut(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     words.addAll(arguments);
-    words.add("--json");
     ProcessBuilder command =
         new ProcessBuilder(words)
             .redirectOutput(folder.resolve("out").toFile())
@@ -99,10 +144,6 @@ final class Commands {
     }
   }
 
-  private static String read(Path folder, String name) throws IOException {
-    return Files.readString(folder.resolve(name));
-  }
-
   private static Reply failure(long start, long end, int exit, String message) {
     Matcher code = ERROR.matcher(message);
     ObjectNode body = JSON.createObjectNode();
@@ -110,6 +151,7 @@ final class Commands {
         .put("code", code.find() ? code.group(1) : "EXIT_" + exit)
         .put("message", message)
         .put("retryable", exit == TRY_AGAIN);
-    return new Reply("cli", start, end, exit == TRY_AGAIN ? 503 : 400, body);
+    int status = body.at("/error/code").asText().startsWith("NO_SUCH_") ? 404 : 400;
+    return new Reply("cli", start, end, exit == TRY_AGAIN ? 503 : status, body);
   }
 }

@@ -3,6 +3,7 @@ package io.spinecut.checker.load;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
+import io.spinecut.checker.model.Table;
 import java.util.List;
 import java.util.Random;
 
@@ -28,7 +29,12 @@ public final class Inheritance {
             String document = (json ? "old-json-" : "old-xml-") + seed;
             Recipe.Spelling spelling = spellings.get(random.nextInt(spellings.size()));
             Recipe recipe = Recipe.draw(random, json, scale * Workload.NODES, spelling);
-            shelf.inherit(client.ingest(document, Client.newId(), recipe).orElseThrow());
+            Saved saved = client.ingest(document, Client.newId(), recipe).orElseThrow();
+            shelf.inherit(saved);
+            var table =
+                new Api.Paging(saved, Client.newId(), new Table(Table.Kind.SORTED, 0), 5, false);
+            client.persist(url -> api.page(url, table, 0));
+            shelf.inherit(table);
             var question = new Question(Question.Kind.UP_AND_DOWN, random.nextInt(100));
             Ask ask = Client.newAsk(document, json, question, 0);
             shelf.add(ask);

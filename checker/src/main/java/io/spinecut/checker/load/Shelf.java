@@ -1,9 +1,11 @@
 package io.spinecut.checker.load;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 
@@ -11,6 +13,8 @@ import java.util.Set;
 public final class Shelf {
   private final List<Saved> versions = new ArrayList<>();
   private final List<Ask> asks = new ArrayList<>();
+  private final List<Api.Paging> tables = new ArrayList<>();
+  private final Queue<Api.Paging> inheritedTables = new ArrayDeque<>();
   private final Set<Saved> inherited = new HashSet<>();
 
   /** The acknowledged versions that nobody has begun to remove. */
@@ -38,6 +42,25 @@ public final class Shelf {
 
   synchronized void add(Ask ask) {
     asks.add(ask);
+  }
+
+  synchronized void add(Api.Paging table) {
+    tables.add(table);
+  }
+
+  /** The queries whose rows may have been stored. */
+  synchronized List<Api.Paging> tables() {
+    return List.copyOf(tables);
+  }
+
+  synchronized void inherit(Api.Paging table) {
+    tables.add(table);
+    inheritedTables.add(table);
+  }
+
+  /** Each is given out once. */
+  synchronized Optional<Api.Paging> takeInheritedTable() {
+    return Optional.ofNullable(inheritedTables.poll());
   }
 
   /** Returns whether it was there. */

@@ -12,6 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +31,7 @@ public final class Workload implements AutoCloseable {
   private static final int WRITERS = 3;
   private static final int READERS = 8;
   private static final int TOKEN_MAKERS = 3;
+  private static final int QUERIES_OF_ONE_FORM = 6;
   private static final int KEPT_VERSIONS = 5;
 
   private enum Use {
@@ -49,7 +54,7 @@ public final class Workload implements AutoCloseable {
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
-  private volatile boolean stopping;
+  private final CountDownLatch stopping = new CountDownLatch(1);
 
   /**
    * Starts the clients. A reader rests for up to {@code pause} after a query, a writer longer. The
@@ -80,6 +85,41 @@ public final class Workload implements AutoCloseable {
       start(new Guests(api)::take, new Random(seeds.nextLong()), 2);
     }
     start(new Burst(api, shelf)::take, new Random(seeds.nextLong()), 50);
+    start(this::askOneForm, new Random(seeds.nextLong()), 25);
+    Downloader downloader = new Downloader(api, shelf);
+    start(downloader::take, new Random(seeds.nextLong()), 2);
+    start(downloader::take, new Random(seeds.nextLong()), 2);
+    start(
+        (client, random) -> {
+          Recipe recipe =
+              Recipe.draw(random, random.nextBoolean(), NODES * scale, Recipe.Spelling.PLAIN);
+          String name = "outlived-" + recipe.format() + "-" + seed;
+          downloader.outlive(client, name, recipe, random).download(random, false);
+        },
+        new Random(seeds.nextLong()),
+        20);
+    start(new Rivals(api, "rivals-" + seed)::take, new Random(seeds.nextLong()), 600);
+  }
+
+  /** Sends one coordinator several queries at once, which differ only in their literals. */
+  private void askOneForm(Client client, Random random) throws InterruptedException {
+    Document document = any(documents, random);
+    Question.Kind kind =
+        random.nextInt(3) == 0 ? Question.Kind.LITERALS : Question.draw(random).kind();
+    String url = client.anyUrl();
+    List<Ask> asks =
+        Stream.generate(() ->
+                Client.newAsk(document.name(), document.json(), Question.draw(kind, random), 0))
+            .limit(QUERIES_OF_ONE_FORM)
+            .toList();
+    try (ExecutorService beside = Executors.newCachedThreadPool()) {
+      for (Ask ask : asks) {
+        var _ = beside.submit(() -> api.ask(url, ask, true, 3_000));
+      }
+    }
+    for (Ask ask : asks) {
+      client.query(ask);
+    }
   }
 
   private void start(Step step, Random random, int restFactor) {
@@ -102,12 +142,12 @@ public final class Workload implements AutoCloseable {
   private void repeat(Step step, Random random, int restFactor) {
     Client client = new Client(api, random);
     try {
-      while (!stopping) {
+      do {
         busySince.put(Thread.currentThread(), api.history().now());
         step.take(client, random);
         busySince.remove(Thread.currentThread());
-        Thread.sleep(random.nextLong(pause.toMillis() * restFactor + 1));
-      }
+      } while (!stopping.await(
+          random.nextLong(pause.toMillis() * restFactor + 1), TimeUnit.MILLISECONDS));
     } catch (InterruptedException closed) {
       busySince.remove(Thread.currentThread());
     }
@@ -198,7 +238,8 @@ public final class Workload implements AutoCloseable {
     }
     int style = random.nextInt(12);
     if (style == 0) {
-      return client.ingestByCommand(upload);
+      boolean parts = hasRanges && !upload.recipe().mustBeRefused() && random.nextBoolean();
+      return parts ? client.ingestInParts(upload) : client.ingestByCommand(upload);
     }
     return hasRanges && style % 2 == 1 ? client.upload(upload) : client.ingest(upload);
   }
@@ -226,7 +267,7 @@ public final class Workload implements AutoCloseable {
     } else if (choice >= 96 && !versions.isEmpty()) {
       client.export(any(versions, random));
     } else if (choice >= 84 && !versions.isEmpty()) {
-      client.browse(any(versions, random));
+      client.browse(any(versions, random), shelf);
     } else if (choice >= 81 && !versions.isEmpty()) {
       client.stumble(any(versions, random));
     } else {
@@ -272,7 +313,7 @@ public final class Workload implements AutoCloseable {
    * that ended in time.
    */
   public boolean finish(Duration limit) throws InterruptedException {
-    stopping = true;
+    stopping.countDown();
     return Deadline.observe(
         api.history(),
         Promise.RECOVERS_UNATTENDED,
@@ -292,7 +333,7 @@ public final class Workload implements AutoCloseable {
         });
   }
 
-  /** Removes every document, and returns whether that ended in time. */
+  /** Removes every document and stored result, and returns whether that ended in time. */
   public boolean removeAll() throws InterruptedException {
     Client client = new Client(api, new Random(0));
     return Deadline.observe(
@@ -304,12 +345,16 @@ public final class Workload implements AutoCloseable {
           for (Document document : documents) {
             client.persist(url -> api.remove(url, document.name(), 0));
           }
+          // A request that got no reply may have had rows stored after their first release.
+          for (Api.Paging table : shelf.tables()) {
+            client.release(table);
+          }
         });
   }
 
   @Override
   public void close() {
-    stopping = true;
+    stopping.countDown();
     threads.forEach(Thread::interrupt);
   }
 }

@@ -2,9 +2,12 @@ package io.spinecut.checker.model;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A query and the arithmetic that answers it. Most are sums of large random tails, so that a chunk
@@ -13,7 +16,7 @@ import java.util.stream.IntStream;
 public record Question(Kind kind, int threshold) {
   /**
    * In a template, N is a node's name, W its weight, C the path to its children, R the root and K
-   * the threshold.
+   * the threshold. L and M follow from that.
    */
   public enum Kind {
     FILTER("sum(//N[W > K]/t)"),
@@ -32,6 +35,15 @@ public record Question(Kind kind, int threshold) {
     BALANCE(
         "declare function local:f($n) { $n/t + K + sum(for $c in $n/C return"
             + " if ($c/preceding-sibling::N) then -local:f($c) else local:f($c)) }; local:f(R)"),
+    /** Looks keys up in a set that may be too large to send to every worker. */
+    LOOK_UP("sum(//N[t mod 20000 = //N[W > K]/(t mod 30000)]/t)"),
+    /** Two groupings, of which the second takes the first's groups. */
+    DISTINCT_BY_GROUP(
+        "sum(for $x in //N[W > K] group by $g := $x/t mod 3000"
+            + " return $g * count(distinct-values($x/W)))"),
+    MEDIANS("sum(for $x in //N[W > K] group by $g := $x/t mod 2000 return 2 * median($x/t))"),
+    /** All of its literals change with the threshold, and now and then some are equal, 0 or 1. */
+    LITERALS("sum(//N[W > K][W != L][not(contains(t, 'L'))]/(t * M + L))"),
     /** This one and the rest read {@link Fields}. */
     TYPED_KEYS("count(distinct-values(//N[W > K]/v))"),
     LONG_IDS("sum(//N[W > K][id > 3000000000000000000]/id) mod 1000000007"),
@@ -45,8 +57,11 @@ public record Question(Kind kind, int threshold) {
   }
 
   public static Question draw(Random random) {
-    return new Question(
-        Kind.values()[random.nextInt(Kind.values().length)], random.nextInt(-100, 90));
+    return draw(Kind.values()[random.nextInt(Kind.values().length)], random);
+  }
+
+  public static Question draw(Kind kind, Random random) {
+    return new Question(kind, random.nextInt(-100, 90));
   }
 
   public String text(boolean json) {
@@ -59,7 +74,17 @@ public record Question(Kind kind, int threshold) {
         .replace("C", json ? "k/_" : "n")
         .replace("N", json ? "_" : "n")
         .replace("W", json ? "w" : "@w")
+        .replace("L", Integer.toString(second(threshold)))
+        .replace("M", Integer.toString(third(threshold)))
         .replace("K", Integer.toString(threshold));
+  }
+
+  private static int second(int threshold) {
+    return Math.floorMod(threshold, 23);
+  }
+
+  private static int third(int threshold) {
+    return Math.floorMod(threshold, 7);
   }
 
   public String answer(Tree tree) {
@@ -102,6 +127,26 @@ public record Question(Kind kind, int threshold) {
                   .count();
           case INDEPENDENT_SET -> independentSet(tree);
           case BALANCE -> balance(tree);
+          case LOOK_UP -> {
+            Set<Long> keys = tree.groups(heavy, 30_000).keySet();
+            yield sum(keep(tail, node -> keys.contains(tail[node] % 20_000)));
+          }
+          case DISTINCT_BY_GROUP ->
+              tree.groups(heavy, 3_000).entrySet().stream()
+                  .mapToLong(
+                      group -> group.getKey() * sorted(weight, group.getValue()).distinct().count())
+                  .sum();
+          case MEDIANS ->
+              tree.groups(heavy, 2_000).values().stream()
+                  .map(nodes -> sorted(tail, nodes).toArray())
+                  .mapToLong(tails -> tails[(tails.length - 1) / 2] + tails[tails.length / 2])
+                  .sum();
+          case LITERALS ->
+              IntStream.range(0, tail.length)
+                  .filter(heavy.and(node -> weight[node] != second(threshold)))
+                  .filter(node -> !Long.toString(tail[node]).contains("" + second(threshold)))
+                  .mapToLong(node -> tail[node] * third(threshold) + second(threshold))
+                  .sum();
           case TYPED_KEYS ->
               tree.keys(heavy).filter(key -> key.type() != Fields.Type.NULL).distinct().count();
           case LONG_IDS ->
@@ -158,6 +203,10 @@ public record Question(Kind kind, int threshold) {
       values[parent] += node == parent + 1 ? values[node] : -values[node];
     }
     return values[0];
+  }
+
+  private static LongStream sorted(long[] values, List<Integer> nodes) {
+    return nodes.stream().mapToLong(node -> values[node]).sorted();
   }
 
   private static long[] keep(long[] values, IntPredicate kept) {

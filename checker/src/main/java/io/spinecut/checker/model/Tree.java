@@ -2,8 +2,12 @@ package io.spinecut.checker.model;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,6 +54,15 @@ public final class Tree {
 
   Stream<Fields.Key> keys(IntPredicate nodes) {
     return fields(nodes).flatMap(fields -> fields.key(recipe.json()).stream());
+  }
+
+  /** These nodes, by the remainders of their tails, in order. */
+  Map<Long, List<Integer>> groups(IntPredicate nodes, int modulus) {
+    return IntStream.range(0, tail.length)
+        .filter(nodes)
+        .boxed()
+        .collect(
+            Collectors.groupingBy(node -> tail[node] % modulus, TreeMap::new, Collectors.toList()));
   }
 
   /** For each node, the sum of the values of its proper ancestors. */

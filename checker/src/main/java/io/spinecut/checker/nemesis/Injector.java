@@ -172,7 +172,11 @@ final class Injector {
     List<Path> files = new ArrayList<>(awaitFiles(machine));
     Collections.shuffle(files, new Random(random.nextLong()));
     int flipped = flip(files.subList(0, Math.ceilDiv(files.size(), 3)), Long.MAX_VALUE);
-    return new Injected(flipped > 0, "a bit flipped in " + flipped + " files in use", () -> {});
+    int rows = flip(Copies.resultFiles(machine), Long.MAX_VALUE);
+    return new Injected(
+        flipped > 0,
+        "a bit flipped in " + flipped + " files in use, and " + rows + " of results",
+        () -> {});
   }
 
   /** The voter may refuse the folder, or not notice yet. Either way an operator then empties it. */

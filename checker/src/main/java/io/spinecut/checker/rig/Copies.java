@@ -52,6 +52,13 @@ public final class Copies {
         .toList();
   }
 
+  /** A worker's parts of stored results. */
+  public static List<Path> resultFiles(Machine machine) throws IOException {
+    return files(machine.worker().dir()).stream()
+        .filter(file -> file.getFileName().toString().startsWith("rows-"))
+        .toList();
+  }
+
   /** Any file that a worker still holds, drafts and corrupt copies included. */
   public static Optional<String> leftover(List<Machine> machines) throws IOException {
     List<Path> left = new ArrayList<>();

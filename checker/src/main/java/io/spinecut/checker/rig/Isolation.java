@@ -36,9 +36,9 @@ public final class Isolation {
   public static int enter(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
     List<String> words = new ArrayList<>(List.of("unshare", "--mount", "--net"));
-    words.addAll(
-        Shell.java(
-            List.of("-D" + INSIDE + "=true", "-Xmx768m", "-XX:ActiveProcessorCount=2"), mainClass));
+    List<String> flags = new ArrayList<>(Shell.ARROW_FLAGS);
+    flags.addAll(List.of("-D" + INSIDE + "=true", "-Xmx768m", "-XX:ActiveProcessorCount=2"));
+    words.addAll(Shell.java(flags, mainClass));
     words.addAll(arguments);
     Process inner = new ProcessBuilder(words).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy, "stop-checker"));

@@ -25,19 +25,25 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class Rig implements AutoCloseable {
   private static final int MACHINES = 5;
 
-  /** Small chunks, and healing fast enough to overlap the faults. Nothing else is changed. */
+  /**
+   * Small chunks, healing fast enough to overlap the faults, and exchanges that begin, spill and
+   * ask for keys at the sizes of the workload's larger documents. Nothing else is changed.
+   */
   private static final List<String> NODE_FLAGS =
       List.of(
           "--add-modules=jdk.incubator.vector",
-          "--sun-misc-unsafe-memory-access=allow",
-          "--add-opens=java.base/java.nio=ALL-UNNAMED",
           "-Xmx320m",
           "-XX:ActiveProcessorCount=2",
           "-XX:TieredStopAtLevel=1",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dspinecut.storage.healIntervalMillis=1000",
           "-Dspinecut.storage.repairDelayMillis=3000",
-          "-Dspinecut.storage.scrubIntervalMillis=5000");
+          "-Dspinecut.storage.scrubIntervalMillis=5000",
+          "-Dspinecut.results.scratchLeaseMillis=30000",
+          "-Dspinecut.exchange.inlineGroups=300",
+          "-Dspinecut.exchange.partitionBytes=20000",
+          "-Dspinecut.exchange.broadcastBytes=10000",
+          "-Dspinecut.exchange.memoryBytes=10000");
 
   private final Path dir;
   private final int sliceBytes;
@@ -160,6 +166,7 @@ public final class Rig implements AutoCloseable {
   private List<String> spinecut(String... arguments) {
     List<String> flags = new ArrayList<>(NODE_FLAGS);
     flags.add("-Dspinecut.storage.maxSliceBytes=" + sliceBytes);
+    flags.addAll(Shell.ARROW_FLAGS);
     flags.addAll(laterFlags);
     List<String> words = Shell.spinecut(flags, classPath);
     words.addAll(List.of(arguments));

@@ -14,6 +14,11 @@ public final class Shell {
   /** Of this build. */
   public static final String CLASS_PATH = System.getProperty("java.class.path");
 
+  /** What Arrow's library needs, on a node and in the checker. */
+  public static final List<String> ARROW_FLAGS =
+      List.of(
+          "--sun-misc-unsafe-memory-access=allow", "--add-opens=java.base/java.nio=ALL-UNNAMED");
+
   private Shell() {}
 
   /** Returns the output, and throws if the command fails. */

@@ -10,8 +10,8 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
- * Checks exports, the pages of tables, and errors that the data causes. Each names an acknowledged
- * version.
+ * Checks exports, the pages and downloads of tables, and errors that the data causes. Each names an
+ * acknowledged version.
  */
 final class ContentChecks {
   private final Facts facts;
@@ -45,6 +45,24 @@ final class ContentChecks {
           "pages of tables",
           false,
           source -> isPartOf(page, page.table().rows(facts.tree(source))));
+    }
+    for (Event.Result result : facts.all(Event.Result.class)) {
+      check(
+          result,
+          result.version(),
+          "results stored",
+          false,
+          source ->
+              result.reply().body().path("rows").asInt(-1)
+                  == result.table().rows(facts.tree(source)).size());
+    }
+    for (Event.Download download : facts.all(Event.Download.class)) {
+      check(
+          download,
+          download.version(),
+          "downloads as " + download.format(),
+          false,
+          source -> continues(download, download.table().rows(facts.tree(source))));
     }
     for (Event.Stumble stumble : facts.all(Event.Stumble.class)) {
       check(
@@ -86,6 +104,13 @@ final class ContentChecks {
     return culprit.isPresent()
         ? reply.message().contains("'" + culprit.getAsLong() + "x'")
         : reply.answer().equals("0");
+  }
+
+  private static boolean continues(Event.Download download, List<List<String>> all) {
+    int end = (int) Math.min(all.size(), (long) download.offset() + download.limit());
+    JsonNode body = download.reply().body();
+    return body.path("rows").asInt(-1) == end - download.offset()
+        && body.path("digest").asText().equals(Digest.of(all.subList(0, end)));
   }
 
   /** The checker's pages are far too small to end early. */

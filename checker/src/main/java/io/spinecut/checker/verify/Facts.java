@@ -26,6 +26,7 @@ final class Facts {
   private final Map<String, NavigableMap<Long, Event.Ingest>> acknowledged = new HashMap<>();
   private final Map<String, List<Event.Remove>> removals = new HashMap<>();
   private final List<Event.Retain> retentions;
+  private final List<Event.Injection> injections;
   private final Map<String, List<Event.Ingest>> unacknowledged = new HashMap<>();
   private final Map<Recipe, Tree> trees =
       new LinkedHashMap<>(16, 0.75f, true) {
@@ -38,6 +39,11 @@ final class Facts {
   Facts(List<Event> events) {
     this.events = events;
     retentions = all(Event.Retain.class);
+    injections =
+        events.stream()
+            .filter(Event.Injection.class::isInstance)
+            .map(Event.Injection.class::cast)
+            .toList();
     for (Event.Ingest ingest : all(Event.Ingest.class)) {
       attempts.computeIfAbsent(ingest.key(), _ -> new ArrayList<>()).add(ingest);
       if (ingest.recipe().json()) {
@@ -164,6 +170,12 @@ final class Facts {
                 && retain.reply().succeeded()
                 && retain.reply().end() < time
                 && fewestNewer(document, version, time) >= retain.keep());
+  }
+
+  /** Whether a fault was in force at some moment of the request. */
+  boolean metFault(Reply reply) {
+    return injections.stream()
+        .anyMatch(fault -> fault.start() < reply.end() && reply.start() < fault.end());
   }
 
   boolean isJson(String document) {

@@ -23,6 +23,8 @@ public final class Verifier {
     new DocumentChecks(facts, verdict).run();
     new QueryChecks(facts, verdict).run();
     new ContentChecks(facts, verdict).run();
+    new ResultChecks(facts, verdict).run();
+    new Coverage(facts, verdict).count();
     for (Event event : events) {
       switch (event) {
         case Event.Exchange exchange -> {

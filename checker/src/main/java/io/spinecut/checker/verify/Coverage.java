@@ -1,0 +1,90 @@
+package io.spinecut.checker.verify;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.checker.history.Event;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Question;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Counts the requests that took the less common paths, which a verdict would say nothing about if
+ * there were none.
+ */
+final class Coverage {
+  /** A larger table is in files on the workers. */
+  private static final int MOST_BYTES_IN_INDEX = 512 << 10;
+
+  /** Without an exchange, {@code DISTINCT} takes no more. */
+  private static final int MOST_PLAIN_SUPERSTEPS = 3;
+
+  private final Facts facts;
+  private final Verdict verdict;
+
+  Coverage(Facts facts, Verdict verdict) {
+    this.facts = facts;
+    this.verdict = verdict;
+  }
+
+  void count() {
+    Set<String> answered = new HashSet<>();
+    Map<List<Object>, Event.Query> lastOfForm = new HashMap<>();
+    for (Event.Query query : facts.all(Event.Query.class)) {
+      if (query.reply().status() == 200 && answered.add(query.id())) {
+        countExchange(query);
+        List<Object> form =
+            List.of(query.reply().coordinator(), query.document(), query.question().kind());
+        if (lastOfForm.put(form, query) instanceof Event.Query last
+            && last.reply().end() > query.reply().start()
+            && !last.question().equals(query.question())) {
+          count("queries beside one of their form", query.reply());
+        }
+      }
+    }
+    countResults();
+  }
+
+  private void countExchange(Event.Query query) {
+    List<JsonNode> steps = query.reply().body().at("/stats/timeline").valueStream().toList();
+    long distinct = steps.stream().map(step -> step.path("superstep")).distinct().count();
+    if (query.question().kind() == Question.Kind.DISTINCT && distinct > MOST_PLAIN_SUPERSTEPS) {
+      count("distinct counts by an exchange", query.reply());
+    }
+    if (distinct < steps.size()) {
+      verdict.count("queries that ran a part of a superstep again");
+    }
+  }
+
+  private void countResults() {
+    Set<String> inFiles = new HashSet<>();
+    for (Event.Result result : facts.all(Event.Result.class)) {
+      if (result.reply().body().path("bytes").asLong() > MOST_BYTES_IN_INDEX) {
+        inFiles.add(result.id());
+        count("results stored in files", result.reply());
+      }
+    }
+    Set<String> broken = new HashSet<>();
+    for (Event.Download download : facts.all(Event.Download.class)) {
+      if (!download.reply().succeeded()) {
+        broken.add(download.id());
+        continue;
+      }
+      if (inFiles.contains(download.id())) {
+        count("ranges read from files", download.reply());
+      }
+      if (broken.remove(download.id()) && download.offset() > 0) {
+        verdict.count("downloads resumed after a failure");
+      }
+    }
+  }
+
+  private void count(String what, Reply reply) {
+    verdict.count(what);
+    if (facts.metFault(reply)) {
+      verdict.count(what + ", during a fault");
+    }
+  }
+}
