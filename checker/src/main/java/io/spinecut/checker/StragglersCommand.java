@@ -15,6 +15,7 @@ import io.spinecut.checker.rig.Node;
 import io.spinecut.checker.rig.Rig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Option;
  */
 @Command(
     name = "stragglers",
-    description = "Kill a worker in superstep 3, and wake a paused one after its hedge.")
+    description =
+        "Kill a worker in superstep 3 and in an exchange, and wake a paused one after its hedge.")
 final class StragglersCommand extends RecordingCommand {
   private static final int AIMS = 10;
   private static final String DOCUMENT = "large";
@@ -50,6 +52,7 @@ final class StragglersCommand extends RecordingCommand {
               }
               aim(rig, "pause-until-hedged", this::wakeAfterHedge);
               aim(rig, "kill-in-superstep-3", this::killInThirdSuperstep);
+              aim(rig, "kill-in-exchange", this::killInExchange);
             });
       }
     }
@@ -105,6 +108,35 @@ final class StragglersCommand extends RecordingCommand {
                 && total(third, "failures") == victim.path("failures").asInt(),
             worker + " had " + held + " tasks unfinished: " + stats);
     return Optional.of(third);
+  }
+
+  /** The worker dies with the groups of its tasks, once others have begun to fetch them. */
+  private Optional<JsonNode> killInExchange(Rig rig, Node worker, Ask other)
+      throws IOException, InterruptedException {
+    var distinct = new Question(Question.Kind.DISTINCT, other.question().threshold() % AIMS);
+    Ask ask = Client.newAsk(DOCUMENT, false, distinct, 0);
+    awaitSuperstep(rig, ask, 3);
+    worker.kill();
+    JsonNode stats = finish(rig, ask);
+    worker.start();
+    List<JsonNode> passes =
+        stats
+            .path("timeline")
+            .valueStream()
+            .filter(step -> step.path("superstep").asInt() == 1)
+            .toList();
+    if (passes.size() < 2) {
+      return Optional.empty();
+    }
+    int held = share(passes.getFirst(), worker).path("results").asInt();
+    int again = passes.stream().skip(1).mapToInt(step -> step.path("tasks").asInt()).sum();
+    rig.api()
+        .history()
+        .observe(
+            Promise.ONLY_LOST_TASKS_RUN_AGAIN,
+            again <= held,
+            worker + " held the groups of " + held + " tasks: " + stats);
+    return Optional.of(passes.getLast());
   }
 
   /** The first superstep can only end by hedges; the worker wakes while the query runs on. */

@@ -194,6 +194,11 @@ public final class Api implements AutoCloseable {
   }
 
   Reply page(String url, Paging of, int offset) throws InterruptedException {
+    return page(url, of, offset, false);
+  }
+
+  /** Only a page with {@code whole} values is read from the rows that {@link #result} stores. */
+  Reply page(String url, Paging of, int offset, boolean whole) throws InterruptedException {
     Saved saved = of.saved();
     String path = "/v1/queries/" + of.id() + "?wait=3000";
     ObjectNode body = body(saved.document(), saved.version(), of.text()).put("limit", of.limit());
@@ -201,7 +206,9 @@ public final class Api implements AutoCloseable {
         offset == 0
             ? request(url, path + (of.store() ? "&store=true" : ""))
                 .PUT(HttpRequest.BodyPublishers.ofString(body.toString()))
-            : request(url, path + "&offset=" + offset + "&limit=" + of.limit());
+            : request(
+                url,
+                path + "&offset=" + offset + "&limit=" + of.limit() + (whole ? "&whole=true" : ""));
     Reply reply = send(url, request, PATIENCE);
     history.add(
         new Event.Page(

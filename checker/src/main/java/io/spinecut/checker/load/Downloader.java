@@ -90,7 +90,7 @@ public final class Downloader {
         api.release(client.anyUrl(), paging);
       }
       if (offset > 0 && random.nextInt(3) == 0) {
-        client.persist(url -> api.page(url, paging, offset));
+        client.persist(url -> api.page(url, paging, offset, true));
       }
       next += limit;
     }

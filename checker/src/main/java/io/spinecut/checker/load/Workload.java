@@ -98,7 +98,15 @@ public final class Workload implements AutoCloseable {
         },
         new Random(seeds.nextLong()),
         20);
-    start(new Rivals(api, "rivals-" + seed)::take, new Random(seeds.nextLong()), 600);
+    Rivals rivals = new Rivals(api, "rivals-" + seed);
+    start(
+        (client, random) -> {
+          // An uploader may wait a minute for its rival, and the next round need not.
+          busySince.remove(Thread.currentThread());
+          rivals.take(client, random);
+        },
+        new Random(seeds.nextLong()),
+        600);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */

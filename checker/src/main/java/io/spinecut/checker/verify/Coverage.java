@@ -18,8 +18,17 @@ final class Coverage {
   /** A larger table is in files on the workers. */
   private static final int MOST_BYTES_IN_INDEX = 512 << 10;
 
-  /** Without an exchange, {@code DISTINCT} takes no more. */
-  private static final int MOST_PLAIN_SUPERSTEPS = 3;
+  /** The most that these take without an exchange. */
+  private static final Map<Question.Kind, Integer> PLAIN_SUPERSTEPS =
+      Map.of(
+          Question.Kind.DISTINCT,
+          2,
+          Question.Kind.DISTINCT_BY_GROUP,
+          2,
+          Question.Kind.LOOK_UP,
+          4,
+          Question.Kind.MEDIANS,
+          4);
 
   private final Facts facts;
   private final Verdict verdict;
@@ -48,13 +57,19 @@ final class Coverage {
   }
 
   private void countExchange(Event.Query query) {
-    List<JsonNode> steps = query.reply().body().at("/stats/timeline").valueStream().toList();
-    long distinct = steps.stream().map(step -> step.path("superstep")).distinct().count();
-    if (query.question().kind() == Question.Kind.DISTINCT && distinct > MOST_PLAIN_SUPERSTEPS) {
-      count("distinct counts by an exchange", query.reply());
-    }
-    if (distinct < steps.size()) {
-      verdict.count("queries that ran a part of a superstep again");
+    JsonNode stats = query.reply().body().path("stats");
+    if (stats.path("supersteps").asInt()
+        > PLAIN_SUPERSTEPS.getOrDefault(query.question().kind(), Integer.MAX_VALUE)) {
+      count("queries with an exchange", query.reply());
+      Set<Integer> seen = new HashSet<>();
+      if (stats
+          .path("timeline")
+          .valueStream()
+          .anyMatch(step ->
+              !seen.add(step.path("superstep").asInt())
+                  && step.path("retriedTasks").equals(step.path("tasks")))) {
+        verdict.count("exchanges whose lost inputs were computed again");
+      }
     }
   }
 

@@ -16,13 +16,19 @@ import io.spinecut.checker.model.Tree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test spoils a good history in one way, and expects exactly that promise to be named. */
 class VerifierTest {
   private static final Question QUESTION = new Question(Question.Kind.UP_AND_DOWN, 0);
+  private static final Table TABLE = new Table(Table.Kind.WIDE_SORTED, 0);
+  private static final List<List<String>> ROWS = TABLE.rows(new Tree(recipe(1)));
 
   private final List<Event> events = new ArrayList<>();
   private long time;
@@ -198,6 +204,73 @@ class VerifierTest {
   }
 
   @Test
+  void acceptsADownloadThatIsResumedAfterItsVersionsRemoval() {
+    store();
+    download(0, 10, rows(1, 10, ROWS.subList(0, 10)));
+    events.add(new Event.Remove("d", 1, reply(200, "'versions': [1]")));
+    download(10, 1_000, reply(0, ""));
+    download(10, 1_000, error(503, "RESULT_UNAVAILABLE", true));
+    download(10, 1_000, rows(1, ROWS.size() - 10, ROWS));
+    assertBroken();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"twice", "missing", "swapped", "cut short", "other version", "miscounted"})
+  void findsADownloadThatIsNotItsTable(String flaw) {
+    List<List<String>> file = new ArrayList<>(ROWS);
+    switch (flaw) {
+      case "twice" -> file.set(10, file.get(9));
+      case "missing" -> file.remove(10);
+      case "swapped" -> Collections.swap(file, 9, 10);
+      case "cut short" -> file.removeLast();
+      default -> {}
+    }
+    int said = flaw.equals("miscounted") ? 1 : ROWS.size() - 10;
+    download(10, 1_000, rows(flaw.equals("other version") ? 2 : 1, said, file));
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void findsAResultLostBeforeItsRelease() {
+    store();
+    download(0, 10, error(503, "RESULT_LOST", true));
+    assertBroken(Promise.RESULTS_LAST);
+  }
+
+  @Test
+  void findsAResultThatWentWithItsVersion() {
+    store();
+    events.add(new Event.Remove("d", 1, reply(200, "'versions': [1]")));
+    download(0, 10, error(404, "NO_SUCH_VERSION", false));
+    assertBroken(Promise.RESULTS_LAST);
+  }
+
+  @Test
+  void acceptsTheLossOfAResultWhoseReleaseGotNoReply() {
+    store();
+    events.add(new Event.Release("d", "table", reply(0, "")));
+    download(0, 10, error(503, "RESULT_LOST", true));
+    assertBroken();
+  }
+
+  @Test
+  void findsAResultWithTooFewRows() {
+    events.add(new Event.Result("d", 1, "table", TABLE, reply(200, "'version': 1, 'rows': 3")));
+    assertBroken(Promise.EXACT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LITERALS", "LOOK_UP", "DISTINCT_BY_GROUP", "MEDIANS"})
+  void findsTheAnswerToOtherLiterals(Question.Kind kind) {
+    Question asked = new Question(kind, 90);
+    String body = "'version': 1, 'answer': '%s'";
+    String other = new Question(kind, -90).answer(new Tree(recipe(1)));
+    events.add(new Event.Query("d", "q", asked, 1, true, reply(200, body.formatted(other))));
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
   void findsTwoWinnersOfOneCondition() {
     events.add(new Event.Ingest("d", "key3", recipe(3), 2, reply(201, "'version': 3")));
     assertBroken();
@@ -253,6 +326,21 @@ class VerifierTest {
     assertBroken();
     events.add(new Event.Stumble("d", 1, "q", trap, reply(400, error.formatted(culprit + 1))));
     assertBroken(Promise.EXACT);
+  }
+
+  private void store() {
+    events.add(
+        new Event.Result(
+            "d", 1, "table", TABLE, reply(200, "'version': 1, 'rows': " + ROWS.size())));
+  }
+
+  private void download(int offset, int limit, Reply reply) {
+    events.add(new Event.Download("d", 1, "table", TABLE, "csv", offset, limit, reply));
+  }
+
+  private Reply rows(long version, int rows, List<List<String>> file) {
+    return reply(
+        200, "'version': %d, 'rows': %d, 'digest': '%s'".formatted(version, rows, Digest.of(file)));
   }
 
   private void export(long version, int content) {
