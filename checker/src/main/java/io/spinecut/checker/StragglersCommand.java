@@ -50,9 +50,15 @@ final class StragglersCommand extends RecordingCommand {
               for (int warmup = 1; warmup <= 3; warmup++) {
                 finish(rig, ask(-warmup));
               }
-              aim(rig, "pause-until-hedged", this::wakeAfterHedge);
-              aim(rig, "kill-in-superstep-3", this::killInThirdSuperstep);
-              aim(rig, "kill-in-exchange", this::killInExchange);
+              Node last = rig.machines().getLast().worker();
+              aim(rig, last, "pause-until-hedged", this::wakeAfterHedge);
+              aim(rig, last, "kill-in-superstep-3", this::killInThirdSuperstep);
+              // That worker's chunks were copied elsewhere while it was dead.
+              aim(
+                  rig,
+                  rig.machines().getFirst().worker(),
+                  "kill-in-exchange",
+                  this::killInExchange);
             });
       }
     }
@@ -64,12 +70,11 @@ final class StragglersCommand extends RecordingCommand {
         throws IOException, InterruptedException;
   }
 
-  private static void aim(Rig rig, String name, Blow blow)
+  private static void aim(Rig rig, Node worker, String name, Blow blow)
       throws IOException, InterruptedException {
     History history = rig.api().history();
     long start = history.now();
     Optional<JsonNode> hit = Optional.empty();
-    Node worker = rig.machines().getLast().worker();
     for (int aim = 0; aim < AIMS && hit.isEmpty() && awaitStart(rig); aim++) {
       hit = blow.strike(rig, worker, ask(aim + name.length() * AIMS));
     }
