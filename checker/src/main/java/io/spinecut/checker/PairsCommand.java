@@ -76,6 +76,12 @@ final class PairsCommand extends RecordingCommand {
             rows.add(downloader.outlive(client, "rows-" + first + "-" + second, recipe, random)))) {
       return;
     }
+    long shown = rows.getFirst().bytesInFiles();
+    long safe = Copies.safeResultBytes(rig.machines());
+    history.observe(
+        Promise.RESULTS_LAST,
+        safe >= shown,
+        safe + " of a result's " + shown + " bytes have three copies");
     // Its files must differ from the removed document's, which may still be on the disks.
     Recipe other = new Recipe(recipe.shape(), recipe.json(), recipe.nodes(), -recipe.seed());
     Optional<Saved> saved = store(rig, "pair-" + first + "-" + second, other);
@@ -106,7 +112,7 @@ final class PairsCommand extends RecordingCommand {
         Promise.RESULTS_LAST,
         "the table is read " + when,
         Deadline.LIMIT,
-        () -> rows.getFirst().download(random, false));
+        () -> downloader.download(client, rows.getFirst(), random, false));
     Deadline.Work examine = () -> client.examine(saved.get());
     if (Deadline.observe(history, Promise.DURABLE, "it answers " + when, Deadline.LIMIT, examine)) {
       Deadline.await(

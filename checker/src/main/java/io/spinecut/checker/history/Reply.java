@@ -38,6 +38,12 @@ public record Reply(String coordinator, long start, long end, int status, JsonNo
     return body.path("answer").asText();
   }
 
+  /** Of a result's description: what one copy takes, or 0 if it is so small as to have no files. */
+  public long resultBytesInFiles() {
+    long bytes = body.path("bytes").asLong();
+    return bytes > 512 << 10 ? bytes : 0;
+  }
+
   /** The versions that a listing or a removal names. */
   public List<Long> versions() {
     return body.path("versions").valueStream().map(JsonNode::asLong).toList();

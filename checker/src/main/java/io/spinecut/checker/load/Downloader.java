@@ -12,9 +12,18 @@ public final class Downloader {
   private static final int LONGEST_REST_MILLIS = 2_000;
 
   /** A table whose rows are stored, unless its version was removed first. */
-  public interface Stored {
-    /** With {@code forget}, the rows are deleted midway, and so must be computed again. */
-    void download(Random random, boolean forget) throws InterruptedException;
+  public static final class Stored {
+    private final Api.Paging paging;
+    private final Reply description;
+
+    private Stored(Api.Paging paging, Reply description) {
+      this.paging = paging;
+      this.description = description;
+    }
+
+    public long bytesInFiles() {
+      return description.resultBytesInFiles();
+    }
   }
 
   private final Api api;
@@ -47,7 +56,7 @@ public final class Downloader {
       client.persist(_ -> Commands.download(api, paging, new RowsFile(format)));
     } else {
       Api.Paging paging = old.isPresent() ? old.get() : draw(saved, random);
-      store(client, paging).download(random, choice % 4 == 0);
+      download(client, store(client, paging), random, choice % 4 == 0);
     }
   }
 
@@ -70,17 +79,18 @@ public final class Downloader {
 
   private Stored store(Client client, Api.Paging paging) throws InterruptedException {
     Reply first = client.persist(url -> api.page(url, paging, 0));
-    Reply stored = first.succeeded() ? client.persist(url -> api.result(url, paging)) : first;
-    return (random, forget) -> download(client, paging, stored, random, forget);
+    return new Stored(
+        paging, first.succeeded() ? client.persist(url -> api.result(url, paging)) : first);
   }
 
-  private void download(
-      Client client, Api.Paging paging, Reply stored, Random random, boolean forget)
+  /** With {@code forget}, the rows are deleted midway, and so must be computed again. */
+  public void download(Client client, Stored stored, Random random, boolean forget)
       throws InterruptedException {
-    int total = stored.body().path("rows").asInt();
+    Api.Paging paging = stored.paging;
+    int total = stored.description.body().path("rows").asInt();
     var file =
         new RowsFile(RowsFile.TABLE_FORMATS.get(random.nextInt(RowsFile.TABLE_FORMATS.size())));
-    Reply last = stored;
+    Reply last = stored.description;
     for (int next = 0; last.succeeded() && next < Math.max(1, total); ) {
       int offset = next;
       int limit = 1 + random.nextInt(total / 2 + 1);

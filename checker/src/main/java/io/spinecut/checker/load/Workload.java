@@ -94,7 +94,8 @@ public final class Workload implements AutoCloseable {
           Recipe recipe =
               Recipe.draw(random, random.nextBoolean(), NODES * scale, Recipe.Spelling.PLAIN);
           String name = "outlived-" + recipe.format() + "-" + seed;
-          downloader.outlive(client, name, recipe, random).download(random, false);
+          downloader.download(
+              client, downloader.outlive(client, name, recipe, random), random, false);
         },
         new Random(seeds.nextLong()),
         20);

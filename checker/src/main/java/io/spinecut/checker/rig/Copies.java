@@ -59,6 +59,20 @@ public final class Copies {
         .toList();
   }
 
+  /** How many bytes of results are intact on three machines. */
+  public static long safeResultBytes(List<Machine> machines) throws IOException {
+    Map<Path, Integer> copies = new HashMap<>();
+    long bytes = 0;
+    for (Machine machine : machines) {
+      for (Path file : resultFiles(machine)) {
+        if (isGood(file) && copies.merge(file.getFileName(), 1, Integer::sum) == 3) {
+          bytes += file.toFile().length();
+        }
+      }
+    }
+    return bytes;
+  }
+
   /** Any file that a worker still holds, drafts and corrupt copies included. */
   public static Optional<String> leftover(List<Machine> machines) throws IOException {
     List<Path> left = new ArrayList<>();

@@ -15,9 +15,6 @@ import java.util.Set;
  * there were none.
  */
 final class Coverage {
-  /** A larger table is in files on the workers. */
-  private static final int MOST_BYTES_IN_INDEX = 512 << 10;
-
   /** The most that these take without an exchange. */
   private static final Map<Question.Kind, Integer> PLAIN_SUPERSTEPS =
       Map.of(
@@ -76,7 +73,7 @@ final class Coverage {
   private void countResults() {
     Set<String> inFiles = new HashSet<>();
     for (Event.Result result : facts.all(Event.Result.class)) {
-      if (result.reply().body().path("bytes").asLong() > MOST_BYTES_IN_INDEX) {
+      if (result.reply().resultBytesInFiles() > 0) {
         inFiles.add(result.id());
         count("results stored in files", result.reply());
       }
