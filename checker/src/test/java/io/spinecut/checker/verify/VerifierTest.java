@@ -264,9 +264,9 @@ class VerifierTest {
   @EnumSource(names = {"LITERALS", "LOOK_UP", "DISTINCT_BY_GROUP", "MEDIANS"})
   void findsTheAnswerToOtherLiterals(Question.Kind kind) {
     Question asked = new Question(kind, 90);
-    String body = "'version': 1, 'answer': '%s'";
     String other = new Question(kind, -90).answer(new Tree(recipe(1)));
-    events.add(new Event.Query("d", "q", asked, 1, true, reply(200, body.formatted(other))));
+    Reply reply = reply(200, "'version': 1, 'answer': '%s'".formatted(other));
+    events.add(new Event.Query("d", "q", asked, 1, true, reply));
     assertBroken(Promise.EXACT);
   }
 
