@@ -162,6 +162,9 @@ final class PickedTexts extends Texts {
     if (known == null || !(known.texts instanceof StoredTexts)) {
       return super.numbers(rows);
     }
+    if (known.rows.equals(Picks.Provenance.OWN_ROW)) {
+      return known.texts.numbers(valid);
+    }
     List<@Nullable BigDecimal> visitors = new ArrayList<>();
     for (long position : known.visitors) {
       visitors.add(Numeral.parse(picks.lookup().apply(position).text()));
