@@ -178,6 +178,13 @@ final class Facts {
         .anyMatch(fault -> fault.start() < reply.end() && reply.start() < fault.end());
   }
 
+  /** Whether a fault of all machines was in force between these times. */
+  boolean allStopped(long from, long to) {
+    return injections.stream()
+        .anyMatch(
+            fault -> fault.target().equals("all") && from < fault.end() && fault.start() < to);
+  }
+
   boolean isJson(String document) {
     return jsonDocuments.contains(document);
   }

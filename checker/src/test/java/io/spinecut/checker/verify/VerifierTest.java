@@ -239,6 +239,14 @@ class VerifierTest {
   }
 
   @Test
+  void acceptsAResultThatOnlyLooksLostAfterAPowerCut() {
+    store();
+    events.add(new Event.Injection("power-cut-all", "all", time + 6, time + 7, true, ""));
+    download(0, 10, error(503, "RESULT_LOST", true));
+    assertBroken();
+  }
+
+  @Test
   void findsAResultThatWentWithItsVersion() {
     store();
     events.add(new Event.Remove("d", 1, reply(200, "'versions': [1]")));
