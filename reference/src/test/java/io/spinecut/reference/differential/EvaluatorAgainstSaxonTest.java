@@ -50,7 +50,7 @@ class EvaluatorAgainstSaxonTest {
               "\\(-[^()]*\\) !?= ",
               "= \\(-",
               // It finds b twice in //text()/following-sibling::*[1]/descendant-or-self::b.
-              "-sibling::\\*(\\[1])?/(descendant|\\.//)",
+              "-sibling::\\*(\\[1])?/(descendant|\\.//|/)",
               // It takes the parents of texts not to nest, and gives a twice in
               // //text()/parent::*//a.
               "//text\\(\\)/parent::",
@@ -58,6 +58,9 @@ class EvaluatorAgainstSaxonTest {
               "\\$h := .* group by ",
               // The standard leaves open the order of groups, which these go on to use.
               "concat\\(\\$g, ",
+              // It also leaves open which of two equal dates is the extreme, and these print its
+              // zone.
+              "string\\((max|min)\\(.*xs:date",
               // A quotient such as 15.95 is no tie as a double.
               "round\\(.*(avg| div ).*, 1\\)",
               // It sorts //a ! ../a and drops the duplicates.
