@@ -2,8 +2,8 @@ package io.spinecut.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.spinecut.query.plan.Arguments;
-import io.spinecut.query.plan.Assumptions;
+import io.spinecut.query.physical.Arguments;
+import io.spinecut.query.physical.Assumptions;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;

@@ -12,8 +12,8 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
-import io.spinecut.query.plan.Output;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Output;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
@@ -126,7 +126,7 @@ final class Planner {
         form.arguments(),
         () -> {
           Request request =
-              new Request(query.plan(), AnswerForm.of(columns == null, wanted.whole()), search);
+              new Request(query.physical(), AnswerForm.of(columns == null, wanted.whole()), search);
           Profile profile = general ? AnyDocument.like(layout.profile()) : layout.profile();
           return Recipe.of(
               request,

@@ -3,7 +3,7 @@ package io.spinecut.cluster.results;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.storage.Envelope;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;

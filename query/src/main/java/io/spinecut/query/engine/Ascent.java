@@ -1,6 +1,6 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.tree.Skeleton;
 import java.util.Arrays;
 

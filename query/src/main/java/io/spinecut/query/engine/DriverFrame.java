@@ -1,7 +1,7 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;

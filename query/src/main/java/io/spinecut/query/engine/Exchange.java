@@ -15,7 +15,7 @@ import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.plan.Frame;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;

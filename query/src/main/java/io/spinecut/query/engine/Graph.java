@@ -1,10 +1,10 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Arguments;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Arguments;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;

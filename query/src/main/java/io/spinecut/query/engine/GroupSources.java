@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.Partitioned;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

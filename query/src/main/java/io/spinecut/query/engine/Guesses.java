@@ -1,12 +1,12 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.column.NumberTotals;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Homomorphism.Shifting;
-import io.spinecut.query.plan.Homomorphism.TwoValued;
-import io.spinecut.query.plan.Parts;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Homomorphism.Shifting;
+import io.spinecut.query.physical.Homomorphism.TwoValued;
+import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.Sink;
 import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -1,9 +1,9 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Origin;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Origin;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;

@@ -1,13 +1,13 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Arguments;
-import io.spinecut.query.plan.Filter;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Parts;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Arguments;
+import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;

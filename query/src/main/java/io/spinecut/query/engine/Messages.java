@@ -1,10 +1,10 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.model.Reading;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Origin;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Origin;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Parts;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.Sink;
 
 /** A worker's frame for the {@link Parts} of one tile's rows. */
 final class PartFrame extends TilelessFrame {

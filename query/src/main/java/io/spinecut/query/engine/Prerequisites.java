@@ -1,7 +1,7 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,7 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.tree.Skeleton;
 
 /**

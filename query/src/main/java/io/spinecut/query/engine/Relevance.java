@@ -1,9 +1,9 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Crossing;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Parts;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Crossing;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelSet;
 import io.spinecut.tree.LabelTest;

@@ -7,7 +7,7 @@ import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Origin;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Origin;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Skeleton;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import io.spinecut.query.exchange.Site;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Reading;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.Chunk;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Origin;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Origin;
+import io.spinecut.query.physical.Sink;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;

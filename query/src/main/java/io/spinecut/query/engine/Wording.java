@@ -2,8 +2,8 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.plan.Constant;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Constant;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.query.walk.WalkTotal;
 import io.spinecut.tree.LabelTest;
 import java.util.ArrayList;

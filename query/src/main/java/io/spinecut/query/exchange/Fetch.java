@@ -1,7 +1,7 @@
 package io.spinecut.query.exchange;
 
 import io.spinecut.query.group.Buckets;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.spinecut.query.exchange;
 
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.IOException;

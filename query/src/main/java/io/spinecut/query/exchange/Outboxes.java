@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupRun;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Sink;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.spinecut.query.exchange;
 
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

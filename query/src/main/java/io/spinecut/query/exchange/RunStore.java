@@ -2,7 +2,7 @@ package io.spinecut.query.exchange;
 
 import io.spinecut.query.group.GroupRun;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.IOException;

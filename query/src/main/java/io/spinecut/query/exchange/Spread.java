@@ -4,7 +4,7 @@ import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupRun;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataOutput;
 import java.io.IOException;

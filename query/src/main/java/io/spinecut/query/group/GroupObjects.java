@@ -1,6 +1,6 @@
 package io.spinecut.query.group;
 
-import io.spinecut.query.plan.Codec;
+import io.spinecut.query.physical.Codec;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -7,7 +7,7 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;

@@ -8,7 +8,7 @@ import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;

@@ -3,7 +3,7 @@ package io.spinecut.query.group;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.model.Answer;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;

@@ -1,6 +1,6 @@
 package io.spinecut.query.group;
 
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;

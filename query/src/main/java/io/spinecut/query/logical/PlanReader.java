@@ -1,7 +1,7 @@
 package io.spinecut.query.logical;
 
 import io.spinecut.query.logical.PlanWriter.Tag;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.NodeKind;
 import java.io.DataInput;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.spinecut.query.logical;
 
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;

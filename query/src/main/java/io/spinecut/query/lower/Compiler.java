@@ -7,8 +7,8 @@ import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
-import io.spinecut.query.plan.Arguments;
-import io.spinecut.query.plan.Output;
+import io.spinecut.query.physical.Arguments;
+import io.spinecut.query.physical.Output;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 

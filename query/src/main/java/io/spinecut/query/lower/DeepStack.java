@@ -3,7 +3,7 @@ package io.spinecut.query.lower;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
-import io.spinecut.query.plan.Assumptions;
+import io.spinecut.query.physical.Assumptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

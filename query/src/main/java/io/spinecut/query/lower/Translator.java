@@ -27,7 +27,7 @@ import io.spinecut.query.lower.value.Translation;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Items;
-import io.spinecut.query.plan.Constant;
+import io.spinecut.query.physical.Constant;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.spinecut.query.regex;
 
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.spinecut.query.rewrite;
 
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Expr.Relation;
-import io.spinecut.query.plan.Constant;
+import io.spinecut.query.physical.Constant;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

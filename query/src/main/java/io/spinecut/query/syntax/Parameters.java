@@ -2,7 +2,7 @@ package io.spinecut.query.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

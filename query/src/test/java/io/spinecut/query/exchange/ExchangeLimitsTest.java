@@ -14,7 +14,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.sink.Grouping;
-import io.spinecut.query.plan.Field;
+import io.spinecut.query.physical.Field;
 import io.spinecut.tree.error.SpinecutException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import io.spinecut.query.lower.path.Carrier;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.operator.item.Combiner;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.query.walk.WalkTotal;
 import io.spinecut.query.walk.Walker;
 import io.spinecut.query.walk.Walker.Edge;

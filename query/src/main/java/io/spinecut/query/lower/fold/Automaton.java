@@ -4,7 +4,7 @@ import io.spinecut.query.fold.StateFold;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Compilation;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -30,7 +30,7 @@ import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.sink.Listing;
-import io.spinecut.query.plan.Output;
+import io.spinecut.query.physical.Output;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -15,7 +15,7 @@ import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.operator.sink.Quantile;
-import io.spinecut.query.plan.Field;
+import io.spinecut.query.physical.Field;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

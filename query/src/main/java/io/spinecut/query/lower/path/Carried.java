@@ -7,7 +7,7 @@ import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.Ranks;
 import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import java.util.List;
 
 /** Totals objects, for what is neither a mask nor a number. */

@@ -2,7 +2,7 @@ package io.spinecut.query.lower.path;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.item.Combiner;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 
 /**
  * A link that has no kernel for masks or numbers, and so carries whatever is totalled as objects.

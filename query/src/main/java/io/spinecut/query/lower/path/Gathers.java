@@ -11,7 +11,7 @@ import io.spinecut.query.operator.scan.Flanks;
 import io.spinecut.query.operator.scan.NearestAncestor;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
-import io.spinecut.query.plan.Constant;
+import io.spinecut.query.physical.Constant;
 import java.math.BigDecimal;
 
 /** The ways to total masks and numbers. */

@@ -14,7 +14,7 @@ import io.spinecut.query.operator.scan.PickCombiner;
 import io.spinecut.query.operator.scan.Picking;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 
 /** Carries one node's string or number to other rows, by gathering nodes in document order. */
 public abstract class Nearest implements Gather<Operator<Picks>> {

@@ -1,8 +1,8 @@
 package io.spinecut.query.lower.path;
 
 import io.spinecut.query.logical.Effort;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;

@@ -11,8 +11,8 @@ import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.query.plan.Field;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Operator;
 import java.util.List;
 
 /**

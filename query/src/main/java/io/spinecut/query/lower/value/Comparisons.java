@@ -17,7 +17,7 @@ import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
-import io.spinecut.query.plan.Constant;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;

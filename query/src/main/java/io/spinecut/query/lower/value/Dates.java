@@ -17,7 +17,7 @@ import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Conversions;
 import io.spinecut.query.operator.scalar.Instants;
 import io.spinecut.query.operator.scalar.RowFunctions;
-import io.spinecut.query.plan.Constant;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.sink.Grouping;
-import io.spinecut.query.plan.Field;
+import io.spinecut.query.physical.Field;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,7 @@ import io.spinecut.query.lower.path.Walks;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.Ranks;
-import io.spinecut.query.plan.Field;
+import io.spinecut.query.physical.Field;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,7 @@ import io.spinecut.query.lower.value.Tables.Flat;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Table;
-import io.spinecut.query.plan.Field;
+import io.spinecut.query.physical.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -13,9 +13,9 @@ import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
-import io.spinecut.query.plan.Field;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Parts;
+import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Parts;
 import java.util.List;
 
 /**

@@ -5,7 +5,7 @@ import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.operator.order.ValueSet;
 import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 
 /** The distinct values of each row's own sequence, where their order doesn't matter. */
 record ValueSets(Operator<Cells<ValueSet>> cells) {

@@ -13,7 +13,7 @@ import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.PartColumns;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Needle;

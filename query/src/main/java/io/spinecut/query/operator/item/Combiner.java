@@ -2,7 +2,7 @@ package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Codec;
+import io.spinecut.query.physical.Codec;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

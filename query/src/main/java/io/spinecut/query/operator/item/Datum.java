@@ -4,7 +4,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Answer.Atom;
 import io.spinecut.query.model.Answer.Type;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

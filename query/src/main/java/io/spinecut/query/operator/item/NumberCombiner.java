@@ -4,7 +4,7 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

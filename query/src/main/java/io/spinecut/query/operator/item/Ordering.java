@@ -1,6 +1,6 @@
 package io.spinecut.query.operator.item;
 
-import io.spinecut.query.plan.Output;
+import io.spinecut.query.physical.Output;
 import java.util.Comparator;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.spinecut.query.operator.order;
 
 import io.spinecut.query.operator.item.Datum;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.memory.GrowingBytes;
 import java.io.ByteArrayInputStream;
 import java.io.DataInput;

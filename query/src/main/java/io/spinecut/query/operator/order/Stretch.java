@@ -2,7 +2,7 @@ package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.operator.item.Combiner;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import java.util.List;
 import java.util.function.BiFunction;
 

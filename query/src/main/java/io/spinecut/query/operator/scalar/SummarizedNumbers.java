@@ -2,8 +2,8 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
 import java.math.BigDecimal;
 import java.util.List;
 

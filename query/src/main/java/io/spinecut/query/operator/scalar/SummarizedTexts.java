@@ -2,8 +2,8 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Tile;

@@ -2,11 +2,11 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.plan.Constant;
-import io.spinecut.query.plan.Filter;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Constant;
+import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;

@@ -2,11 +2,11 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Boundary;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;

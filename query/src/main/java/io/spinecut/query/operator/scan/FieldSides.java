@@ -4,7 +4,7 @@ import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
-import io.spinecut.query.plan.Frame;
+import io.spinecut.query.physical.Frame;
 
 /** Tells on which side of a tile's hole its fields lie, without unfolding them. */
 final class FieldSides {

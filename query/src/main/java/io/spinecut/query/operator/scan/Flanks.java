@@ -4,8 +4,8 @@ import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.scalar.Logic;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.bits.Bits;
 import java.util.function.BiFunction;
 

@@ -2,9 +2,9 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Codec;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Codec;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
 import java.util.List;
 
 /**

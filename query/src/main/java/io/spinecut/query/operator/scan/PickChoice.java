@@ -4,7 +4,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.scalar.Arithmetic;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.bits.Bits;
 import java.util.HashMap;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Ledger;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -9,7 +9,7 @@ import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Frame;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;

@@ -1,9 +1,9 @@
 package io.spinecut.query.operator.scan;
 
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Support;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Filter;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Support;
+import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.Partitioned;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Operator;
-import io.spinecut.query.plan.Sink;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

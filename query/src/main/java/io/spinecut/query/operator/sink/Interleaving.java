@@ -1,8 +1,8 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Output;
-import io.spinecut.query.plan.Sink;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Output;
+import io.spinecut.query.physical.Sink;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.operator.scalar.Nodes;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Sink;
-import io.spinecut.query.plan.Support;
-import io.spinecut.query.plan.Wire;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Support;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;

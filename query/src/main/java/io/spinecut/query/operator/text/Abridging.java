@@ -1,7 +1,7 @@
 package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.Slice;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Frame;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.regex.Effect;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Runs;

@@ -10,7 +10,7 @@ import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;

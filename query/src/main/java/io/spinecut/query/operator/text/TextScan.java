@@ -2,9 +2,9 @@ package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.plan.Frame;
-import io.spinecut.query.plan.Homomorphism;
-import io.spinecut.query.plan.Operator;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Operator;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.spinecut.query.plan;
+package io.spinecut.query.physical;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;

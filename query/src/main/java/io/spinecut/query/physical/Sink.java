@@ -1,4 +1,4 @@
-package io.spinecut.query.plan;
+package io.spinecut.query.physical;
 
 import java.io.DataInput;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.spinecut.query.plan;
+package io.spinecut.query.physical;
 
 /**
  * What the labels on a {@link io.spinecut.tree.Rim} say of a scan: whether its first input may be

@@ -1,4 +1,4 @@
-package io.spinecut.query.plan;
+package io.spinecut.query.physical;
 
 import io.spinecut.query.model.Answer;
 import java.util.List;

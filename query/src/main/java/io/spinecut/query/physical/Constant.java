@@ -1,4 +1,4 @@
-package io.spinecut.query.plan;
+package io.spinecut.query.physical;
 
 import java.util.List;
 import java.util.function.BiFunction;
