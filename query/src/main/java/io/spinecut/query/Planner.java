@@ -126,7 +126,7 @@ final class Planner {
         form.arguments(),
         () -> {
           Request request =
-              new Request(query.physical(), AnswerForm.of(columns == null, wanted.whole()), search);
+              new Request(query.plan(), AnswerForm.of(columns == null, wanted.whole()), search);
           Profile profile = general ? AnyDocument.like(layout.profile()) : layout.profile();
           return Recipe.of(
               request,
