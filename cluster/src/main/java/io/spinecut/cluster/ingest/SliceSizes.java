@@ -22,8 +22,13 @@ record SliceSizes(long sizeHint, long wanted, int most) {
    */
   private static final double BALANCING_BYTES = 4 << 10;
 
-  /** Past this many chunks, slices grow beyond the usual largest. */
-  private static final int MANY_CHUNKS = 16_384;
+  /**
+   * Past so many chunks, slices grow beyond the usual largest. Each costs a query a few
+   * microseconds on its coordinator, so only a cluster with the cores for them gets more.
+   */
+  private static final int MANY_CHUNKS = 4_096;
+
+  private static final int MOST_CHUNKS = 16_384;
 
   static SliceSizes of(long sizeHint, List<Member> workers, int most) {
     long cores = Roster.cores(workers);
@@ -37,7 +42,8 @@ record SliceSizes(long sizeHint, long wanted, int most) {
     long worthATask = (long) Math.sqrt(size * BALANCING_BYTES);
     long even =
         Math.clamp(Math.max(Math.ceilDiv(size, wanted), worthATask), SMALLEST, USUAL_LARGEST);
-    return (int) Math.min(most, Math.max(even, size / MANY_CHUNKS));
+    return (int)
+        Math.min(most, Math.max(even, size / Math.clamp(wanted, MANY_CHUNKS, MOST_CHUNKS)));
   }
 
   /** What to expect of the largest slice. */
