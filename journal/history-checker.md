@@ -46,6 +46,13 @@ Each audit listed the promises afresh and added what the load never touched. No 
 | One changed digit under a used ID | `SOURCE_CHANGED`, or `UPLOAD_CLOSED` if a removal has begun | the length is the same, so only the checksum can tell. A version of the first release has none, and gets one digit more |
 | A second user's bursts | the same rules | with one user the workers' fair queue has one line, and a stream few calls |
 | `--from` | the same rules, on IDs and versions from before the upgrade; the conversion must end | it is held to 4 KB a second, or it would be over before the first fault. Its copies are counted by the size that the version has now |
+| Downloads in ranges | a digest of the file so far, parsed as its format, against the table's first rows | it shows that replies from different coordinators make one file. Only the digest is recorded |
+| Tables with a cell of 32 products | the same | a result under 512 KiB has no files, and the documents have a few thousand nodes. Digits of products don't compress |
+| A download after `rm` | no 404, and it must end | while the version exists, a lost result is computed again and nobody notices |
+| Look-ups, medians and chained groupings, with exchanges from 300 groups | the checker's own arithmetic; the spilled bytes must be over 0, and the held bytes return to 0 | the default of 10,000 groups a worker is beyond these documents. The small ones still take the plain path |
+| `kill-in-exchange` | no more tasks run again than the dead worker had results | random faults hit a holder only about once in three faults |
+| Six queries of one form at once | each one's own answer | a plan is shared, and its literals must not be. One form has four literals that are sometimes equal, 0 or 1, which changes the plan |
+| Rival `--part` uploaders | the export is the file of whoever exited 0 | 3 MB, so that the samples miss both letters about half the time |
 | `stale-leader` | the same rules | a deposed leader serves for about a second, and random faults missed that |
 
 ## What it found
@@ -78,6 +85,9 @@ error. The ranges now get it, with a message that says whose it is.
 `stragglers` once sent a whole superstep's worth of hedges, at a load average over 100. Hedging has since been rewritten. A killed worker's tasks may
 count as hedged and not retried, probably because a dying JVM is silent for over 100 ms before its sockets close.
 
+Reading the code of stored results, in order to write their rules, found three faults before any run did. A read deleted a result whose holders were only marked dead.
+A failed attempt to store could delete what a rival attempt had just shown. And `DELETE` closed the list of a result's files before it ended them, so a crash between left them for an hour.
+
 **What it missed.** One build gave wrong totals over children at some cuts, which the differential tests found. A question written for that afterwards
 didn't find it either. A few questions on four shapes show that faults don't change answers. They don't show that the engine is right.
 
@@ -88,6 +98,8 @@ didn't find it either. A few questions on four shapes show that faults don't cha
 - It asked under one ID by the command line and by HTTP, whose page sizes differ, and took the rightful conflict for a violation.
 - On the tiny document it sent a later range though the one at offset 0 had saved nothing, and took the rightful `START_NOT_SAVED` for a violation, five times in one run.
   A range needs bytes beyond its stop, as the manual says. The client now looks at what was saved; the rule is unchanged.
+- It expected a page to come from a stored result after `rm`. But pages cut long values unless they say `whole=true`, and so belong to another result.
+- Its kill in an exchange missed ten times, as it aimed at a worker whose chunks had been copied elsewhere after an earlier kill.
 - One bit flip found no file on a worker that had just given up its copies. The run failed, as it should when a fault misses.
 - It broke off when it tried to pause a worker that `restart` had stopped, and three times when a hang-up signal probably ended its nodes.
 
@@ -102,6 +114,13 @@ A seed fixes the kinds of fault, but whom they hit depends on who leads. So a se
 | no `fsync` of a worker's files | `faults --isolate --only power-cut-all --faults 2` | recovers unattended: `MANIFEST_UNAVAILABLE` for three minutes |
 | whoever believes that it leads resolves "latest", outside the log | `stale-leader` | fresh: 16 of 200 answers |
 | a voter counts as soon as it starts | `old-disk` | fresh: 72 stale answers; durable: a lost version |
+| a plan keeps the literals of its form's first query | `faults --only pause-worker --faults 2` | exact: 183 of 565 checks, with the bug in the next row but one also planted |
+| `DELETE` of a result does nothing | the same run | removed files are freed: 69 files stay |
+| a range after the first starts a row early | `pairs --only 1+2` | exact: 3 ranges |
+| an exchange drops a dead worker's groups | `stragglers` | exact: a wrong count |
+| one copy of a result in place of three | `pairs --only 1+2,3+4` | results last, at the second try |
+
+The last **passed** at first: the result was one file, and both pairs missed its holder. `pairs` now counts a result's copies on the disks too.
 
 The third shows a limit of the names: lost data looks like an error that stays retryable, so it is reported as a failure to recover.
 
@@ -123,6 +142,19 @@ A second model read each fault test that had changed since the first release.
 | `VoterChangesTest` | "has the new voters at once" became "takes no part in elections until it has them" | yes for safety, which is what the new guard promises |
 | the same | the case where the change is itself the overwriting entry was deleted | no. The old case can't hold, since Ratis refuses its broken batch whole. The new one asserts that, and then sends the sound batch |
 
+The same was done for every change to a test while exchanges and stored results were built.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `SmallHeapTest` | two groupings that had to be refused now passed with any table, one of them also with a refusal | no. One now has its total and a row checked, and the other must be refused again |
+| `Trial`, on folds | only the error about NaN is excused, where four codes were | stricter |
+| `Trial.isText` | a JSON leaf in an array must have its type | stricter |
+| `Trial.joinsTooMuch` | a join may be refused as too large | a new excuse, but only past the manual's limit as the evaluator measures it, and tested at that limit |
+| `Trial`, on stored tables | new; past 256 KiB it compares only the rows that both have | nothing was lost, but there it can't see a missing end |
+| `QuantilesTest` | two more supersteps where an exchange begins | yes: still equalities |
+| `HedgePolicyTest`, `VoterChangesTest` | a case added; split into four files | yes: every line is kept, and no limit or seed moved |
+| `LargeResultTest` | damages the copies only once the merged runs are gone | yes: every copy is still damaged, and a second run demanded |
+
 ## The first release's examples
 
 Its 98 example queries ran on a cluster that it had written, and then on the same folders under this build, during and after the conversion.
@@ -131,4 +163,4 @@ Its examples for ingest, `curl`, Python and Java ran on small inputs, and its ow
 
 ## The short run
 
-`ShortRunTest` has a fixed number of faults, and no time limit but the three minutes that mark a hang. It takes one to two minutes.
+`ShortRunTest` has a fixed number of faults, and no time limit but the three minutes that mark a hang. It takes two to three minutes.
