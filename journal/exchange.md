@@ -67,6 +67,14 @@ Brackets became tables, so they partition like any other. A histogram's partitio
 are bounded. Whether to list a bracket's numbers exactly had gone by the total over all groups. With 100 million groups that would have let one
 of them put 800 million numbers on one worker, so each group now decides for itself.
 
+## What it gained
+
+In the busy hour on 16 machines of 2 cores, C4's median wait fell from 306 to 185 ms and its worst from 593 to 319. C7's fell from 828 to 252, and
+from 1,472 to 319. That is 11 queries of each, and the two builds differ in much else. We had aimed at 100 to 150 ms, and missed.
+
+On 16 machines of 4 cores with heaps of 256 MB, 100 million distinct ids took 5 to 6 s, the join 27 s, and a median for each of 5 million authors
+40 s. That is over 3 µs of a core for each distinct id, against 0.7 in one process on the same 100 million. We didn't find out where the rest goes.
+
 ## Wrong guesses
 
 - The sketch took its ranks from a hash's first bits, which are also the bucket's. Within one partition they are all alike, so a second exchange
