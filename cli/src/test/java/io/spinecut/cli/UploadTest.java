@@ -258,10 +258,13 @@ final class UploadTest {
     assertStored(source, Format.XML);
   }
 
-  /** The files differ in one byte of each part, and no sample has either. */
+  /**
+   * The files differ in one byte of each part, and no sample has either. Each is too far from its
+   * part's end for the other uploader to send it, which would rightly make a version of one file.
+   */
   @Test
   void uploadersWhoseFilesBarelyDifferMakeNoVersion() {
-    String half = ITEMS + "<b>%d</b>" + ITEMS.substring(0, 15 * 100_000);
+    String half = ITEMS + "<b>%d</b>" + ITEMS.repeat(2) + ITEMS.substring(0, 15 * 100_000);
     String text = "<r>" + half + half + "</r>";
     List<CompletableFuture<DocumentVersion>> uploaders =
         Stream.of(0, 1)

@@ -65,7 +65,7 @@ final class Planner {
   private record Weighed<T>(T value, int weight) {}
 
   private static int weight(int bytes) {
-    return bytes / BYTES_PER_NODE;
+    return Math.ceilDiv(bytes, BYTES_PER_NODE);
   }
 
   /** Throws if the query is past a limit, or can't run in linear time. */
