@@ -191,8 +191,9 @@ public final class StoredResults {
             .filter(part -> part.startsWith(ATTEMPT))
             .map(part -> part.substring(ATTEMPT.length()))
             .toList();
-    end(upload);
+    // The list goes last, so that a retry still finds it.
     attempts.forEach(this::end);
+    end(upload);
   }
 
   private void end(String upload) {

@@ -86,6 +86,11 @@ final class Schedule {
     return this;
   }
 
+  Schedule losingAReplyToConvert() {
+    cluster.losesReplyToConvert = true;
+    return this;
+  }
+
   private void startConverting(Coordinator coordinator) {
     if (!oldVersions.isEmpty()) {
       coordinator.startConverting(upTo(500));

@@ -74,6 +74,9 @@ public final class SimulatedCluster implements AutoCloseable {
   /** The share of calls that are lost, lose their reply, or arrive long after their timeout. */
   double unreliability;
 
+  /** Whether the next switch to a converted version takes effect, but loses its reply. */
+  boolean losesReplyToConvert;
+
   /** Called when a commit or a deletion has just taken effect. */
   Runnable check = () -> {};
 
@@ -316,6 +319,10 @@ public final class SimulatedCluster implements AutoCloseable {
       boolean fails = isIsolated() || scheduler.random.nextDouble() < unreliability;
       if (!fails || !isIsolated() && scheduler.random.nextBoolean()) {
         Optional<Object> result = invoke(catalog, method, arguments);
+        if (losesReplyToConvert && method.getName().equals("convert")) {
+          losesReplyToConvert = false;
+          fails = true;
+        }
         count(method.getName() + (fails ? " with a lost reply" : ""));
         if (method.getName().matches("commit|convert")) {
           check.run();

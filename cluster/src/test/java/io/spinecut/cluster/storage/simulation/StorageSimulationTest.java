@@ -33,8 +33,18 @@ final class StorageSimulationTest {
     Map<String, Integer> counts =
         run(Math.ceilDiv(SCHEDULES, 3), seed -> new Schedule(seed, SAMPLES).upgraded());
     if (SCHEDULES >= 1_000) {
-      assertThat(counts).containsKeys("chunk converted", "convert", "convert with a lost reply");
+      assertThat(counts).containsKeys("chunk converted", "convert");
     }
+  }
+
+  /** Chance alone loses this reply a few times in all of those schedules, or never. */
+  @Test
+  void andEveryOneThatLosesTheReplyToAConversion() {
+    int schedules = Math.ceilDiv(SCHEDULES, 10);
+    Map<String, Integer> counts =
+        run(schedules, seed -> new Schedule(seed, SAMPLES).upgraded().losingAReplyToConvert());
+    assertThat(counts.getOrDefault("convert with a lost reply", 0))
+        .isGreaterThanOrEqualTo(schedules / 2);
   }
 
   private static Map<String, Integer> run(int schedules, LongFunction<Schedule> schedule) {
