@@ -35,7 +35,7 @@ A query on 201 nodes took 28 to 33 ms on 4, 16 and 64 workers alike.
 - **Speed-up on 32 GB is poor,** 4.8 times from 4 to 64 workers on Q6, and Q1 and Q2 are slower on 64 than on 16.
   Taking the 4-worker line as pure work, 64 workers need 12 ms for Q1 and 49 for Q6. So about 60 to 90 ms go
   elsewhere, beyond the tiny query's 30. A tiny document calls one worker, and this one calls 64 in each superstep
-  from a coordinator with 2 cores. That is the suspect; it was not profiled.
+  from a coordinator with 2 cores. That is the suspect; it was not profiled. [It was wrong](the-last-worker.md).
 - **The terabyte is bound by the kernels.** It has 4 GB a core, and Q1 runs at 1.1 billion nodes a second a core.
   To reach 300 ms, Q3 must get 2.8 times quicker. The plain shapes have no fields to fold and no labels to skip, so
   chunk format 3 gains them nothing; [row-order.md](row-order.md) has the design that would.

@@ -141,6 +141,8 @@ work was estimated from its first task. When that task met the JIT or lost its c
 and since it then ran nothing the estimate was never corrected. It waited until the line was empty. The three worst waits of that run were all
 of this kind. A call now yields only in proportion to the time that it has really had, past 0.5 s.
 
+[Backups](the-last-worker.md) later took on the calls that relief has no batch to judge by.
+
 ## Rarer batches in a line of queries
 
 To spare an overloaded coordinator, we tried asking for batches up to 80 ms apart once it ran over four queries. Relief then learned of a lagging

@@ -46,7 +46,7 @@ On real machines, the same command before and after, but on other VMs and with q
 | Q4 after | 36 | 23 | 7 | 15 |
 
 Backups and the collector's flag went in together, so we don't know each one's share. About 3 to 5% of the tasks are then sent twice.
-In the busy hour on 16 machines, the same ones before and after, the median superstep fell from 47 to 39 ms.
+In the busy hour on 16 machines, the same ones before and after, the median superstep fell from 47 to 39 ms. In the last runs, relief and backups together sent 15% of the hour's tasks twice, on workers that were mostly idle.
 
 Three things went wrong on the way:
 
@@ -76,3 +76,37 @@ A fifth of all queries go to that coordinator, so it sets the p99, and how badly
 
 With the upload and *all* queries through one coordinator, at 1.5 a second on 12 GB, the median was 67 ms, the 90th percentile 120 and the worst 358, and the upload ran at 57 MB/s against about 70.
 That was on other VMs. Such a query still takes about 20 ms longer to reach its handler than on an idle coordinator.
+
+Giving way doesn't cover the catalog. When the leader moved to the machine that carried the upload, every coordinator's writes waited for its cores, and the median wait rose by about 50 ms.
+Having the leader hand over, or pass its uploads on, is the next step.
+
+## Fewer chunks
+
+With the kernels two to five times quicker, the coordinator's time for each chunk showed at 1 GB a core. Chunks stayed at 16 MiB up to 256 GiB, so 64 machines had 16,641 of them and 4 had 1,041.
+They now grow from 64 GiB on. Both cuts of 260 GB on one cluster, median ms:
+
+| Chunks | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 |
+|---|---|---|---|---|---|---|
+| 16,641, before | 113 | 76 | 108 | 90 | 213 | 400 |
+| 4,481 | 98 | 55 | 66 | 51 | 146 | 420 |
+| 16,641, afterwards | 119 | 91 | 103 | 64 | 160 | 401 |
+
+Q6 loses 5%, probably since a task now takes about 19 ms and the last one shows. Bundles would have spared only the scheduler's part, and neither the messages' nor the driver's.
+Q5 has two passes over all chunks, and its texts cost 41 ms a GB on the 16 GB document against 62 on the 32 GB one, on the same four workers. So a part of its ratio of 1.94 is not the cluster's.
+
+## A thousand workers
+
+A rehearsal on 4fe46c38 had Q1 to Q4 at 89 to 104 ms, and 117 to 128 with a profiler on the coordinator. Its first Q1 took 51 s and its first Q3 90. Q3's tasks would fill 21 ms of its 63 ms superstep.
+The coordinator spent 58 ms of CPU a query on its network threads, and 14 on the query's own, with no method above 7%. Calling only enough workers to cover the chunks might save two fifths of that. It wasn't built,
+since it helps only where a call costs more than its tasks.
+
+## The runs in the manual
+
+| Figures | Build |
+|---|---|
+| 4, 16 and 64 machines, depth, cold disks | ed0f3b25; the uploads to 64 machines with the larger chunks |
+| the busy hour, the terabyte, 1,000 workers | ba09b04a. The busy hour's documents were stored by bdff71f8, on which a first run of 60 s had a p99 of 175 ms |
+| many keys | 228516c1. On c962dc40, `medians-by-author` had run out of heap |
+| rows, and the chain on small heaps | c962dc40 |
+
+Up to five clusters ran at once, and may have shared servers.
