@@ -86,6 +86,9 @@ final class PieceSweep {
     boolean crosses = graph.relevance().crosses(id, rim);
     if (oneWay && skeleton.hole() < 0 && isFlat() || !crosses && boundary == graph.alone(id)) {
       frame.learnForAll(id, boundary);
+      if (!oneWay) {
+        frame.learnSummaries(id, blanks(scan));
+      }
       return;
     }
     Object[] known = crosses ? kept.get(id) : blanks(scan);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.synthetic.Notation;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +45,10 @@ class StoredColumnsTest {
       })
   void agreesWithTheEvaluator(String query) {
     assertThat(TRIAL.judge(query).name()).isEqualTo(Trial.ANSWERED);
+  }
+
+  @Test
+  void aListingThatNoLabelCanPassIsEmpty() {
+    assertThat(TRIAL.judge("//text()[json-type(.) = 'string']").name()).startsWith(Trial.EQUAL);
   }
 }
