@@ -280,6 +280,14 @@ final class UploadTest {
     assertThat(rig.catalog.documents()).isEmpty();
   }
 
+  @Test
+  void abortingTwiceIsAbortingOnce() {
+    String id = interrupt(("<r>" + ITEMS).getBytes(UTF_8), MB);
+    Request abort = new Request("DELETE", "uploads", id);
+    assertThat(client.call(abort).toString()).isEqualTo(client.call(abort).toString());
+    assertThat(rig.catalog.upload(id).orElseThrow().getState().name()).isEqualTo("ABORTED");
+  }
+
   /** The pipe flows until it is seen on the coordinator that was busy when it began. */
   @Test
   @Timeout(120)

@@ -403,6 +403,9 @@ public final class Uploads {
   /** Gives up an open upload and frees its drafts. Its key can then start afresh. */
   public void abort(String user, String id) {
     Upload record = find(user, id);
+    if (record.getState() == Upload.State.ABORTED) {
+      return; // The reply to an earlier try may have been lost.
+    }
     if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
       throw closed();
     }
