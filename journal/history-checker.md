@@ -57,7 +57,7 @@ Each audit listed the promises afresh and added what the load never touched. No 
 
 ## What it found
 
-[promises.md](../docs/promises.md#the-latest-check) has the latest run. Before the first release nearly every full run found something new, most often on starved cores.
+[The latest check](#the-check-with-exchanges-and-stored-results) is below. Before the first release nearly every full run found something new, most often on starved cores.
 That of `cb0f4bf` had 322 faults and found the last two below, though a rehearsal with 216 had passed half an hour earlier. The release's own, of `39213a2`, passed with 326 and 16 on separate machines.
 
 With format 3, rehearsals on the day's builds ran five `faults` and every scenario, and the final check had 463 faults. Neither found a bug in the product; the one run that failed was the checker's own mistake, listed below.
@@ -90,6 +90,38 @@ A failed attempt to store could delete what a rival attempt had just shown. And 
 
 **What it missed.** One build gave wrong totals over children at some cuts, which the differential tests found. A question written for that afterwards
 didn't find it either. A few questions on four shapes show that faults don't change answers. They don't show that the engine is right.
+
+## The check with exchanges and stored results
+
+Rehearsals with about 80 faults had found nothing in the product. Then it ran twice in full, and **failed both times**.
+
+| Run | On | Faults at `d98c137` | Faults at `d25c9fb` |
+|---|---|---|---|
+| 36 × `faults --isolate --operate --faults 14`, for 5 minutes with seeds 1012 to 1047, and then 4 with 2012 to 2047. Six each with `--scale 8 --rest 500`, `--from` 0.1.0 and `--from` `90b9b70` | a 4-core VM each | 448; 1 run failed | 392; 2 failed |
+| every scenario, from `pairs` to `crowd` | 4-core VMs | 28 | 28 |
+| `load --scale 4 --seconds 310`, with 128 KiB chunks and exchanges from 1,000 groups, under power losses, partitions, pauses, kills, a wipe, a lossy link and a slow disk | five separate 2-core VMs | 14 | 14; failed |
+| 3 × `faults --isolate --operate`: plain, `--scale 32` and `--from` 0.1.0 | one shared 32-core VM | 60, stopped early | 64; 1 failed |
+
+At `d25c9fb` each of the 25 kinds came at least ten times, and 30 rounds began during a conversion. It answered 74,621 queries and acknowledged 2,557 ingests.
+
+| Path | Taken | During a fault, on the checker's own machines |
+|---|---|---|
+| a query with an exchange; every `faults` run spilled | 11,755 | 2,900, and 149 computed lost inputs again |
+| a query beside one of its form, with other literals | 6,101 | 1,804 |
+| a result stored in files | 815 | 276 |
+| a range read from such files | 3,813 | 1,242 |
+| a download resumed after a failure | 751 | |
+| rows read after their version's removal | 2,817 | |
+
+| Seen | Seed | Cause |
+|---|---|---|
+| A repeated abort of an upload got `UPLOAD_CLOSED` | 1023, at `d98c137` | the first took effect, and its coordinator died before replying. The first release had this too. Fixed in `d25c9fb` |
+| Two `--part` uploaders exited 0 with one file, and the export differed from it | 2044 | **unknown.** One had been refused with the rival file, and had tried again; a clock jumped and a machine was rolled back meanwhile. The history doesn't have the export, so it can't say whether the version or only the export was wrong, nor rule out a mistake of the checker |
+| An ID got an answer from two coordinators, and `NO_SUCH_VERSION` from a third | 2018, with no fault in force | not fixed. Its version was removed as it ran. Probably the third had taken it over, and showed its own failure without reading the ledger again |
+| `UPLOAD_INCOMPLETE` just after the status `complete` | 2005, on separate machines | not fixed. `attempts` rose from 1 to 2 during the range, after a whole `PUT` had broken off. Probably that `PUT` took the upload over late, and its first slice replaced the saved work |
+| `RESULT_LOST`, with no holder asked | 2044 and 1023 | not fixed. Probably the coordinator's copy of the members had every holder as dead, as a partition or a pause ended. It is retryable, and the downloads that were looked at ended with the right rows |
+
+Each came once or twice in 500 faults, and the last four not at all in the 550 before. A check of 300 faults can easily miss bugs that rare.
 
 ## The checker's own mistakes
 
