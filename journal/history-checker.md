@@ -116,7 +116,7 @@ At `d25c9fb` each of the 25 kinds came at least ten times, and 30 rounds began d
 | Seen | Seed | Cause |
 |---|---|---|
 | A repeated abort of an upload got `UPLOAD_CLOSED` | 1023, at `d98c137` | the first took effect, and its coordinator died before replying. The first release had this too. Fixed in `d25c9fb` |
-| Two `--part` uploaders exited 0 with one file, and the export differed from it | 2044 | **unknown.** One had been refused with the rival file, and had tried again; a clock jumped and a machine was rolled back meanwhile. The history doesn't have the export, so it can't say whether the version or only the export was wrong, nor rule out a mistake of the checker |
+| Two `--part` uploaders exited 0 with one file, and the export differed from it | 2044 | not fixed. One had been refused with the rival file, and had tried again. A draft's name has its offset, length and CRC-32C. But its index starts with the CRC-32C of what precedes it, and a CRC over data and their own CRC is a constant. Of 40 sources that differed in one letter, six had different drafts of one name, with no fault. So, by inference, the version got one uploader's draft under the other's checksum |
 | An ID got an answer from two coordinators, and `NO_SUCH_VERSION` from a third | 2018, with no fault in force | not fixed. Its version was removed as it ran. Probably the third had taken it over, and showed its own failure without reading the ledger again |
 | `UPLOAD_INCOMPLETE` just after the status `complete` | 2005, on separate machines | not fixed. `attempts` rose from 1 to 2 during the range, after a whole `PUT` had broken off. Probably that `PUT` took the upload over late, and its first slice replaced the saved work |
 | `RESULT_LOST`, with no holder asked | 2044 and 1023 | not fixed. Probably the coordinator's copy of the members had every holder as dead, as a partition or a pause ended. It is retryable, and the downloads that were looked at ended with the right rows |
