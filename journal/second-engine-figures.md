@@ -1,12 +1,13 @@
 # The second engine beside the first: every run
 
-[Performance](../docs/performance.md) gives the medians. There were two series, each on a fresh VM with 32 vCPUs of an AMD EPYC (family 25, AVX2), with
-several benchmarks side by side under `taskset`. Every answer was checked.
+[Performance](../docs/performance.md) gives the medians. There were three series, on fresh VMs with 32 vCPUs of an AMD EPYC (family 25, AVX2). The first two ran
+several benchmarks side by side under `taskset`, and [the third](#series-3-one-benchmark-at-a-time) ran one at a time. Every answer was checked.
 
 | Series | Build | Seeds | The manual takes from it |
 |---|---|---|---|
-| 1 | 925df0a, before the last work on groups, scans and mixed fields | 48210 to 48213 | flat records, the chain against DuckDB, cold disks, the tiny query on new nodes |
-| 2 | 125b3de | 73590 to 73593 | the matrix, ingest and size, `random` against DuckDB, the tiny query on settled nodes |
+| 1 | 925df0a, before the last work on groups, scans and mixed fields | 48210 to 48213 | cold disks |
+| 2 | 125b3de | 73590 to 73593 | nothing now |
+| 3 | 07a16e1c, and d98c1372 for the trees | 91640 to 91645 | the matrix, ingest and size, and everything against DuckDB |
 
 The second VM was slower: its vCPUs waited 327 s for their server, against 113 s, and the release's own tasks took 1.4 times as long.
 
@@ -123,3 +124,110 @@ In the first row the 8 cores were busy throughout, probably with compiling. [An 
 - Paging out the workers' mappings with `process_madvise`, and then dropping the files' cache, left 4.4 GB of about 6 resident. After the same steps the release took 486, 410, 271, 124, 274 and 310 ms for
   T2, W3, C2, M2, P1 and L5, and warm 120, 196, 57, 47, 31 and 73. So **a cold text search was slower on the new engine**, in this one run.
 - Series 2 stopped the nodes to drop the cache, and gave no figure within its 330 s.
+
+## Series 3: one benchmark at a time
+
+One VM ran flat records (seed 91640) and then the matrix (91641 to 91643, the release first in each pair). Another ran `random` (91644) and then `chain` (91645). Their vCPUs waited 4 s in all for their server.
+No answer was wrong. The release's weighted task time is about what it was in series 1, so series 2 was probably slowed by its host and its neighbours.
+
+### Against DuckDB
+
+The manual has the only run of each. Each began about 115 s after `up` was called, with no worker still warming, where the earlier series began at once. So the gain over those is from the code, the warm nodes and the quiet VM together, and we can't divide it.
+While the first cluster warmed up, the other 24 cores built the release and filled the matrix's cache; that had ended before the run began.
+
+| Earlier, Spinecut and DuckDB in ms | |
+|---|---|
+| flat records, series 1 | C1 26, 15; C2 32, 101; C3 41, 31; C4 220, 130; C5 84, 205; C6 23, 9.9; E1 39, 14; E2 58, 95; E3 24, 5.3; E4 84, 270; E5 75, 13 |
+| `chain`, series 1 | Q1 101, 1,584; Q2 79, 904; Q3 211, 20,638; Q4 101, 1,765 |
+| `random` at 100 million, series 2 | Q1 81, 430; Q2 90, 412; Q3 152, 6,950; Q4 78, 476 |
+
+DuckDB's best formulations for Q1 to Q4 were join, paged ranges, level by level and paged gaps on `random`, and semi-join, paged ranges, blocked tour and paged gaps on `chain`.
+Flat records take about 4 minutes, and a tree 7 to 8. A second run of flat records was planned and left out for lack of time, so the four ratios from 1.0 to 1.2 could fall either way.
+
+### The matrix, by seed
+
+| Engine | Weighted | Geometric mean | Held out, weighted | Geometric mean |
+|---|---|---|---|---|
+| release | 248, 264, 262 | 145, 155, 152 | 279, 324, 305 | 144, 167, 156 |
+| new | 12.7, 13.0, 14.6 | 7.95, 8.47, 7.93 | 20.6, 18.2, 18.4 | 11.9, 10.3, 10.1 |
+
+The runs that filled the cache had `--seconds 0`, which times one query after one warm-up, and ran side by side. They gave 53.6, 43.9 and 39.3 weighted. W5's cost in series 2 did not come back.
+
+| Form | Release | New | Most supersteps: release | New |
+|---|---|---|---|---|
+| T1 | 165, 172, 166 | 3.65, 4.52, 4.50 | 2 | 2 |
+| T2 | 179, 183, 179 | 18.0, 18.9, 30.3 | 4 | 2 |
+| T3 | 2320, 2271, 2296 | 29.6, 29.8, 48.5 | 4 | 2 |
+| T4 | 180, 186, 177 | 14.0, 11.0, 19.2 | 4 | 2 |
+| T5 | 194, 198, 189 | 27.9, 27.2, 36.9 | 6 | 2 |
+| T6 | 407, 463, 418 | 42.0, 49.4, 51.3 | 8 | 6 |
+| T7 | 121, 123, 120 | 33.3, 31.5, 42.1 | 2 | 2 |
+| T8 | 860, 967, 1005 | 1.18, 1.19, 1.29 | 2 | 2 |
+| T9 | 236, 231, 221 | 32.3, 32.5, 40.9 | 6 | 2 |
+| T10 | 485, 556, 538 | 27.3, 26.0, 28.4 | 10 | 2 |
+| T11 | 96.2, 95.7, 86.7 | 9.70, 10.5, 9.71 | 2 | 2 |
+| W1 | 119, 118, 118 | 7.12, 5.64, 5.31 | 4 | 2 |
+| W2 | 173, 168, 166 | 18.6, 17.3, 18.5 | 6 | 2 |
+| W3 | 557, 641, 706 | 26.9, 27.1, 26.2 | 8 | 2 |
+| W4 | 181, 185, 182 | 1.22, 1.65, 1.43 | 4 | 2 |
+| W5 | 96.6, 91.8, 86.9 | 1.05, 1.04, 0.70 | 2 | 2 |
+| W6 | 135, 133, 134 | 16.0, 13.1, 13.8 | 4 | 2 |
+| W7 | 66.4, 71.2, 71.1 | 4.16, 4.58, 4.47 | 2 | 2 |
+| C1 | 41.5, 44.9, 44.0 | 2.27, 2.22, 2.23 | 2 | 2 |
+| C2 | 111, 113, 115 | 2.82, 3.97, 2.89 | 2 | 2 |
+| C3 | 426, 501, 480 | 6.75, 13.8, 6.66 | 2 | 2 |
+| C4 | 131, 143, 141 | 24.3, 37.4, 23.3 | 6 | 2 |
+| C5 | 395, 498, 491 | 13.6, 28.0, 13.4 | 10 | 2 |
+| C6 | 706, 826, 815 | 0.82, 1.53, 0.79 | 2 | 2 |
+| C7 | 312, 251, 235 | 28.0, 28.4, 27.4 | 4 | 2 |
+| C8 | 73.3, 80.4, 76.2 | 3.33, 3.43, 3.19 | 4 | 2 |
+| M1 | 10.4, 12.2, 11.1 | 5.85, 5.97, 5.35 | 2 | 2 |
+| M2 | 8.49, 10.6, 10.1 | 0.68, 0.72, 0.65 | 2 | 2 |
+| M3 | 32.1, 36.1, 34.8 | 3.44, 3.57, 3.52 | 2 | 2 |
+| M4 | 66.3, 73.2, 86.5 | 15.0, 14.3, 21.1 | 4 | 2 |
+| M5 | 99.6, 105, 107 | 31.8, 29.7, 40.2 | 6 | 2 |
+| M6 | 46.7, 46.1, 47.9 | 7.84, 7.85, 6.98 | 2 | 2 |
+| G1 | 246, 275, 288 | 8.50, 7.68, 7.29 | 2 | 2 |
+| G2 | 505, 545, 673 | 64.8, 65.4, 59.6 | 10 | 2 |
+| G4 | 292, 309, 369 | 1.26, 1.24, 1.23 | 2 | 2 |
+| G5 | 181, 193, 175 | 24.3, 25.0, 22.8 | 6 | 4 |
+| G6 | 413, 461, 434 | 9.69, 10.0, 9.10 | 2 | 2 |
+| G7 | 538, 632, 612 | 30.2, 30.6, 29.3 | 4 | 2 |
+| G8 | 136, 149, 136 | 6.71, 6.62, 6.09 | 4 | 2 |
+| P1 | 3.99, 5.72, 4.26 | 1.93, 2.01, 1.92 | 2 | 2 |
+| P2 | 4.21, 4.85, 4.69 | 0.46, 0.47, 0.47 | 2 | 2 |
+| P3 | 3.66, 3.80, 3.94 | 1.77, 1.83, 1.77 | 2 | 2 |
+| P4 | 4.48, 4.78, 5.09 | 4.26, 2.55, 2.41 | 2 | 2 |
+| P5 | 22.8, 24.7, 23.6 | 12.0, 19.4, 10.5 | 2 | 2 |
+| P6 | 362, 361, 349 | 10.5, 15.7, 11.8 | 2 | 2 |
+| P7 | 156, 165, 161 | 0.99, 0.98, 0.96 | 2 | 2 |
+| E1 | 189, 182, 184 | 5.49, 5.66, 5.10 | 2 | 2 |
+| E2 | 346, 337, 352 | 8.00, 6.31, 5.75 | 4 | 2 |
+| E3 | 228, 239, 255 | 0.95, 1.14, 0.91 | 2 | 2 |
+| E4 | 345, 349, 341 | 31.7, 45.8, 29.7 | 4 | 2 |
+| E5 | 980, 1146, 1211 | 6.63, 9.96, 8.29 | 18 | 4 |
+| E6 | 424, 434, 412 | 16.7, 15.7, 14.8 | 4 | 2 |
+| E7 | 287, 296, 293 | 8.48, 8.57, 7.33 | 4 | 2 |
+| E8 | 250, 264, 251 | 23.2, 22.4, 20.2 | 6 | 2 |
+| L1 | 64.2, 66.9, 64.1 | 7.03, 6.71, 5.50 | 2 | 2 |
+| L2 | 273, 284, 270 | 1.10, 1.14, 1.07 | 2 | 2 |
+| L3 | 274, 287, 271 | 17.2, 18.9, 16.9 | 4 | 2 |
+| L4 | 409, 399, 390 | 26.9, 22.8, 23.2 | 4 | 2 |
+| L5 | 107, 115, 107 | 36.7, 36.7, 41.3 | 4 | 4 |
+| L6 | 647, 677, 639 | 57.6, 56.7, 55.6 | 6 | 2 |
+| L7 | 191, 201, 194 | 7.61, 7.77, 6.58 | 4 | 2 |
+
+### Ingest and size, by seed
+
+| Schema | MB/s a core: release | New | Stored %: release | New |
+|---|---|---|---|---|
+| `threads` | 146, 121, 122 | 156, 153, 145 | 43.5, 43.7, 43.6 | 36.8, 37.0, 36.8 |
+| `wiki` | 231, 216, 206 | 182, 178, 150 | 44.0, 44.0, 43.9 | 42.0, 42.0, 41.9 |
+| `comments` | 105, 90.1, 96.4 | 157, 151, 151 | 41.3, 41.3, 41.2 | 35.7, 35.8, 35.6 |
+| `map` | 195, 184, 189 | 152, 150, 119 | 19.8, 19.7, 19.8 | 15.3, 15.3, 15.3 |
+| `commits` | 136, 126, 106 | 106, 104, 105 | 37.3, 37.4, 37.4 | 26.0, 26.1, 26.1 |
+| `posts` | 276, 293, 256 | 241, 216, 211 | 48.3, 48.3, 48.4 | 53.7, 53.7, 53.8 |
+| `entities` | 113, 152, 149 | 138, 132, 125 | 40.1, 40.0, 40.1 | 25.5, 25.5, 25.5 |
+| `clades` | 90.0, 112, 103 | 110, 98.2, 100 | 25.4, 25.4, 25.4 | 16.9, 16.9, 16.9 |
+| `events` | 132, 132, 140 | 135, 126, 124 | 37.1, 37.1, 37.2 | 25.3, 25.3, 25.5 |
+| `plans` | 252, 244, 248 | 201, 177, 204 | 15.1, 14.8, 14.8 | 10.9, 10.7, 10.6 |
