@@ -295,8 +295,11 @@ class LargeResultTest {
     client.remove("brief");
     // A coordinator that reaches no worker at all marks none as dead.
     kill(
-        workers().stream().sorted(Comparator.comparing(it -> filesOf(it).size())).skip(1).toList());
-    await(() -> refusalsOfSomeRows(rows).contains("RESULT_LOST"));
+        workers().stream()
+            .sorted(Comparator.comparingInt(it -> filesOf(it).size()))
+            .skip(1)
+            .toList());
+    await(() -> refusalsOfSomeRows(rows).contains("RESULT_HOLDERS_DOWN"));
     cluster.up();
     assertSame(download(rows, () -> {}), csv(false));
   }
@@ -310,6 +313,7 @@ class LargeResultTest {
         assertThat(new String(in.readAllBytes(), UTF_8)).startsWith("{\"id\":" + offset + ",");
       } catch (ApiException e) {
         assertThat(e.retryable()).as(e.code()).isTrue();
+        assertThat(e.code()).isNotEqualTo("RESULT_LOST");
         codes.add(e.code());
       }
     }

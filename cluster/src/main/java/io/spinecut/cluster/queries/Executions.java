@@ -20,10 +20,12 @@ final class Executions {
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
 
   private final Admission admission;
+  private final Recorder recorder;
   private final QueryService.Observer observer;
   private final ConcurrentHashMap<Key, Execution> executions = new ConcurrentHashMap<>();
 
-  Executions(Admission admission, QueryService.Observer observer) {
+  Executions(Admission admission, Recorder recorder, QueryService.Observer observer) {
+    this.recorder = recorder;
     this.admission = admission;
     this.observer = observer;
   }
@@ -50,6 +52,10 @@ final class Executions {
       return execution.await(wait);
     } catch (SpinecutException e) {
       forget(execution);
+      if (e.kind() == Kind.INTERNAL && execution.key.laterPage() == null) {
+        // A bug here may have waited to be collected while another coordinator answered.
+        return recorder.recorded(execution.entry).orElseThrow(() -> e);
+      }
       throw e;
     }
   }

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class QueryService implements AutoCloseable {
   private final Catalog catalog;
   private final Evaluator evaluator;
   private final Admission admission;
+  private final Recorder recorder;
   private final Executions executions;
   private final Speculation speculation;
   private final Leases leases;
@@ -74,7 +77,8 @@ public final class QueryService implements AutoCloseable {
     this.catalog = catalog;
     this.evaluator = evaluator;
     this.admission = new Admission(mostRunning, mostWaiting);
-    this.executions = new Executions(admission, observer);
+    this.recorder = new Recorder(catalog);
+    this.executions = new Executions(admission, recorder, observer);
     this.speculation = new Speculation(catalog);
     this.leases = new Leases(catalog, admission, executions);
   }
@@ -123,8 +127,8 @@ public final class QueryService implements AutoCloseable {
   void stopStoring(QueryEntry entry, Storing storing) {
     Execution known = executions.get(keyOf(entry, storing));
     if (known != null) {
-      executions.fail(
-          known, new SpinecutException(Kind.CANCELLED, "QUERY_CANCELLED", "its rows were deleted"));
+      executions.fail(known, StoredResults.deletedMeanwhile());
+      executions.forget(known);
     }
   }
 
@@ -189,8 +193,12 @@ public final class QueryService implements AutoCloseable {
 
   /** A query that this coordinator has not seen, which may be new. */
   private QueryState begin(Key key, QueryEntry asked, Request request, Duration wait) {
+    return withParsed(key, asked, query -> begin(key, asked, query, request, wait));
+  }
+
+  private QueryState begin(Key key, QueryEntry asked, Query query, Request request, Duration wait) {
     Duration timeout = request.timeout();
-    try (Start start = new Start(key, asked)) {
+    try (Start start = new Start(key, asked, query)) {
       Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
       Speculation.Early early =
           speculation
@@ -207,9 +215,34 @@ public final class QueryService implements AutoCloseable {
 
   /** A query that is pinned already, or a later page. {@code hold} keeps its version. */
   private QueryState adopt(Key key, QueryEntry entry, Supplier<QueryEntry> hold, Duration wait) {
-    try (Start start = new Start(key, entry)) {
-      return start.run(hold.get(), key.storing(), DEFAULT_TIMEOUT, wait);
+    return withParsed(
+        key,
+        entry,
+        query -> {
+          try (Start start = new Start(key, entry, query)) {
+            return start.run(hold.get(), key.storing(), DEFAULT_TIMEOUT, wait);
+          }
+        });
+  }
+
+  /**
+   * Another release may have accepted a text that this one refuses, and then the ledger decides.
+   */
+  private QueryState withParsed(Key key, QueryEntry asked, Function<Query, QueryState> run) {
+    Query query;
+    try {
+      query = Query.parse(asked.getText(), Outcomes.parameters(asked));
+    } catch (SpinecutException refusal) {
+      if (refusal.kind() != Kind.INVALID || key.laterPage() != null) {
+        throw refusal;
+      }
+      return catalog
+          .query(key.user(), key.id())
+          .filter(known -> asksTheSame(known, asked))
+          .map(known -> recorder.refuse(known, refusal))
+          .orElseThrow(() -> refusal);
     }
+    return run.apply(query);
   }
 
   /** A query's place and its early work, which are given back unless an execution takes them. */
@@ -223,9 +256,9 @@ public final class QueryService implements AutoCloseable {
     private @Nullable Evaluation evaluation;
     private boolean taken;
 
-    Start(Key key, QueryEntry asked) {
+    Start(Key key, QueryEntry asked, Query query) {
       this.key = key;
-      query = Query.parse(asked.getText(), Outcomes.parameters(asked));
+      this.query = query;
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
       ticket = admission.enter(key.user());
       queued = !ticket.turn.isDone();
@@ -313,16 +346,15 @@ public final class QueryService implements AutoCloseable {
   }
 
   private QueryState.Done record(Execution execution, long queuedNanos) {
-    QueryOutcome outcome =
-        execution.evaluation.join().toBuilder()
-            .setNanos(System.nanoTime() - execution.startNanos)
-            .setQueuedNanos(queuedNanos)
-            .build();
-    Key key = execution.key;
-    return key.laterPage() != null
-        ? Outcomes.shown(execution.entry, outcome)
-        : Outcomes.shown(
-            catalog.record(key.user(), key.id(), Outcomes.encode(outcome), Leases.KEEP_ANSWER));
+    Supplier<QueryOutcome> attempt =
+        () ->
+            execution.evaluation.join().toBuilder()
+                .setNanos(System.nanoTime() - execution.startNanos)
+                .setQueuedNanos(queuedNanos)
+                .build();
+    return execution.key.laterPage() != null
+        ? recorder.laterPage(execution.entry, attempt)
+        : recorder.firstPage(execution.entry, attempt);
   }
 
   private static boolean asksTheSame(QueryEntry one, QueryEntry other) {

@@ -112,7 +112,7 @@ public final class ResultService {
     try {
       return queries.page(entry, page, wait);
     } catch (SpinecutException e) {
-      if (!OUT_OF_REACH.contains(e.code())) {
+      if (!OUT_OF_REACH.contains(e.code()) && e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;
       }
       paging.cannotStore = false;

@@ -62,12 +62,13 @@ final class Shelves implements Shelf.Opener {
     }
   }
 
-  /** The same workers: this one first, and those in doubt last. */
+  /** The same workers: this one first, and those in doubt or thought dead last. */
   List<Keeper> bestFirst(List<Keeper> keepers) {
     Set<Long> late = Set.copyOf(doubted.asMap().keySet());
     return keepers.stream()
         .sorted(
-            Comparator.comparing((Keeper it) -> late.contains(it.getDisk()))
+            Comparator.comparing(Keeper::getThoughtDead)
+                .thenComparing(it -> late.contains(it.getDisk()))
                 .thenComparing(it -> it.getDisk() != ownDisk))
         .toList();
   }

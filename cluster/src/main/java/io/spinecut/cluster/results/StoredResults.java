@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.storage.Spread;
 import io.spinecut.query.Query;
@@ -74,8 +75,7 @@ public final class StoredResults {
 
   private Optional<StoredResult> load(ResultName name) {
     String upload = present(name);
-    return Optional.ofNullable(catalog.progress(upload).get(PART))
-        .flatMap(Records::parse)
+    return recordIn(upload)
         .filter(record -> !record.getFiles().equals(lost.getIfPresent(name)))
         .filter(record -> renew(upload) && renew(record.getFiles()))
         .map(record -> {
@@ -85,24 +85,34 @@ public final class StoredResults {
         });
   }
 
+  private Optional<ResultRecord> recordIn(String upload) {
+    return Optional.ofNullable(catalog.progress(upload).get(PART)).flatMap(Records::parse);
+  }
+
   private StoredResult remember(ResultName name, String upload, String files, StoredTable table) {
     StoredResult result = new StoredResult(this, name, upload, files, table);
     known.put(name, result);
     return result;
   }
 
-  /** The first generation that isn't known to have ended. */
+  /** The first generation that hasn't ended. The states may lag, so the log has the last word. */
   private String present(ResultName name) {
     for (int first = 0; ; first += GENERATIONS_AT_ONCE) {
       List<String> uploads =
           IntStream.range(first, first + GENERATIONS_AT_ONCE).mapToObj(name::upload).toList();
       List<Upload.State> states = catalog.uploadStates(uploads);
       for (int at = 0; at < uploads.size(); at++) {
-        if (states.get(at) == Upload.State.OPEN || states.get(at) == Upload.State.UNKNOWN) {
-          return uploads.get(at);
+        String upload = uploads.get(at);
+        if (!hasEnded(states.get(at))
+            && catalog.upload(upload).filter(it -> hasEnded(it.getState())).isEmpty()) {
+          return upload;
         }
       }
     }
+  }
+
+  private static boolean hasEnded(Upload.State state) {
+    return state != Upload.State.OPEN && state != Upload.State.UNKNOWN;
   }
 
   /** Returns false if the upload has ended. */
@@ -202,12 +212,14 @@ public final class StoredResults {
     }
   }
 
-  /** Does some reading. If that finds rows lost, the next request computes the result again. */
+  /**
+   * Does some reading. If that finds no hope of a copy, the next request computes the result again.
+   */
   <T> T guard(ResultName name, String files, Supplier<T> reading) {
     try {
       return reading.get();
     } catch (SpinecutException e) {
-      if (e.code().equals(WorkerShelf.LOST)) {
+      if (e.code().equals(WorkerShelf.LOST) || e.code().equals(WorkerShelf.HOLDERS_DOWN)) {
         lost.put(name, files);
         known.invalidate(name);
       }
@@ -215,9 +227,10 @@ public final class StoredResults {
     }
   }
 
-  /** Has the copies of a result tried again, and returns whether they were taken for lost. */
+  /** Has the copies of a result tried again, and returns whether it is still recorded. */
   public boolean hopeFor(ResultName name) {
-    return lost.asMap().remove(name) != null;
+    lost.invalidate(name);
+    return recordIn(present(name)).filter(record -> renew(record.getFiles())).isPresent();
   }
 
   /** For reading. */
@@ -228,13 +241,14 @@ public final class StoredResults {
   private Shelf shelf(String lasting, String scratch, BooleanSupplier stopped) {
     var address = ShelfAddress.newBuilder().setLastingUpload(lasting).setScratchUpload(scratch);
     for (Member member : view.members()) {
-      if (member.getRole() == Member.Role.WORKER && member.getState() != Member.State.DEAD) {
+      if (member.getRole() == Member.Role.WORKER) {
         address
             .addKeepersBuilder()
             .setDisk(member.getDiskId())
             .setAddress(member.getAddress())
             .setMachine(member.getMachine())
             .setCores(member.getCores())
+            .setThoughtDead(member.getState() == Member.State.DEAD)
             .setTakesFiles(Spread.takesCopies(member));
       }
     }

@@ -34,8 +34,11 @@ import java.util.stream.IntStream;
  * name, and belongs to an open upload, so the healer deletes it when that has ended.
  */
 final class WorkerShelf implements Shelf {
-  /** The code of the error when no worker that is up has a good copy of some rows. */
+  /** The code of the error when each holder of some rows has said that it has no good copy. */
   static final String LOST = "RESULT_LOST";
+
+  /** The code when the holders that didn't say so are thought dead, or are not known here. */
+  static final String HOLDERS_DOWN = "RESULT_HOLDERS_DOWN";
 
   private static final Duration READ_PATIENCE = Duration.ofMillis(250);
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
@@ -128,7 +131,7 @@ final class WorkerShelf implements Shelf {
             1,
             READ_PATIENCE,
             (_, worker) -> checked(extent, worker.get(request)));
-    return values(replies).stream().findFirst().orElseThrow(() -> unreadable(replies));
+    return values(replies).stream().findFirst().orElseThrow(() -> unreadable(file, replies));
   }
 
   private static byte[] checked(Extent extent, byte[] bytes) {
@@ -139,20 +142,28 @@ final class WorkerShelf implements Shelf {
     return bytes;
   }
 
-  private static SpinecutException unreadable(List<Reply<byte[]>> replies) {
-    boolean forGood =
-        replies.stream()
-            .map(reply -> Objects.requireNonNull(reply.failure()).code())
-            .allMatch(Set.of("NO_COPY", "CORRUPT_COPY")::contains);
+  private static SpinecutException unreadable(ShelvedFile file, List<Reply<byte[]>> replies) {
+    String code = "RESULT_UNAVAILABLE";
+    if (replies.stream().filter(WorkerShelf::hasNoCopy).count() == file.disks().size()) {
+      code = LOST;
+    } else if (replies.stream().allMatch(it -> hasNoCopy(it) || it.keeper().getThoughtDead())) {
+      code = HOLDERS_DOWN;
+    }
     return SpinecutException.unavailable(
-        forGood ? LOST : "RESULT_UNAVAILABLE",
-        "no copy of a part of the result can be read" + causes(replies));
+        code, "no copy of a part of the result can be read" + causes(replies));
+  }
+
+  private static boolean hasNoCopy(Reply<byte[]> reply) {
+    String code = Objects.requireNonNull(reply.failure()).code();
+    return code.equals("NO_COPY") || code.equals("CORRUPT_COPY");
   }
 
   /** Each worker has as many at a time as it has cores, up to a few. */
   @Override
   public List<Run> merge(List<Merge> merges) {
-    List<Keeper> workers = shuffled(address.getKeepersList());
+    List<Keeper> all = shuffled(address.getKeepersList());
+    List<Keeper> live = all.stream().filter(keeper -> !keeper.getThoughtDead()).toList();
+    List<Keeper> workers = live.isEmpty() ? all : live;
     List<Keeper> seats = new ArrayList<>();
     for (int seat = 0; seat < MOST_MERGES_PER_WORKER; seat++) {
       for (Keeper worker : workers) {
@@ -162,7 +173,7 @@ final class WorkerShelf implements Shelf {
       }
     }
     if (seats.isEmpty() && !merges.isEmpty()) {
-      throw SpinecutException.unavailable("RESULT_UNAVAILABLE", "no worker is up");
+      throw SpinecutException.unavailable("RESULT_UNAVAILABLE", "no worker is known");
     }
     List<Run> runs = new ArrayList<>();
     new Ahead<>(

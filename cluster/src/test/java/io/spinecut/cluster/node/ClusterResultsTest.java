@@ -4,13 +4,18 @@ import static io.spinecut.cluster.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,6 +105,45 @@ class ClusterResultsTest {
     cluster.fault = (_, _) -> tasks.incrementAndGet();
     assertThat(rows(second, "slow", "format=jsonl&offset=119998")).isEqualTo("1\n0\n");
     assertThat(tasks).hasValue(0);
+  }
+
+  @Test
+  void aStoredResultOfARemovedVersionIsNeverCalledMissingWhileItsCopiesAreAway(@TempDir Path dir)
+      throws IOException {
+    try (TestCluster own = new TestCluster(dir)) {
+      hideAndRestoreCopies(own.admin("c1"), dir);
+    }
+  }
+
+  private static void hideAndRestoreCopies(ApiUser user, Path dir) throws IOException {
+    user.ingest("brief", COMB);
+    user.query("kept", "brief", "//b/concat(@n, ' ', @n * 7919, ' ', @n * @n)").expect(200);
+    user.get("/v1/queries/kept/result?wait=60000").expect(200);
+    user.delete("/v1/documents/brief").expect(200);
+    String page = "/v1/queries/kept?offset=1&limit=1&whole=true";
+
+    Map<Path, byte[]> copies = new HashMap<>();
+    for (Path file : filesOfRows(dir.toFile()).toList()) {
+      copies.put(file, Files.readAllBytes(file));
+      Files.write(file, new byte[(int) Files.size(file)]);
+    }
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertThat(user.get(page).refusal(503)).startsWith("RESULT_");
+    }
+    for (var copy : copies.entrySet()) {
+      Files.write(copy.getKey(), copy.getValue());
+    }
+
+    assertThat(user.get(page).expect(200).at("/answer/rows/0/0").asText()).isEqualTo("1 7919 1");
+  }
+
+  /** Unlike a walk, it bears with the folders that go meanwhile. */
+  private static Stream<Path> filesOfRows(File file) {
+    return file.getName().startsWith("rows-")
+        ? Stream.of(file.toPath())
+        : Stream.ofNullable(file.listFiles())
+            .flatMap(Stream::of)
+            .flatMap(ClusterResultsTest::filesOfRows);
   }
 
   @Test

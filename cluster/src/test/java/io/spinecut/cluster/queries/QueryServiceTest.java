@@ -1,0 +1,223 @@
+package io.spinecut.cluster.queries;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.bytes;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.placement;
+import static io.spinecut.cluster.catalog.Samples.query;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.syntax.Parameters;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A coordinator shows no final outcome but the ledger's. Its attempts here get as far as looking
+ * for the version's files, and the test plays the other coordinators on the real state machine.
+ */
+class QueryServiceTest {
+  private static final Duration WAIT = Duration.ofMinutes(1);
+  private static final String TEXT = "count(//a)";
+  private static final String REFUSED_TEXT = "count(";
+
+  private final AtomicLong millis = new AtomicLong();
+  private final Catalog catalog = InProcessCatalog.create(millis::get);
+  private final QueryService queries = new QueryService(catalog, this::open, (_, _, _) -> {}, 4, 4);
+  private final Version version;
+
+  /** Happens after the pin, and before the attempt looks for the files. */
+  private volatile Runnable meanwhile = () -> {};
+
+  QueryServiceTest() {
+    registerWorkers(catalog, 3);
+    version = ingest(catalog, "doc");
+  }
+
+  @AfterEach
+  void stop() {
+    queries.close();
+  }
+
+  private Evaluator.Opened open(String queryId, Version pinned) {
+    meanwhile.run();
+    var _ = new CatalogView(catalog).placement(pinned);
+    throw new IllegalStateException("a bug");
+  }
+
+  @Test
+  void anAnswerFromElsewhereIsShownThoughItFreedTheRemovedVersion() {
+    meanwhile =
+        () -> {
+          catalog.removeDocument("doc");
+          answerElsewhere();
+        };
+
+    assertAnswered(submit(TEXT));
+  }
+
+  @Test
+  void soIsACancellation() {
+    meanwhile =
+        () -> {
+          catalog.removeDocument("doc");
+          catalog.cancel(USER, "q");
+        };
+
+    assertRefused("QUERY_CANCELLED", () -> submit(TEXT));
+  }
+
+  @Test
+  void aVersionThatWentDuringAPauseEndsTheQueryInTheLedger() {
+    meanwhile =
+        () -> {
+          catalog.removeDocument("doc");
+          pause();
+        };
+
+    assertRefused("QUERY_EXPIRED", () -> submit(TEXT));
+    assertThat(recorded().getState()).isEqualTo(QueryEntry.State.EXPIRED);
+  }
+
+  @Test
+  void filesThatWereConvertedDuringAPauseCostOnlyARetry() {
+    meanwhile = this::convertAndPause;
+
+    assertRetryable(() -> submit(TEXT));
+    assertThat(recorded().getState()).isEqualTo(QueryEntry.State.RUNNING);
+  }
+
+  @Test
+  void soTheyDoForALaterPage() {
+    pinElsewhere(TEXT);
+    answerElsewhere();
+    meanwhile = this::convertAndPause;
+
+    assertRetryable(() -> queries.page(recorded(), new Page(5, 5), WAIT));
+  }
+
+  @Test
+  void aRefusalFromOutsideTheEngineIsRecordedBeforeItIsShown() {
+    meanwhile =
+        () -> {
+          throw SpinecutException.invalid("UNSUPPORTED_FORMAT_VERSION", "the manifest is newer");
+        };
+
+    assertRefused("UNSUPPORTED_FORMAT_VERSION", () -> submit(TEXT));
+    assertThat(recorded().getState()).isEqualTo(QueryEntry.State.DONE);
+  }
+
+  @Test
+  void aBugIsNotRecordedAndDoesNotHideALaterAnswer() {
+    assertRefused("INTERNAL", () -> submit(TEXT));
+    assertThat(recorded().getState()).isEqualTo(QueryEntry.State.RUNNING);
+    meanwhile = this::answerElsewhere;
+
+    assertAnswered(submit(TEXT));
+  }
+
+  @Test
+  void aTextThatOnlyAnotherReleaseAcceptsKeepsItsAnswer() {
+    pinElsewhere(REFUSED_TEXT);
+    answerElsewhere();
+
+    assertAnswered(submit(REFUSED_TEXT));
+  }
+
+  @Test
+  void ifItHasNoneYetTheRefusalBecomesItsAnswer() {
+    pinElsewhere(REFUSED_TEXT);
+
+    assertThatThrownBy(() -> queries.get(USER, "q", WAIT)).isInstanceOf(SpinecutException.class);
+    assertThat(recorded().getState()).isEqualTo(QueryEntry.State.DONE);
+  }
+
+  @Test
+  void aRefusedTextUsesUpNoId() {
+    assertThatThrownBy(() -> submit(REFUSED_TEXT)).isInstanceOf(SpinecutException.class);
+    assertThat(catalog.query(USER, "q")).isEmpty();
+  }
+
+  @Test
+  void deletingItsRowsDoesNotShowAnAnsweredQueryAsCancelled() {
+    pinElsewhere(TEXT);
+    answerElsewhere();
+    var results = new StoredResults(catalog, new CatalogView(catalog), QueryServiceTest::noChannel);
+    Storing storing = new Storing(results, true);
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    meanwhile =
+        () -> {
+          queries.stopStoring(recorded(), storing);
+          var _ = over.join();
+        };
+
+    assertRetryable(() -> queries.store(recorded(), storing, WAIT));
+    over.complete(true);
+  }
+
+  private static Channel noChannel(String address) {
+    throw new IllegalStateException("no worker is to be called");
+  }
+
+  private QueryState submit(String text) {
+    var request =
+        new QueryService.Request("doc", Conventions.LATEST, text, Parameters.NONE, 10, WAIT, null);
+    return queries.submit(USER, "q", request, WAIT);
+  }
+
+  private void pinElsewhere(String text) {
+    ByteString options = Outcomes.options(10, Parameters.NONE);
+    catalog.pin(query("q", "doc").toBuilder().setText(text).setOptions(options).build(), LEASE);
+  }
+
+  private void answerElsewhere() {
+    QueryOutcome outcome = QueryOutcome.newBuilder().setAnswer(bytes("42")).build();
+    catalog.record(USER, "q", Outcomes.encode(outcome), Leases.KEEP_ANSWER);
+  }
+
+  private void convertAndPause() {
+    catalog.convert(version.getUploadId(), placement(), ByteString.EMPTY);
+    pause();
+  }
+
+  /** Outlasts the lease on the version. */
+  private void pause() {
+    for (long second = 0; second < 2 * Leases.LEASE.toSeconds(); second++) {
+      millis.addAndGet(1_000);
+      var _ = catalog.members();
+    }
+  }
+
+  private QueryEntry recorded() {
+    return catalog.query(USER, "q").orElseThrow();
+  }
+
+  private static void assertAnswered(QueryState state) {
+    assertThat(((QueryState.Done) state).outcome().getAnswer()).isEqualTo(bytes("42"));
+  }
+
+  private static void assertRetryable(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SpinecutException.class, it -> assertThat(it.retryable()).as(it.code()).isTrue());
+  }
+}

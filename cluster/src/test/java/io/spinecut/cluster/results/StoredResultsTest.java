@@ -1,0 +1,183 @@
+package io.spinecut.cluster.results;
+
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.worker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.results.proto.Bytes;
+import io.spinecut.cluster.results.proto.GetRequest;
+import io.spinecut.cluster.results.proto.PutRequest;
+import io.spinecut.cluster.results.proto.ResultsGrpc;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Reading;
+import io.spinecut.results.store.Run;
+import io.spinecut.results.store.StoredTable;
+import io.spinecut.tree.error.SpinecutException;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a coordinator believes about the cluster may be old, and decides nothing about a result. */
+class StoredResultsTest {
+  private static final byte[] ROWS = {1, 2, 3};
+  private static final ResultName NAME = new ResultName(USER, "q", "pin", true);
+
+  private final Catalog catalog = InProcessCatalog.create(() -> 0);
+  private final CatalogView view = new CatalogView(catalog);
+  private final Keeper keeper = new Keeper();
+  private final RpcServer server =
+      RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(keeper));
+  private final Channels channels = Channels.forTransfers(TestIdentity.NODE);
+  private final StoredResults results = new StoredResults(catalog, view, channels::get);
+  private final Run run;
+  private final String files;
+
+  /** Stands for all three workers. */
+  private static final class Keeper extends ResultsGrpc.ResultsImplBase {
+    final Map<String, ByteString> files = new ConcurrentHashMap<>();
+    volatile String failure = "";
+
+    @Override
+    public void put(PutRequest request, StreamObserver<Bytes> reply) {
+      files.put(request.getFile(), ByteString.copyFrom(request.getContent().toByteArray()));
+      Replies.unary(reply, Bytes::getDefaultInstance);
+    }
+
+    @Override
+    public void get(GetRequest request, StreamObserver<Bytes> reply) {
+      Replies.unary(
+          reply,
+          () -> {
+            if (!failure.isEmpty()) {
+              throw SpinecutException.unavailable(failure, "as the test wants");
+            }
+            return Bytes.newBuilder()
+                .setData(files.getOrDefault(request.getFile(), ByteString.EMPTY))
+                .build();
+          });
+    }
+  }
+
+  StoredResultsTest() {
+    for (int number = 1; number <= 3; number++) {
+      catalog.register(worker(number).toBuilder().setAddress(server.address()).build());
+    }
+    view.refresh();
+    store();
+    files =
+        Records.parse(catalog.progress(NAME.upload(0)).getOrDefault("table", ByteString.EMPTY))
+            .orElseThrow()
+            .getFiles();
+    run = Run.holding(ROWS, results.shelfOf(files));
+  }
+
+  @AfterEach
+  void stop() {
+    channels.close();
+    server.close();
+  }
+
+  @Test
+  void holdersThatAreThoughtDeadAreAsked() {
+    takeAllForDead();
+
+    assertThat(read(results)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void ifTheyDoNotReplyTheRowsAreComputedAgainButNotCalledLost() {
+    takeAllForDead();
+    keeper.failure = "NODE_UNREACHABLE";
+
+    assertRefused("RESULT_HOLDERS_DOWN", () -> read(results));
+    assertThat(results.find(NAME)).isEmpty();
+  }
+
+  @Test
+  void norAreTheyByACoordinatorThatHasNotHeardOfTheHolders() {
+    var behind = new StoredResults(catalog, new CatalogView(catalog), channels::get);
+
+    assertRefused("RESULT_HOLDERS_DOWN", () -> read(behind));
+  }
+
+  @Test
+  void holdersThatAreOnlyOutOfReachCostNoSecondRun() {
+    keeper.failure = "NODE_UNREACHABLE";
+
+    assertRefused("RESULT_UNAVAILABLE", () -> read(results));
+    assertThat(results.find(NAME)).isPresent();
+  }
+
+  @Test
+  void rowsAreLostWhenEveryHolderSaysSo() {
+    keeper.failure = "NO_COPY";
+
+    assertRefused("RESULT_LOST", () -> read(results));
+    assertThat(results.find(NAME)).isEmpty();
+  }
+
+  @Test
+  void aVoterThatLagsNeitherHidesAResultThatWasStoredAgainNorKeepsIt() {
+    results.release(NAME);
+    store();
+    var elsewhere = new StoredResults(lagging(), view, channels::get);
+
+    assertThat(elsewhere.find(NAME)).isPresent();
+    elsewhere.release(NAME);
+    assertThat(catalog.uploadStates(List.of(NAME.upload(1)))).containsExactly(Upload.State.ABORTED);
+  }
+
+  /** Its reads that bypass the log know of no upload. */
+  private Catalog lagging() {
+    return (Catalog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Catalog.class},
+            (_, method, arguments) ->
+                method.getName().equals("uploadStates")
+                    ? Collections.nCopies(((List<?>) arguments[0]).size(), Upload.State.UNKNOWN)
+                    : method.invoke(catalog, arguments));
+  }
+
+  private void store() {
+    var _ =
+        results.store(
+            NAME,
+            () -> false,
+            shelf ->
+                new Query.Result(
+                    new Answer.Table(List.of(), List.of(), 0, 0),
+                    0,
+                    Reading.NONE,
+                    List.of(),
+                    StoredTable.of(List.of(), List.of(), shelf)));
+  }
+
+  private byte[] read(StoredResults through) {
+    return through.guard(NAME, files, () -> run.content(through.shelfOf(files)));
+  }
+
+  private void takeAllForDead() {
+    for (Member member : catalog.members()) {
+      catalog.setMemberState(member.getId(), member.getDiskId(), Member.State.DEAD);
+    }
+    view.refresh();
+  }
+}
