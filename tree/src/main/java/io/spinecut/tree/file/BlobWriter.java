@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,16 @@ import org.jspecify.annotations.Nullable;
  * Writes a draft, a run or a chunk front to back: the format's header, blobs, an index, and the
  * index's 32-bit length. The index is a message that starts with the CRC32C of all that precedes
  * it.
+ *
+ * <p>The index ends with a CRC32 of the same bytes, which nothing reads. A file is named by its
+ * CRC32C, and that is blind to a part that is followed by its own, as a tile's values are. The
+ * other polynomial sees them, so files that differ only there get different names.
  */
 public final class BlobWriter {
   private final OutputStream out;
   private final StoredFormat format;
   private final CRC32C crc = new CRC32C();
+  private final CRC32 identity = new CRC32();
   private final ByteWriter buffer = new ByteWriter();
   private final @Nullable BlobFile draft;
   private long size;
@@ -60,6 +66,7 @@ public final class BlobWriter {
         format.write(body -> {
           body.writeInt(checksum());
           index.accept(body);
+          body.writeInt((int) identity.getValue());
         });
     write(message, message.length);
     buffer.clear();
@@ -88,6 +95,7 @@ public final class BlobWriter {
       throw new UncheckedIOException(e);
     }
     crc.update(bytes, 0, length);
+    identity.update(bytes, 0, length);
     size += length;
   }
 }
