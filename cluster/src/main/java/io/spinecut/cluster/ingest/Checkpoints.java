@@ -16,10 +16,13 @@ import io.spinecut.formats.SliceReport;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /** Reads back what the {@link Checkpointer}s of an upload have recorded. */
 final class Checkpoints {
@@ -42,37 +45,72 @@ final class Checkpoints {
     this.copies = new Copies(services.peers().network());
   }
 
+  /** The newest series, which is the one that ranges add to. */
   SavedWork load(OpenUpload upload) {
+    return load(upload, _ -> true);
+  }
+
+  /**
+   * The series to commit. A whole body that arrives late starts a series, and may break off, after
+   * a client has been told that the one before is complete. So this passes over series that never
+   * were complete. It gives the newest if there is no other.
+   */
+  SavedWork loadComplete(OpenUpload upload) {
+    return load(upload, work -> work.chain().isComplete() || work.isPartlyOutOfReach());
+  }
+
+  private SavedWork load(OpenUpload upload, Predicate<SavedWork> wanted) {
     Map<String, ByteString> parts = new TreeMap<>(services.peers().catalog().progress(upload.id()));
-    List<Segment> segments = new ArrayList<>();
+    Map<Integer, List<Segment>> newestFirst = new TreeMap<>(Comparator.reverseOrder());
     parts.forEach((name, record) -> {
       if (name.startsWith(SEGMENT_PREFIX)) {
-        segments.add(Envelope.unwrap(record.toByteArray(), Segment.parser()));
+        Segment segment = Envelope.unwrap(record.toByteArray(), Segment.parser());
+        newestFirst.computeIfAbsent(segment.getSeries(), _ -> new ArrayList<>()).add(segment);
       }
     });
-    int series = segments.stream().mapToInt(Segment::getSeries).max().orElse(0);
-    segments.removeIf(segment -> segment.getSeries() != series);
-    if (!segments.isEmpty()) {
-      services.peers().view().refresh();
+    if (newestFirst.isEmpty()) {
+      return new SavedWork(upload, 0, parts.hashCode(), List.of(), false);
     }
+    services.peers().view().refresh();
+    List<SavedWork> passedOver = new ArrayList<>();
+    for (List<Segment> series : newestFirst.values()) {
+      SavedWork work = read(upload, series, parts.hashCode());
+      if (wanted.test(work)) {
+        return work;
+      }
+      passedOver.add(work);
+    }
+    return passedOver.getFirst();
+  }
+
+  private SavedWork read(OpenUpload upload, List<Segment> series, int activity) {
+    AtomicBoolean outOfReach = new AtomicBoolean();
+    Predicate<SavedFile> inReach =
+        file -> {
+          boolean survives = survives(file);
+          outOfReach.compareAndSet(false, !survives);
+          return survives;
+        };
     List<SavedWork.Request> requests =
         services
             .peers()
             .concurrency()
-            .map(segments, WIDTH, segment -> read(upload, segment))
+            .map(series, WIDTH, segment -> read(upload, segment, inReach))
             .stream()
             .flatMap(Optional::stream)
             .toList();
-    return new SavedWork(upload, series, parts.hashCode(), requests);
+    return new SavedWork(
+        upload, series.getFirst().getSeries(), activity, requests, outOfReach.get());
   }
 
   /** What has lost all three of its workers, or has an older format, counts as never sent. */
-  private Optional<SavedWork.Request> read(OpenUpload upload, Segment segment) {
+  private Optional<SavedWork.Request> read(
+      OpenUpload upload, Segment segment, Predicate<SavedFile> inReach) {
     List<SavedSlice> slices = new ArrayList<>();
-    for (SavedFile file = segment.getCheckpoint(); survives(file); ) {
+    for (SavedFile file = segment.getCheckpoint(); inReach.test(file); ) {
       Checkpoint checkpoint = read(upload, file);
       checkpoint.getSlicesList().stream()
-          .filter(s -> survives(s.getDraft()) && isCurrent(s))
+          .filter(s -> inReach.test(s.getDraft()) && isCurrent(s))
           .forEach(slices::add);
       if (!checkpoint.hasPrevious()) {
         Prolog prolog = Prolog.fromBytes(checkpoint.getProlog().toByteArray());

@@ -5,6 +5,7 @@ import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.source.Boundary;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -38,13 +39,20 @@ final class SavedWork {
   private final int series;
   private final int activity;
   private final int attempts;
+  private final boolean partlyOutOfReach;
   private final List<Request> requests;
   private final NavigableMap<Long, List<Link>> byStart = new TreeMap<>();
   private final Set<Integer> refuted = new HashSet<>();
   private final SliceChain chain;
   private final List<SavedSlice> proven = new ArrayList<>();
 
-  SavedWork(OpenUpload upload, int series, int activity, List<Request> requests) {
+  SavedWork(
+      OpenUpload upload,
+      int series,
+      int activity,
+      List<Request> requests,
+      boolean partlyOutOfReach) {
+    this.partlyOutOfReach = partlyOutOfReach;
     this.upload = upload.id();
     this.series = series;
     this.activity = activity;
@@ -105,6 +113,21 @@ final class SavedWork {
 
   int series() {
     return series;
+  }
+
+  /** Whether something that was saved is left out, because its workers are taken for dead. */
+  boolean isPartlyOutOfReach() {
+    return partlyOutOfReach;
+  }
+
+  /** The error for a request that needs more than is saved. It is final only if none is hidden. */
+  SpinecutException lacking(String code, String message) {
+    return partlyOutOfReach
+        ? SpinecutException.unavailable(
+            code,
+            "some of what was saved is on workers that are out of reach: wait for them, or read"
+                + " the status and send what is missing")
+        : new SpinecutException(SpinecutException.Kind.CONFLICT, code, message);
   }
 
   SliceChain chain() {

@@ -195,7 +195,7 @@ public final class Uploads {
         throw e;
       }
       var own = new SavedWork.Request(input.check(), splitter.prolog(), receiver.saved());
-      return new SavedWork(upload, series, 0, List.of(own));
+      return new SavedWork(upload, series, 0, List.of(own), false);
     }
   }
 
@@ -260,15 +260,14 @@ public final class Uploads {
     }
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      return load(upload).status();
+      return requireOpen(upload, checkpoints.load(upload)).status();
     } catch (SpinecutException e) {
       return UploadStatus.committed(settle(upload, e));
     }
   }
 
   /** Closing an upload drops its progress, so finding none may only mean that it has closed. */
-  private SavedWork load(OpenUpload upload) {
-    SavedWork work = checkpoints.load(upload);
+  private SavedWork requireOpen(OpenUpload upload, SavedWork work) {
     if (work.prolog().isEmpty()
         && catalog.upload(upload.id()).orElseThrow().getState() != Upload.State.OPEN) {
       throw closed();
@@ -316,7 +315,7 @@ public final class Uploads {
 
   private void receiveRange(OpenUpload upload, RangeInput input, long stop, byte @Nullable [] dtd)
       throws IOException {
-    SavedWork work = load(upload);
+    SavedWork work = requireOpen(upload, checkpoints.load(upload));
     Receiver receiver = new Receiver(services, upload);
     try (var _ = admit(receiver)) {
       int most = receiver.sizes().most();
@@ -353,9 +352,8 @@ public final class Uploads {
     long offset = input.check().start();
     Prolog prolog =
         work.prolog()
-            .orElseThrow(() ->
-                new SpinecutException(
-                    Kind.CONFLICT, "START_NOT_SAVED", "send a range at offset 0 before any other"));
+            .orElseThrow(
+                () -> work.lacking("START_NOT_SAVED", "send a range at offset 0 before any other"));
     Optional<Boundary> known = work.boundaryAt(offset);
     if (known.isPresent()) {
       return Splitter.resume(input, prolog, known.get(), most);
@@ -389,7 +387,7 @@ public final class Uploads {
     }
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      SavedWork work = load(upload);
+      SavedWork work = requireOpen(upload, checkpoints.loadComplete(upload));
       if (checksum.isPresent()
           && work.whole().filter(it -> it.checksum() != (int) checksum.getAsLong()).isPresent()) {
         throw sourceChanged("other bytes were saved under this ID");
@@ -418,8 +416,7 @@ public final class Uploads {
 
   private Version finish(OpenUpload upload, SavedWork work) {
     if (!work.chain().isComplete()) {
-      throw new SpinecutException(
-          Kind.CONFLICT,
+      throw work.lacking(
           "UPLOAD_INCOMPLETE",
           "the source is saved only up to byte " + work.chain().boundary().offset());
     }

@@ -1,0 +1,160 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.UploadStatus;
+import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
+import io.spinecut.formats.Format;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What happens between the status "complete" and the commit changes nothing of the version. */
+final class RivalRequestsTest {
+  private static final Uploads.Request REQUEST =
+      new Uploads.Request("ada", "d", "key", OptionalLong.empty(), Format.XML, 0);
+  private static final Sample FIRST = withOddValueAt(10);
+  private static final Sample SECOND = withOddValueAt(12);
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Invariants invariants = new Invariants(cluster);
+  private final Coordinator coordinator = cluster.addCoordinator();
+  private String id = "";
+
+  @BeforeEach
+  void begin() {
+    List.of("m0", "m1", "m2").forEach(machine -> cluster.addWorker(machine, ""));
+    id = coordinator.run(() -> coordinator.uploads().begin(REQUEST, 0)).upload();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** Which of two rivals is chosen depends on names drawn at random, so several are tried. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void theVersionIsTheSourceWhoseChecksumTheStatusGave(int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      send(FIRST, 0);
+    }
+    int checksum = send(SECOND, 0).whole().orElseThrow().checksum();
+    Sample chosen = checksum == Envelope.checksum(FIRST.source()) ? FIRST : SECOND;
+    assertThat(checksum).isEqualTo(Envelope.checksum(chosen.source()));
+    invariants.exact(commit(), chosen);
+  }
+
+  @Test
+  void aWholeBodyThatArrivesLateAndBreaksOffDoesNotFailTheCommit() {
+    assertThat(send(FIRST, 0).complete()).isTrue();
+    breakOff(FIRST);
+    invariants.exact(commit(), FIRST);
+  }
+
+  @Test
+  void rangesThatFinishALaterBodyAreWhatIsCommitted() {
+    send(FIRST, 0);
+    send(SECOND, (int) breakOff(SECOND).saved().getFirst().end());
+    invariants.exact(commit(), SECOND);
+  }
+
+  @Test
+  void workersThatAreTakenForDeadCostOnlyRetryableErrors() {
+    assertThat(send(FIRST, 0).complete()).isTrue();
+    cluster.workers.forEach(worker -> worker.setState(Member.State.DEAD));
+    assertRetryable("UPLOAD_INCOMPLETE", this::commit);
+    List.of("m3", "m4", "m5").forEach(machine -> cluster.addWorker(machine, ""));
+    assertRetryable("START_NOT_SAVED", () -> send(FIRST, 50_000));
+    cluster.workers.forEach(worker -> worker.setState(Member.State.ACTIVE));
+    invariants.exact(commit(), FIRST);
+  }
+
+  @Test
+  void anEarlierSourceDoesNotStandInForOneThatIsOutOfReach() {
+    send(FIRST, 0);
+    var earlier = List.copyOf(cluster.workers);
+    earlier.forEach(worker -> worker.setState(Member.State.DEAD));
+    List.of("m3", "m4", "m5").forEach(machine -> cluster.addWorker(machine, ""));
+    assertThat(send(SECOND, (int) breakOff(SECOND).saved().getFirst().end()).complete()).isTrue();
+    cluster.workers.forEach(worker ->
+        worker.setState(earlier.contains(worker) ? Member.State.ACTIVE : Member.State.DEAD));
+    assertRetryable("UPLOAD_INCOMPLETE", this::commit);
+    cluster.workers.forEach(worker -> worker.setState(Member.State.ACTIVE));
+    invariants.exact(commit(), SECOND);
+  }
+
+  private static Sample withOddValueAt(int place) {
+    StringBuilder text = new StringBuilder("<r>");
+    for (int row = 0; row < 20_000; row++) {
+      text.append("<a v='").append(row == place ? 5 : row % 2 * 9).append("'/>");
+    }
+    return Sample.xml(text + "</r>");
+  }
+
+  private UploadStatus send(Sample sample, int start) {
+    var body = new ByteArrayInputStream(sample.source(), start, sample.source().length - start);
+    return coordinator.run(() -> {
+      try {
+        return coordinator.uploads().send("ada", id, start, OptionalLong.empty(), null, body);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  /** Sends most of a whole body, and returns the status after it. */
+  private UploadStatus breakOff(Sample sample) {
+    InputStream broken =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            throw new IOException("broken");
+          }
+
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            return read();
+          }
+        };
+    var body =
+        new SequenceInputStream(
+            new ByteArrayInputStream(sample.source(), 0, sample.source().length - 1), broken);
+    return coordinator.run(() -> {
+      assertThatThrownBy(() -> coordinator.uploads().put(REQUEST, null, body)).hasMessage("broken");
+      UploadStatus status = coordinator.uploads().status("ada", id);
+      assertThat(status.complete()).isFalse();
+      return status;
+    });
+  }
+
+  private Version commit() {
+    return coordinator.run(() -> coordinator.uploads().commit("ada", id));
+  }
+
+  private static void assertRetryable(String code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SpinecutException.class,
+            e -> {
+              assertThat(e.code()).isEqualTo(code);
+              assertThat(e.retryable()).isTrue();
+            });
+  }
+}
