@@ -21,9 +21,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a pass's tasks where it looks keys up in tables that stay spread over the workers. A task's
- * output is a holder that was lost, or the receipts for its questions, or else its ordinary one.
- * The driver's half is a {@link SentPass}.
+ * Runs the tasks of a pass or a round that looks keys up in tables that stay spread over the
+ * workers. A task's output is a holder that was lost, or the receipts for its questions, or else
+ * its ordinary one. The driver's half is a {@link Questioning}.
  */
 final class Asking {
   /** One run of a task, given the results of earlier sinks. */
@@ -57,13 +57,13 @@ final class Asking {
     answers.put(sink, batches);
   }
 
-  byte[] run(int chunk, @Nullable Object[] results, BooleanSupplier cancelled, Task task) {
-    Outboxes.Outbox outbox = questions.open(chunk);
+  byte[] run(int number, @Nullable Object[] results, BooleanSupplier cancelled, Task task) {
+    Outboxes.Outbox outbox = questions.open(number);
     @Nullable Object[] own = results.clone();
     List<Asker> askers = new ArrayList<>();
     answers.forEach((id, batches) -> {
       askers.add(
-          new Asker(id, (Partitioned) graph.operator(id), batches, chunk, outbox, cancelled));
+          new Asker(id, (Partitioned) graph.operator(id), batches, number, outbox, cancelled));
       own[id] = GroupTable.standingFor(askers.getLast());
     });
     return Exchange.output(out -> {

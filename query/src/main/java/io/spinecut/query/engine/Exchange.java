@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.exchange.DriverAsker;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.Inquiries;
@@ -31,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,17 +185,28 @@ final class Exchange implements AutoCloseable {
 
   /** All of a spread sink's groups, in one table. */
   Object gather(int sink) {
-    if (spreadOf(sink).isFarOver(GroupTable.MAX_GROUPS)) {
-      throw GroupTable.tooMany(GroupTable.MAX_GROUPS, GroupTable.MAX_KEY_BYTES);
-    }
     List<Integer> only = List.of(sink);
-    return collect(only, Map.of(), only, partitions(List.of(spreadOf(sink))))[0];
+    int partitions = partitions(spreadsOf(only));
+    return collect(only, partitions, only, Reduction.gathering(sink), noQuestions())[0];
+  }
+
+  private Questioning noQuestions() {
+    return new Questioning(this, List.of());
+  }
+
+  /** How many partitions a source's groups have, in every round over them. */
+  int partitionsOf(int source, List<Integer> parted) {
+    return partitionsBySource.computeIfAbsent(source, _ -> partitions(spreadsOf(parted)));
   }
 
   /** Collects some sinks over a source's groups. Each is then known, or spread. */
-  void reduce(int source, List<Integer> parted, Map<Integer, Object> whole, List<Integer> targets) {
-    int partitions = partitionsBySource.computeIfAbsent(source, _ -> partitions(spreadsOf(parted)));
-    Object[] results = collect(parted, whole, targets, partitions);
+  void reduce(
+      List<Integer> parted,
+      int partitions,
+      List<Integer> targets,
+      Wire.Writer work,
+      Questioning questioning) {
+    Object[] results = collect(parted, partitions, targets, work, questioning);
     for (int at = 0; at < results.length; at++) {
       known[targets.get(at)] = results[at];
       finish(targets.get(at));
@@ -201,11 +214,14 @@ final class Exchange implements AutoCloseable {
   }
 
   private Object[] collect(
-      List<Integer> parted, Map<Integer, Object> whole, List<Integer> targets, int partitions) {
+      List<Integer> parted,
+      int partitions,
+      List<Integer> targets,
+      Wire.Writer work,
+      Questioning questioning) {
     Object[] results = targets.stream().map(sink -> graph.sink(sink).start()).toArray();
     List<Size> sizes = parted.stream().map(_ -> new Size()).toList();
-    Wire.Writer work = Reduction.collecting(graph, parted, whole, targets);
-    Round round = new Round(this, spreadsOf(parted), partitions, work, this::replace);
+    Round round = new Round(questioning, spreadsOf(parted), partitions, work, this::replace);
     round.run((_, in) -> {
       for (Size size : sizes) {
         size.add(in);
@@ -241,10 +257,10 @@ final class Exchange implements AutoCloseable {
     Spread batch = spread(Inquiries.answers(sink(sink)), Spread.Stage.NONE);
     Round round =
         new Round(
-            this,
+            noQuestions(),
             parted,
             partitions(parted),
-            Reduction.answering(sink),
+            Reduction.answering(sink, true),
             receipts -> receipts.forEach(batch::replace));
     batch.tryAgainWith(round);
     Size size = new Size();
@@ -255,7 +271,26 @@ final class Exchange implements AutoCloseable {
     answers(sink).add(batch);
   }
 
-  /** What a sink's table has for the keys that chunks have asked for so far. */
+  /** A table in which the driver can look up a spread sink's keys, at a round for each batch. */
+  GroupTable standIn(int sink) {
+    return GroupTable.standingFor(
+        new DriverAsker(
+            sink(sink),
+            (asked, answers) -> {
+              Spread questions = newQuestions(sink);
+              questions.addRest(asked);
+              List<Spread> parted = List.of(spreadOf(sink), questions);
+              Wire.Writer work = Reduction.answering(sink, false);
+              Size size = new Size();
+              new Round(noQuestions(), parted, partitions(parted), work, _ -> {})
+                  .run((_, in) -> {
+                    size.add(in);
+                    answers.addAll(in);
+                  });
+            }));
+  }
+
+  /** What a sink's table has for the keys that tasks have asked for so far. */
   List<Spread> answers(int sink) {
     return answers.computeIfAbsent(sink, _ -> new ArrayList<>());
   }
@@ -317,7 +352,7 @@ final class Exchange implements AutoCloseable {
 
   /** Sends tasks that fetch from some tables, until each has had all of its inputs once. */
   void untilDone(
-      List<Spread> tables,
+      Supplier<List<Spread>> tables,
       Collection<Integer> tasks,
       BiConsumer<List<Integer>, Receiver> send,
       Outputs outputs) {
@@ -327,11 +362,11 @@ final class Exchange implements AutoCloseable {
         throw LostInput.error("workers keep losing the query's groups: " + lostHolders);
       }
       // Making one table's runs again may show that some of another's are lost.
-      for (int tries = 0; tables.stream().anyMatch(Spread::hasLost); tries++) {
+      for (int tries = 0; tables.get().stream().anyMatch(Spread::hasLost); tries++) {
         if (tries == MAX_ATTEMPTS) {
           throw LostInput.error("the query's groups were lost, and can't be made again");
         }
-        tables.forEach(Spread::restore);
+        tables.get().forEach(Spread::restore);
       }
       List<Integer> sent = List.copyOf(left);
       Set<String> lost = new HashSet<>();

@@ -1,9 +1,6 @@
 package io.spinecut.query.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spinecut.query.exchange.ByPartition;
-import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.physical.Operator;
 import java.util.BitSet;
 import java.util.List;
@@ -81,13 +78,6 @@ final class GroupSources {
     return needs.entrySet().stream()
         .filter(it -> it.getValue().source == source)
         .mapToInt(Map.Entry::getKey);
-  }
-
-  /** Whether no sink over these groups needs a whole table, which every worker would be sent. */
-  boolean suitsPartitions(int source) {
-    return over(source)
-        .flatMap(id -> requireNonNull(needs.get(id)).whole.stream())
-        .noneMatch(id -> graph.operator(id) instanceof Partitioned table && !table.isSmall());
   }
 
   /** The sinks that one is computed from, directly or not. */

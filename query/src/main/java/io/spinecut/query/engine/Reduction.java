@@ -20,11 +20,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link Round} as a worker runs it: a task merges one partition of some tables, and then
@@ -34,7 +33,8 @@ import java.util.function.IntFunction;
  *   <li>Shared: the recipe, the ticket, the number of partitions, each table's holders, and the
  *       work.
  *   <li>A task's input: the driver's own groups of each table.
- *   <li>Its output: a holder that was lost, or else what the work writes, and the receipts.
+ *   <li>Its output: a holder that was lost, or else what the work writes, and the receipts. If it
+ *       looks keys up, see {@link Asking}.
  * </ul>
  */
 public final class Reduction {
@@ -44,12 +44,28 @@ public final class Reduction {
   private final List<Inputs> inputs = new ArrayList<>();
   private final Work work;
 
+  /** The results that every partition needs all of, by sink. */
+  private final @Nullable Object[] whole;
+
+  /** Null unless some of those stay on other workers. */
+  private @Nullable Asking asking;
+
+  /** Writes a result, or where the answers about it are. */
+  @FunctionalInterface
+  interface ResultWriter {
+    void write(int sink, DataOutput out) throws IOException;
+  }
+
+  /** One run over a partition of each table. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Task(
+      int partition, List<GroupTable> tables, @Nullable Object[] whole, Outboxes.Outbox outbox) {}
+
   private interface Work {
     /** Of the tables, in order. */
     List<? extends TableKind> kinds();
 
-    void run(List<GroupTable> tables, int partition, Outboxes.Outbox outbox, DataOutput out)
-        throws IOException;
+    void run(Task task, DataOutput out) throws IOException;
   }
 
   /** Reads what follows the recipe. */
@@ -61,42 +77,82 @@ public final class Reduction {
     for (int left = Wire.readInt(shared); left > 0; left--) {
       inputs.add(new Inputs(ticket, site, shared));
     }
-    work = shared.readBoolean() ? new Answering(Wire.readInt(shared)) : new Collecting(shared);
+    work = shared.readBoolean() ? new Answering(shared) : new Collecting(shared);
+    whole = new Object[graph.size()];
+    for (int id : readSinks(shared)) {
+      if (shared.readBoolean()) {
+        asking = asking != null ? asking : new Asking(graph, ticket, site);
+        asking.add(id, shared);
+      } else {
+        whole[id] = graph.sink(id).read(shared);
+      }
+    }
+  }
+
+  private static List<Integer> readSinks(DataInput in) throws IOException {
+    List<Integer> sinks = new ArrayList<>();
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      sinks.add(Wire.readInt(in));
+    }
+    return sinks;
+  }
+
+  private static void writeSinks(List<Integer> sinks, DataOutput out) throws IOException {
+    Wire.writeLong(out, sinks.size());
+    for (int sink : sinks) {
+      Wire.writeLong(out, sink);
+    }
   }
 
   public byte[] run(int partition, byte[] input, BooleanSupplier cancelled) {
-    return Exchange.output(out -> {
-      DataInput in = Wire.reader(input);
-      List<GroupTable> tables = new ArrayList<>();
-      for (TableKind kind : work.kinds()) {
-        GroupTable table = kind.start();
-        table.addAll(in);
-        inputs.get(tables.size()).addTo(table, Buckets.partition(partition, partitions), cancelled);
-        tables.add(table);
-      }
-      Outboxes.Outbox outbox = outboxes.open(partition);
-      DataOutput counted =
-          outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
-      work.run(tables, partition, outbox, counted);
-      outbox.write(out);
-    });
+    Asking.Task task =
+        (results, out) -> {
+          List<GroupTable> tables = fetch(partition, Wire.reader(input), cancelled);
+          Outboxes.Outbox outbox = outboxes.open(partition);
+          DataOutput counted =
+              outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
+          work.run(new Task(partition, tables, results, outbox), counted);
+          outbox.write(out);
+        };
+    return asking == null
+        ? Exchange.output(out -> task.run(whole, out))
+        : asking.run(partition, whole, cancelled, task);
   }
 
-  /** The work of answering: its tables are a sink's and the questions about it. */
-  static Wire.Writer answering(int sink) {
+  private List<GroupTable> fetch(int partition, DataInput in, BooleanSupplier cancelled)
+      throws IOException {
+    List<GroupTable> tables = new ArrayList<>();
+    for (TableKind kind : work.kinds()) {
+      GroupTable table = kind.start();
+      table.addAll(in);
+      inputs.get(tables.size()).addTo(table, Buckets.partition(partition, partitions), cancelled);
+      tables.add(table);
+    }
+    return tables;
+  }
+
+  /**
+   * The work of answering: its tables are a sink's and the questions about it. The answers are kept
+   * for tasks to fetch, or else written.
+   */
+  static Wire.Writer answering(int sink, boolean kept) {
     return out -> {
       out.writeBoolean(true);
       Wire.writeLong(out, sink);
+      out.writeBoolean(kept);
+      writeSinks(List.of(), out);
     };
   }
 
   private final class Answering implements Work {
     private final int id;
     private final Partitioned sink;
+    private final boolean kept;
 
-    Answering(int id) {
-      this.id = id;
-      this.sink = (Partitioned) graph.operator(id);
+    Answering(DataInput shared) throws IOException {
+      id = Wire.readInt(shared);
+      sink = (Partitioned) graph.operator(id);
+      kept = shared.readBoolean();
     }
 
     @Override
@@ -105,12 +161,20 @@ public final class Reduction {
     }
 
     @Override
-    public void run(List<GroupTable> tables, int partition, Outboxes.Outbox outbox, DataOutput out)
-        throws IOException {
-      writeSize(tables.getFirst(), out);
-      outbox.keep(
-          id, Inquiries.answers(sink), GroupAnswers.to(tables.getLast(), tables.getFirst()));
+    public void run(Task task, DataOutput out) throws IOException {
+      writeSize(task.tables.getFirst(), out);
+      GroupTable answers = GroupAnswers.to(task.tables.getLast(), task.tables.getFirst());
+      if (kept) {
+        task.outbox.keep(id, Inquiries.answers(sink), answers);
+      } else {
+        answers.write(out);
+      }
     }
+  }
+
+  /** The work of writing a table's size and its partition. */
+  static Wire.Writer gathering(int sink) {
+    return collecting(List.of(sink), List.of(sink), List.of(), (_, _) -> {});
   }
 
   /**
@@ -118,17 +182,14 @@ public final class Reduction {
    * target that is one of the tables, that is the partition.
    */
   static Wire.Writer collecting(
-      Graph graph, List<Integer> parted, Map<Integer, Object> whole, List<Integer> targets) {
+      List<Integer> parted, List<Integer> targets, List<Integer> whole, ResultWriter results) {
     return out -> {
       out.writeBoolean(false);
-      for (List<Integer> sinks : List.of(parted, targets, List.copyOf(whole.keySet()))) {
-        Wire.writeLong(out, sinks.size());
-        for (int sink : sinks) {
-          Wire.writeLong(out, sink);
-        }
+      for (List<Integer> sinks : List.of(parted, targets, whole)) {
+        writeSinks(sinks, out);
       }
-      for (var result : whole.entrySet()) {
-        graph.sink(result.getKey()).write(result.getValue(), out);
+      for (int sink : whole) {
+        results.write(sink, out);
       }
     };
   }
@@ -136,22 +197,10 @@ public final class Reduction {
   private final class Collecting implements Work {
     private final List<Integer> parted;
     private final List<Integer> targets;
-    private final Map<Integer, Object> whole = new HashMap<>();
 
     Collecting(DataInput shared) throws IOException {
       parted = readSinks(shared);
       targets = readSinks(shared);
-      for (int id : readSinks(shared)) {
-        whole.put(id, graph.sink(id).read(shared));
-      }
-    }
-
-    private static List<Integer> readSinks(DataInput in) throws IOException {
-      List<Integer> sinks = new ArrayList<>();
-      for (int left = Wire.readInt(in); left > 0; left--) {
-        sinks.add(Wire.readInt(in));
-      }
-      return sinks;
     }
 
     @Override
@@ -160,21 +209,26 @@ public final class Reduction {
     }
 
     @Override
-    public void run(List<GroupTable> tables, int partition, Outboxes.Outbox outbox, DataOutput out)
-        throws IOException {
-      for (GroupTable table : tables) {
-        writeSize(table, out);
+    public void run(Task task, DataOutput out) throws IOException {
+      for (int at = 0; at < parted.size(); at++) {
+        writeSize(task.tables.get(at), out);
+        if (task.whole[parted.get(at)] instanceof GroupTable all) {
+          task.tables.get(at).lookUpIn(all);
+        }
       }
       IntFunction<Object> results =
-          id -> whole.containsKey(id) ? whole.get(id) : tables.get(parted.indexOf(id));
+          id ->
+              parted.contains(id)
+                  ? task.tables.get(parted.indexOf(id))
+                  : requireNonNull(task.whole[id]);
       for (int id : targets) {
         Sink<Object> sink = graph.sink(id);
         if (parted.contains(id)) {
           sink.write(results.apply(id), out);
         } else {
-          long firstGroup = (partition + 1L) << Integer.SIZE;
-          sink.write(
-              outbox.finish(id, sink, DriverFrame.collect(graph, id, results, firstGroup)), out);
+          long firstGroup = (task.partition + 1L) << Integer.SIZE;
+          Object partial = DriverFrame.collect(graph, id, results, firstGroup);
+          sink.write(task.outbox.finish(id, sink, partial), out);
         }
       }
     }

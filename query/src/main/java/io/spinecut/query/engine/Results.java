@@ -2,11 +2,15 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.physical.Wire;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,7 @@ final class Results {
   private final @Nullable Object[] known;
 
   private final Map<Integer, Object> gathered = new HashMap<>();
+  private final Map<Integer, Object> standIns = new HashMap<>();
 
   /** By source. A group's number depends on this, so it is decided once. */
   private final Map<Integer, Boolean> byPartition = new HashMap<>();
@@ -33,8 +38,33 @@ final class Results {
     this.known = known;
   }
 
-  /** The whole result. */
+  /** The whole result, or a stand-in for a table that is too large, and so is only looked in. */
   Object get(int id) {
+    compute(id);
+    return exchange.isTooLargeToSend(id)
+        ? standIns.computeIfAbsent(id, exchange::standIn)
+        : whole(id);
+  }
+
+  /** Computes some results, and returns those that tasks can't be sent. */
+  List<Integer> remote(IntStream sinks) {
+    List<Integer> all = sinks.boxed().toList();
+    all.forEach(this::compute);
+    return all.stream().filter(exchange::isTooLargeToSend).toList();
+  }
+
+  /** Tells so many tasks a result, or where their answers about it are. */
+  void write(int id, Questioning questioning, int tasks, DataOutput out) throws IOException {
+    boolean remote = questioning.remote().contains(id);
+    out.writeBoolean(remote);
+    if (remote) {
+      questioning.writeAnswers(id, tasks, out);
+    } else {
+      graph.sink(id).write(whole(id), out);
+    }
+  }
+
+  private Object whole(int id) {
     compute(id);
     if (!exchange.isSpread(id)) {
       return requireNonNull(known[id]);
@@ -46,7 +76,7 @@ final class Results {
   }
 
   /** Afterwards the result is known, or spread. */
-  void compute(int id) {
+  private void compute(int id) {
     if (known[id] != null) {
       return;
     }
@@ -57,7 +87,8 @@ final class Results {
     if (needs != null && goesByPartition(needs)) {
       reduce(id, needs.source());
     } else {
-      known[id] = DriverFrame.collect(graph, id, this::get, 0);
+      IntPredicate rows = needs == null ? _ -> false : needs.parted()::get;
+      known[id] = DriverFrame.collect(graph, id, it -> rows.test(it) ? whole(it) : get(it), 0);
     }
   }
 
@@ -65,10 +96,9 @@ final class Results {
     needs.parted().stream().forEach(this::compute);
     return byPartition.computeIfAbsent(
         needs.source(),
-        source ->
-            sources().suitsPartitions(source)
-                && needs.parted().stream()
-                    .anyMatch(id -> exchange.isSpread(id) && !gathered.containsKey(id)));
+        _ ->
+            needs.parted().stream()
+                .anyMatch(id -> exchange.isSpread(id) && !gathered.containsKey(id)));
   }
 
   /** A round fetches every partition, so it takes along all sinks over them that it can. */
@@ -80,14 +110,24 @@ final class Results {
     List<Integer> targets =
         sources().over(source).filter(id -> id == asked || isReady(id)).boxed().toList();
     BitSet parted = new BitSet();
-    Map<Integer, Object> whole = new TreeMap<>();
+    BitSet whole = new BitSet();
     for (int id : targets) {
       GroupSources.Needs needs = requireNonNull(sources().of(id));
       parted.or(needs.parted());
-      needs.whole().stream().forEach(each -> whole.put(each, get(each)));
+      whole.or(needs.whole());
     }
+    Questioning questioning = new Questioning(exchange, remote(whole.stream()));
+    whole.stream().filter(id -> !exchange.isTooLargeToSend(id)).forEach(this::whole);
     parted.stream().forEach(this::compute);
-    exchange.reduce(source, parted.stream().boxed().toList(), whole, targets);
+    List<Integer> tables = parted.stream().boxed().toList();
+    int partitions = exchange.partitionsOf(source, tables);
+    Wire.Writer work =
+        Reduction.collecting(
+            tables,
+            targets,
+            whole.stream().boxed().toList(),
+            (id, out) -> write(id, questioning, partitions, out));
+    exchange.reduce(tables, partitions, targets, work, questioning);
   }
 
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */

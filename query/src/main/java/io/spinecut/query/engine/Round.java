@@ -7,57 +7,78 @@ import io.spinecut.query.group.Buckets;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
 import io.spinecut.query.physical.Wire;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Sends one task for each partition of some tables. A worker runs it as a {@link Reduction}. */
 final class Round implements Spread.Stage {
   private final Exchange exchange;
+  private final Questioning questioning;
   private final List<Spread> parted;
   private final int partitions;
   private final Wire.Writer work;
   private final Consumer<List<Receipt>> replacing;
-  private final int number;
+  private int number;
 
   /**
    * @param work writes what the tasks are to make of their partitions
    * @param replacing takes the receipts of a task that ran again
    */
   Round(
-      Exchange exchange,
+      Questioning questioning,
       List<Spread> parted,
       int partitions,
       Wire.Writer work,
       Consumer<List<Receipt>> replacing) {
-    this.exchange = exchange;
+    this.exchange = questioning.exchange();
+    this.questioning = questioning;
     this.parted = parted;
     this.partitions = partitions;
     this.work = work;
     this.replacing = replacing;
-    this.number = exchange.nextSuperstep();
   }
 
   /** Each partition counts once. */
   void run(Exchange.Outputs outputs) {
-    exchange.untilDone(
-        parted,
-        IntStream.range(0, partitions).boxed().toList(),
-        (tasks, receiver) -> send(tasks, false, receiver),
-        outputs);
+    run(IntStream.range(0, partitions).boxed().toList(), false, outputs);
   }
 
   @Override
   public void runAgain(Set<Integer> lost) {
-    exchange.untilDone(
-        parted,
-        lost,
-        (tasks, receiver) -> send(tasks, true, receiver),
-        (_, in) -> replacing.accept(Receipt.readAll(in)));
+    run(lost, true, (_, in) -> replacing.accept(Receipt.readAll(in)));
   }
 
-  private void send(List<Integer> wanted, boolean again, Receiver receiver) {
+  private void run(Collection<Integer> wanted, boolean again, Exchange.Outputs outputs) {
+    IntSupplier supersteps = () -> again ? number : nextSuperstep();
+    Questioning.Sender sender =
+        (superstep, tasks, receiver) -> send(superstep, tasks, again, receiver);
+    if (questioning.isNeeded()) {
+      questioning.run(
+          parted,
+          wanted,
+          supersteps,
+          sender,
+          (task, in) -> outputs.read(task, Wire.reader(Wire.readBytes(in))));
+    } else {
+      int superstep = supersteps.getAsInt();
+      exchange.untilDone(
+          () -> parted,
+          wanted,
+          (tasks, receiver) -> sender.send(superstep, tasks, receiver),
+          outputs);
+    }
+  }
+
+  private int nextSuperstep() {
+    number = exchange.nextSuperstep();
+    return number;
+  }
+
+  private void send(int number, List<Integer> wanted, boolean again, Receiver receiver) {
     List<Superstep.Task> tasks =
         wanted.stream().map(partition -> new Superstep.Task(partition, input(partition))).toList();
     Superstep superstep = new Superstep(number, shared(again), tasks);

@@ -3,21 +3,20 @@ package io.spinecut.query.exchange;
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupAnswers;
 import io.spinecut.query.group.GroupTable;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands, in one task, for a table that is spread over the workers. It knows the keys that its
- * chunk has asked for before. Any other it notes as a question and takes to be absent, and then the
- * task's output is worthless: the task runs again once there are answers.
+ * chunk or partition has asked for before. Any other it notes as a question and takes to be absent,
+ * and then the task's output is worthless: the task runs again once there are answers.
  */
 public final class Asker implements GroupTable.Finder {
   private final int id;
   private final Partitioned sink;
   private final List<Inputs> batches;
-  private final int chunk;
+  private final int task;
   private final Outboxes.Outbox outbox;
   private final BooleanSupplier cancelled;
   private final TableKind kind;
@@ -29,13 +28,13 @@ public final class Asker implements GroupTable.Finder {
       int id,
       Partitioned sink,
       List<Inputs> batches,
-      int chunk,
+      int task,
       Outboxes.Outbox outbox,
       BooleanSupplier cancelled) {
     this.id = id;
     this.sink = sink;
     this.batches = batches;
-    this.chunk = chunk;
+    this.task = task;
     this.outbox = outbox;
     this.cancelled = cancelled;
     kind = Inquiries.questions(sink);
@@ -45,40 +44,25 @@ public final class Asker implements GroupTable.Finder {
   @Override
   public GroupTable.Found lookUp(int count, GroupTable.KeyReader keys) {
     GroupTable known = answers();
-    GroupTable.KeyReader withChunk =
-        (key, into) -> {
-          if (key < known.keyCount() - 1) {
-            return keys.read(key, into);
-          }
-          into.addNumber(chunk, 0);
-          return new int[count];
-        };
-    int[] groups = known.size() == 0 ? absent(count) : known.find(count, withChunk);
+    GroupTable.KeyReader asked = Inquiries.askedBy(task, known, count, keys);
+    int[] groups = GroupAnswers.find(known, count, asked);
     int[] unasked = new int[count];
     int asking = 0;
     for (int at = 0; at < count; at++) {
       if (groups[at] == GroupTable.ABSENT) {
         unasked[asking++] = at;
-      } else if (!GroupAnswers.isFound(known, groups[at])) {
-        groups[at] = GroupTable.ABSENT;
       }
     }
     if (asking > 0) {
-      ask(withChunk, unasked, asking);
+      ask(asked, unasked, asking);
     }
-    return new GroupTable.Found(known, groups);
-  }
-
-  private static int[] absent(int count) {
-    int[] groups = new int[count];
-    Arrays.fill(groups, GroupTable.ABSENT);
-    return groups;
+    return GroupAnswers.found(known, groups, count);
   }
 
   private GroupTable answers() {
     if (answers == null) {
       GroupTable table = Inquiries.answers(sink).start();
-      batches.forEach(batch -> batch.addTo(table, Buckets.ofNumber(chunk), cancelled));
+      batches.forEach(batch -> batch.addTo(table, Buckets.ofNumber(task), cancelled));
       answers = table;
     }
     return answers;

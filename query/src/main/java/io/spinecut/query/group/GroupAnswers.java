@@ -41,7 +41,24 @@ public final class GroupAnswers {
     return answers;
   }
 
-  public static boolean isFound(GroupTable answers, int group) {
-    return answers.totals(answers.totalCount() - 1).narrow(group) != 0;
+  /** The answer to each of so many questions, or {@link GroupTable#ABSENT} if there is none yet. */
+  public static int[] find(GroupTable answers, int count, GroupTable.KeyReader questions) {
+    if (answers.size() > 0) {
+      return answers.find(count, questions);
+    }
+    int[] groups = new int[count];
+    Arrays.fill(groups, GroupTable.ABSENT);
+    return groups;
+  }
+
+  /** What a look-up gives, given these answers. It reuses their array. */
+  public static GroupTable.Found found(GroupTable answers, int[] groups, int count) {
+    GroupTotals exists = answers.totals(answers.totalCount() - 1);
+    for (int at = 0; at < count; at++) {
+      if (groups[at] != GroupTable.ABSENT && exists.narrow(groups[at]) == 0) {
+        groups[at] = GroupTable.ABSENT;
+      }
+    }
+    return new GroupTable.Found(answers, groups);
   }
 }

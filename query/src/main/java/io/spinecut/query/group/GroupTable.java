@@ -39,6 +39,7 @@ public final class GroupTable {
   private final GroupTotals[] totals;
   private @Nullable GroupObjects<?> objects;
   private @Nullable Finder elsewhere;
+  private boolean standIn;
   private final KeyList arriving = new KeyList();
   private int @Nullable [] sorted;
 
@@ -75,7 +76,7 @@ public final class GroupTable {
   }
 
   public int size() {
-    if (elsewhere != null) {
+    if (standIn) {
       throw new IllegalStateException("this table is on other workers, and can only be asked");
     }
     return pairs.length == 0 ? keys[0].size() : pairs[pairs.length - 1].size();
@@ -110,7 +111,7 @@ public final class GroupTable {
     return number(count, reader, new KeyList(), false);
   }
 
-  /** The same for the document's rows, whose task may have only a stand-in for the table. */
+  /** The same in the whole table, of which this may be a partition or a stand-in. */
   public Found lookUp(int count, KeyReader reader) {
     return elsewhere != null
         ? elsewhere.lookUp(count, reader)
@@ -121,7 +122,13 @@ public final class GroupTable {
   public static GroupTable standingFor(Finder elsewhere) {
     GroupTable table = new GroupTable(1, new int[0]);
     table.elsewhere = elsewhere;
+    table.standIn = true;
     return table;
+  }
+
+  /** Has this partition {@link #lookUp} keys in the whole table. */
+  public void lookUpIn(GroupTable whole) {
+    elsewhere = whole::lookUp;
   }
 
   private int[] number(int count, KeyReader reader, KeyList list, boolean adds) {
@@ -151,15 +158,11 @@ public final class GroupTable {
       used += key.values().longBytes();
     }
     if (size() > groups || used > keyBytes) {
-      throw tooMany(groups, keyBytes);
+      throw SpinecutException.invalid(
+          "TOO_MANY_GROUPS",
+          ("one task may have " + groups + " groups, with " + keyBytes)
+              + " bytes in all their keys; filter first, or use a coarser key");
     }
-  }
-
-  public static SpinecutException tooMany(int groups, long keyBytes) {
-    return SpinecutException.invalid(
-        "TOO_MANY_GROUPS",
-        ("this query needs all of its groups in one place, so it may have " + groups + ", with ")
-            + (keyBytes + " bytes in all their keys; filter first, or use a coarser key"));
   }
 
   private void admitNewGroups() {

@@ -11,6 +11,7 @@ import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.sink.Grouping;
@@ -19,12 +20,15 @@ import io.spinecut.tree.error.SpinecutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limits on groups and on disk, with smaller figures than the real ones. */
 class ExchangeLimitsTest {
@@ -103,6 +107,70 @@ class ExchangeLimitsTest {
   void fewGroupsTakeNoFurtherRound() {
     assertThat(run("count(distinct-values(/r/a/@n))", limited(ANY, ANY)).supersteps()).isEqualTo(2);
     assertThat(run(DISTINCT, limited(ANY, ANY)).supersteps()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          let $k := /r/a/@k return count(distinct-values($k)[replace(., '0$', 'x') = $k]) | 27000
+          count(for $a in /r/a group by $k := $a/@k where $k = /r/a[@n < 25]/@k return 1)  | 15000
+          count(for $a in /r/a group by $n := $a/@n where concat('key 0000000', $n) = /r/a/@k return 1) | 10
+          sum(for $a in /r/a group by $k := $a/@k let $x := number(substring($k, 5)) * 1000003 \
+            group by $g := $x idiv 3000009 return median($x)) idiv 1000003                 | 149995000
+          """)
+  void groupsThatLookKeysUpStayOnTheWorkers(String query, String answer) {
+    var settings = new ExchangeSettings(100, 1 << 20, 400_000, 1_000, ANY, ANY);
+    AtomicLong received = new AtomicLong();
+    var executor = new LocalExecutor(DOCUMENT.chunks(), settings, Site.alone(100_000));
+    assertThat(scalar(query, new Metered(executor, received))).isEqualTo(answer);
+    assertThat(received).as("bytes to the driver").hasValueLessThan(4 * KEYS);
+  }
+
+  /** Adds up the sizes of the outputs of tasks. */
+  private record Metered(LocalExecutor tasks, AtomicLong bytes) implements ExchangeExecutor {
+    private Receiver counting(Receiver receiver) {
+      return (task, output) -> {
+        bytes.addAndGet(output.length);
+        receiver.accept(task, output);
+      };
+    }
+
+    @Override
+    public void stream(Superstep superstep, Receiver receiver) {
+      tasks.stream(superstep, counting(receiver));
+    }
+
+    @Override
+    public void streamAvoiding(
+        Set<String> holders, Superstep superstep, boolean again, Receiver receiver) {
+      stream(superstep, receiver);
+    }
+
+    @Override
+    public void streamPartitions(Set<String> avoided, Superstep superstep, Receiver receiver) {
+      tasks.streamPartitions(avoided, superstep, counting(receiver));
+    }
+
+    @Override
+    public ExchangeSettings settings() {
+      return tasks.settings();
+    }
+
+    @Override
+    public int reducers() {
+      return 2;
+    }
+
+    @Override
+    public void open(long exchange) {}
+
+    @Override
+    public void release(long exchange, boolean used) {
+      tasks.release(exchange, used);
+    }
   }
 
   @Test

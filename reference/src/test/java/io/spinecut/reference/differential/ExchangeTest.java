@@ -72,6 +72,15 @@ final class ExchangeTest {
         "count(//p[@re = //p/@id])",
         "//p[not(@re = //p/@id)][@by = //t[@id = 't3']/p/@by]/@id",
         "let $ids := //p/@id return distinct-values(//p/@re)[. = $ids]",
+        "let $ids := //p/number(@id) return distinct-values($ids)[. + 1 = $ids]",
+        "for $p in //p group by $r := $p/@re where not($r = //p/@id) return [$r, count($p)]",
+        "for $p in //p group by $r := $p/@re where $r = //p/@id return $p[1]",
+        "for $p in //p group by $d := $p/@day return [$d, string(count($p)) = //p/@id]",
+        "for $t in /f/t group by $all := 1 return string(count($t)) = //p/@re",
+        "for $p in //p group by $a := $p/@by let $x := sum($p/@x), $n := count($p) group by $n"
+            + " return [$n, median($x), quantile($x, 0.2)]",
+        "for $p in //p group by $a := $p/@by let $x := sum($p/@x), $n := count($p) group by $n"
+            + " return [$n, count($x[. > avg($x)])]",
         "for $p in //p group by $a := $p/@by return 6 idiv (count($p) - 2) + xs:integer($a)",
       })
   void givesTheEvaluatorsAnswer(String text) {
