@@ -34,3 +34,22 @@ On the workers, calls were first ranked by their estimated work. Workers disagre
 
 A running query renews its hold on the version with a catalog write. Under a backlog, those renewals, the batches of waiting calls and clients' probes took more CPU than the tasks.
 Renewals are now paced on each coordinator. The cost is that a cancellation sent to another coordinator can take 15 s to arrive.
+
+## A final error that the ledger didn't hold
+
+The fault check saw one ID get an answer from two coordinators, and `NO_SUCH_VERSION` from a third. All attempts at an ID share one hold on its version. After `rm`, the first
+answer to be recorded releases that hold, the placement goes in the same entry, and an attempt that looks for it next fails. Only answers went through the ledger; failures were shown as they were.
+
+A hold for each attempt would have closed this one way, and kept a dead coordinator's files for a minute. But a pause can outlast any lease. So `Recorder` sends every final end through the ledger, at the cost of one
+entry on paths that are rare. `QueryServiceTest` has a case for each, and nine of them failed before.
+
+| An attempt ends with | Was shown as | Now |
+|---|---|---|
+| its files gone, since the ID was answered or cancelled elsewhere | `NO_SUCH_VERSION` | that answer, or the cancellation |
+| its files gone, since the version was removed during a long pause | the same, and `QUERY_EXPIRED` on the next try | `QUERY_EXPIRED`, recorded |
+| its files gone, since they were converted; also for a later page | the same, for a version that exists | a retryable error |
+| a refusal from outside the engine, or of a text that another release had accepted | that refusal, whatever the ledger held | recorded first, so the first record wins |
+| a bug | 500, even if it was collected after another's answer | the ledger's outcome if there is one. A bug is still never recorded |
+| the deletion of the rows that it was storing | `QUERY_CANCELLED`, for an answered ID | retryable, as on the other coordinators |
+
+A refusal of a *new* ID, for its text or for a missing document, still uses up nothing.

@@ -94,3 +94,28 @@ all workers then get it first-hand, nor if the task was hedged to all copies bef
 
 We looked again for a way to spare the second worker, and found none short of running every task outside the worker's process. A dying JVM falls silent before
 its sockets close, so the task is hedged as for a pause, before any last word could arrive. To guard that hedge is to guard every hedge.
+
+## The last word
+
+That last claim was wrong, and had never been tried. A crashing HotSpot stops only the thread that crashed. The others run on while it writes its report, for about 70 ms,
+unless a safepoint is asked for, which the crashed thread never reaches. So `LastWord` watches for the report's file, and the worker then ends each call that has a running task with
+`WORKER_CRASHED`. One such loss makes a task suspect. A worker that halts because another thread ran out of heap says the same first.
+
+A task wrote to address 0 in a warm worker that collected about every 60 ms, under the usual hedging, on a loaded host:
+
+| | Guarded on the second copy | The task's result came after |
+|---|---|---|
+| before | 0 of 5 | 81 to 172 ms, when the socket closed |
+| with the last word | 25 of 30 | 24 to 42 ms in 24 of the 30 |
+
+The five misses are probably collections: the file appears only after the JVM has printed the crashed frame. We didn't confirm that.
+
+**So the design's invariant still doesn't hold in every case.** A crash that meets a safepoint, and the kernel's killer of processes that take too much memory, look like `kill -9`, and fall back on the rule of two deaths.
+
+| Option for the rest | Verdict |
+|---|---|
+| Guard every retry and hedge | it would hold, but each ordinary failure would wait for a JVM to start and for cold kernels |
+| `-XX:OnError`, or a parent that reads the exit status | immune to safepoints, but it speaks after the report, about when the hedge leaves, and needs a way of its own to every coordinator |
+| Run all tasks outside the worker's process | it would hold, since the worker would outlive its tasks. It doubles the processes and copies every input and output. Not built |
+
+The price is that the innocent calls that were running at a crash are answered by cold processes too.

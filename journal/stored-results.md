@@ -33,6 +33,24 @@ At first that upload also owned the files, and it was aborted when an attempt fa
 coordinator could save and reply between the look and the abort. And a worker marked dead may come back, so a power cut would have deleted a result whose version was gone. Now each attempt
 has an upload of its own, which only it or a `DELETE` ends, and a failed read deletes nothing.
 
+## An intact result that was called lost
+
+The fault check got `RESULT_LOST` as partitions ended. A shelf listed only the workers that weren't marked dead, so a read could have nobody to ask, and "every reply says that there is no copy"
+is true of no replies. `StoredResultsTest` reproduced it by marking three sound holders dead. One of our own tests had been waiting for that very reply.
+
+Now the mark only sets the order of asking. Rows are lost when each holder says so. Asking was not enough by itself: just after a partition the calls still fail, so silent holders
+that are marked dead get a code of their own. The mark still decides whether to compute the rows again, which is harmless, and without it a cut-off coordinator would redo every result.
+
+The audit for other verdicts from old news found three ways to a final 404 for a stored result of a removed version:
+
+| Way | Now |
+|---|---|
+| Two readers find the rows unreadable. The first takes the note that they were, and the second finds none | the catalog is asked whether the result is still recorded |
+| A page that once failed to come from the result is computed by itself ever after, and finds no version | it then turns to the result again |
+| The states of the generations come from a voter that lags, so an ended one passes for the present one. A `DELETE` missed in the same way | the log confirms the generation, for one more entry when a result is looked up |
+
+Left as they are: `NO_ROOM_FOR_RESULT` and the choice of reducers also go by the marks, but the first is retryable and the second only a preference.
+
 ## One mechanism for sorted and unsorted rows
 
 Every row has a key of bytes: its sort values, then its position. A task's rows are not in document order by themselves, since fields come apart from rows,

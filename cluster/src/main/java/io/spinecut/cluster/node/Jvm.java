@@ -83,10 +83,18 @@ final class Jvm {
         LOG.error("thread {} ended", thread.getName(), error);
       } finally {
         if (error instanceof OutOfMemoryError) {
-          Runtime.getRuntime().halt(OUT_OF_HEAP_STATUS);
+          halt();
         }
       }
     });
+  }
+
+  private static void halt() {
+    try {
+      LastWord.say();
+    } finally {
+      Runtime.getRuntime().halt(OUT_OF_HEAP_STATUS);
+    }
   }
 
   /** Has the C library return what the compiler and the network have freed. */

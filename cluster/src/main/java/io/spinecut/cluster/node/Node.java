@@ -14,7 +14,6 @@ import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
-import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.NativeCodecs;
 import java.io.IOException;
@@ -46,7 +45,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
   private @Nullable ApiServer api;
-  private @Nullable TaskRunner runner;
+  private Worker.@Nullable Started worker;
 
   private Node() {}
 
@@ -94,8 +93,9 @@ public final class Node implements AutoCloseable {
       Jvm.lowerOptimizerPriority();
     }
     Node node = start(config);
-    if (node.runner != null) {
-      node.parts.add(IdleMemory.start(node.runner::forget));
+    if (node.worker != null) {
+      node.parts.add(IdleMemory.start(node.worker.runner()::forget));
+      LastWord.prepare(node.worker.tasks()::blameRunningTasks);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     throw SpinecutException.unavailable("NODE_STOPPED", node.failure.join());
@@ -131,7 +131,7 @@ public final class Node implements AutoCloseable {
     }
     testify(catalog);
     if (config.role() == NodeConfig.Role.WORKER) {
-      runner = Worker.start(config, identity, catalog, witness, faults, parts);
+      worker = Worker.start(config, identity, catalog, witness, faults, parts);
     }
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;

@@ -30,9 +30,12 @@ import java.util.function.UnaryOperator;
 
 /** Puts a worker together: its files, its task pool and its port. */
 final class Worker {
+  /** What the node's process has to reach. */
+  record Started(TaskRunner runner, TaskService tasks) {}
+
   private Worker() {}
 
-  static TaskRunner start(
+  static Started start(
       NodeConfig config,
       NodeIdentity identity,
       Catalog catalog,
@@ -78,17 +81,18 @@ final class Worker {
     services.add(presence);
     services.add(witness);
     services.add(exchange);
-    services.add(
+    TaskService tasks =
         parts.add(
             new TaskService(
                 faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
                 runner::merge,
                 runner::forget,
                 config.workerThreads(),
-                rightOfWay)));
+                rightOfWay));
+    services.add(tasks);
     RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
     parts.add(presence.announce(catalog, server.address()));
-    return runner;
+    return new Started(runner, tasks);
   }
 
   private static TaskService.Engine engine(
@@ -120,7 +124,7 @@ final class Worker {
   private static byte[] reduce(
       TaskRunner runner, TaskRequest.Task task, byte[] shared, BooleanSupplier cancelled) {
     if (task.getSuspect()) {
-      throw LostInput.error("two workers in turn have ended while they merged these groups");
+      throw LostInput.error("merging these groups may have ended a worker");
     }
     Heap.expect(task.getInput().size());
     return runner.reduce(shared, task.getChunk(), task.getInput().toByteArray(), cancelled);

@@ -8,6 +8,9 @@ public final class Failures {
   /** The code for a suspect task that has ended its own process too. */
   public static final String ENDS_ITS_PROCESS = "TASK_ENDS_ITS_PROCESS";
 
+  /** The code with which a worker whose process is ending gives up the calls that were running. */
+  static final String WORKER_CRASHED = "WORKER_CRASHED";
+
   private Failures() {}
 
   public static Failure encode(SpinecutException error) {

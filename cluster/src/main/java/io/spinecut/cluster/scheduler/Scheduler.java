@@ -144,6 +144,8 @@ public final class Scheduler {
       if (copy >= 0 && !call.run.result().isDone()) {
         if (lost) {
           slot.lostWith(call);
+        } else if (cause.code().equals(Failures.WORKER_CRASHED)) {
+          slot.blame();
         }
         broke(call, slot, copy, cause, now);
       }

@@ -105,6 +105,14 @@ final class ServedCall {
     write(TaskResults.newBuilder().setLast(true).setRefusal(Failures.encode(error)));
   }
 
+  void refuseIfRunning(TaskResults refusal) {
+    if (runningTasks.get() > 0) {
+      synchronized (this) {
+        write(refusal.toBuilder());
+      }
+    }
+  }
+
   void defer(Set<Integer> slots) {
     pool.with(_ -> {
       for (int task = 0; entry != null && task < tasks.size(); task++) {

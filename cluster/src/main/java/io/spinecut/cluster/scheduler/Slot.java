@@ -25,7 +25,7 @@ final class Slot {
   /** The copy for the first attempt. */
   int chosen;
 
-  /** How many workers died with it, one after another. */
+  /** How many workers died with it, one after another. One that blamed it counts as two. */
   volatile int losses;
 
   @Nullable Outcome outcome;
@@ -43,6 +43,11 @@ final class Slot {
   /** Whether it may be what ended them. Workers die for other reasons too, but seldom twice so. */
   boolean isSuspect() {
     return losses > 1;
+  }
+
+  /** Its worker has said that it is ending by its own fault, so once is enough. */
+  void blame() {
+    losses = Math.max(2, losses + 1);
   }
 
   /** Its worker is gone. One that never took up a retry died with the first, and not after it. */

@@ -45,6 +45,16 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   /** Time for a watched call's first batch to leave the process. */
   private static final Duration WATCHING_DELAY = Duration.ofMillis(2);
 
+  /** Made beforehand, since a crashing JVM has no time to load classes. */
+  private static final TaskResults CRASHED =
+      TaskResults.newBuilder()
+          .setLast(true)
+          .setRefusal(
+              Failures.encode(
+                  SpinecutException.unavailable(
+                      Failures.WORKER_CRASHED, "its process has crashed")))
+          .build();
+
   private final Engine engine;
   private final Merger merger;
   private final Runnable dropCaches;
@@ -133,6 +143,15 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   public void fetch(Part wanted, StreamObserver<Part> observer) {
     Replies.unary(
         observer, () -> named(wanted.getCall()).fetch(wanted.getSlot(), (int) wanted.getOffset()));
+  }
+
+  /** This process is ending, and a running task may be why. Other copies are to guard those. */
+  public void blameRunningTasks() {
+    for (Session session : sessions) {
+      for (ServedCall call : session.calls()) {
+        call.refuseIfRunning(CRASHED);
+      }
+    }
   }
 
   private ServedCall named(CallName name) {
