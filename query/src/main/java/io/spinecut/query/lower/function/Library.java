@@ -89,19 +89,47 @@ public final class Library {
 
   /** A function of single atoms. If it may be called with none, it then takes the context item. */
   void addOfAtoms(String name, int fewest, int most, BiFunction<Context, List<Atom>, Atom> body) {
+    addOfAtoms(name, fewest, most, /* texts= */ most, body);
+  }
+
+  /** The same for one that takes numbers, or a Boolean. */
+  void addOfNumbers(String name, int fewest, int most, BiFunction<Context, List<Atom>, Atom> body) {
+    addOfAtoms(name, fewest, most, /* texts= */ 0, body);
+  }
+
+  /** The same for one that takes so many texts, and then numbers. */
+  void addOfAtoms(
+      String name, int fewest, int most, int texts, BiFunction<Context, List<Atom>, Atom> body) {
     add(
         name,
         fewest,
         most,
         (context, arguments) -> {
           List<Value> given = arguments.isEmpty() ? List.of(context.contextItem()) : arguments;
-          return Atoms.apply(
-              context,
+          List<Atom> first =
               given.stream()
+                  .limit(texts)
                   .map(value -> Singles.single(context, ItemTypes.convertible(context, value)))
-                  .toList(),
-              body);
+                  .toList();
+          return withNumbers(context, first, given, body);
         });
+  }
+
+  /** Applies a body to the atoms of the first arguments, and the rest as numbers. */
+  private static Atom withNumbers(
+      Context context,
+      List<Atom> first,
+      List<Value> arguments,
+      BiFunction<Context, List<Atom>, Atom> body) {
+    if (first.size() == arguments.size()) {
+      return Atoms.apply(context, first, body);
+    }
+    return Singles.applyToNumber(
+        context,
+        arguments.get(first.size()),
+        (rows, next) ->
+            withNumbers(
+                rows, Stream.concat(first.stream(), Stream.of(next)).toList(), arguments, body));
   }
 
   public static Body find(Program program, String name, int arity) {

@@ -44,32 +44,32 @@ public final class NumberFunctions {
   private NumberFunctions() {}
 
   static void register(Library library) {
-    library.addOfAtoms("number", 0, 1, (context, atoms) -> number(context, atoms.getFirst()));
-    library.addOfAtoms(
+    library.addOfNumbers("number", 0, 1, (context, atoms) -> number(context, atoms.getFirst()));
+    library.addOfNumbers(
         "abs", 1, 1, (context, atoms) -> absolute(Atoms.operand(context, atoms.getFirst())));
-    library.addOfAtoms(
+    library.addOfNumbers(
         "floor", 1, 1, (context, atoms) -> round(context, atoms, RoundingMode.FLOOR));
-    library.addOfAtoms(
+    library.addOfNumbers(
         "ceiling", 1, 1, (context, atoms) -> round(context, atoms, RoundingMode.CEILING));
-    library.addOfAtoms(
+    library.addOfNumbers(
         "round", 1, 2, (context, atoms) -> round(context, atoms, RoundingMode.HALF_UP));
-    library.addOfAtoms(
+    library.addOfNumbers(
         "round-half-to-even",
         1,
         2,
         (context, atoms) -> round(context, atoms, RoundingMode.HALF_EVEN));
-    library.addOfAtoms(
+    library.addOfNumbers(
         "math:sqrt",
         1,
         1,
         (context, atoms) -> root(context, Atoms.operand(context, atoms.getFirst())));
     for (String type : List.of("xs:decimal", "xs:double", "xs:float")) {
-      library.addOfAtoms(type, 1, 1, (context, atoms) -> cast(context, atoms.getFirst()));
+      library.addOfNumbers(type, 1, 1, (context, atoms) -> cast(context, atoms.getFirst()));
     }
     for (String type : List.of("xs:integer", "xs:long", "xs:int")) {
-      library.addOfAtoms(type, 1, 1, (context, atoms) -> integer(context, atoms.getFirst()));
+      library.addOfNumbers(type, 1, 1, (context, atoms) -> integer(context, atoms.getFirst()));
     }
-    library.addOfAtoms(
+    library.addOfNumbers(
         "xs:boolean", 1, 1, (context, atoms) -> Atoms.castToTruth(context, atoms.getFirst()));
   }
 

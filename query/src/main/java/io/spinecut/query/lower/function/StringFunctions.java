@@ -57,7 +57,7 @@ final class StringFunctions {
     addPart(library, "substring-before", 2, with -> TextChanges.before(with.apply(1)));
     addPart(library, "substring-after", 2, with -> TextChanges.after(with.apply(1)));
     addPart(library, "translate", 3, with -> TextChanges.translate(with.apply(1), with.apply(2)));
-    library.addOfAtoms("substring", 2, 3, StringFunctions::substring);
+    library.addOfAtoms("substring", 2, 3, /* texts= */ 1, StringFunctions::substring);
     add(library, "concat", 2, Integer.MAX_VALUE, StringFunctions::concatenate);
     library.add("string-join", 1, 2, Joins::join);
     library.addOfAtoms(

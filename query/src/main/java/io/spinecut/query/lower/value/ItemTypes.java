@@ -72,12 +72,12 @@ public final class ItemTypes {
   }
 
   /**
-   * The items for a function that converts its argument to a type of its own. Where some are
+   * The items for a function that converts its argument to a string or a date. Where some are
    * numbers and some untyped, as in {@code (@w, 0)[1]}, the numbers become untyped too.
    */
   public static Value convertible(Context context, Value value) {
     Value atoms = Sequences.atomize(context, value);
-    if (!hasUntyped(atoms) || !Atoms.isNumber(sample(atoms))) {
+    if (!mixesNumbersWithUntyped(atoms)) {
       return atoms;
     }
     return Mapping.map(
@@ -89,6 +89,10 @@ public final class ItemTypes {
               ? new Textual(Atoms.string(atom).text(), atom.present(), true)
               : atom;
         });
+  }
+
+  static boolean mixesNumbersWithUntyped(Value atoms) {
+    return hasUntyped(atoms) && Atoms.isNumber(sample(atoms));
   }
 
   static boolean hasUntyped(Value atoms) {
@@ -120,7 +124,8 @@ public final class ItemTypes {
     return only(atoms, type::isInstance);
   }
 
-  private static @Nullable Value only(Value atoms, Predicate<Atom> test) {
+  /** The items that pass a test of their type, or null if none can. */
+  static @Nullable Value only(Value atoms, Predicate<Atom> test) {
     List<Value> kept =
         atoms.sources().stream().map(item -> only(item, test)).filter(Objects::nonNull).toList();
     if (kept.isEmpty()) {

@@ -21,6 +21,7 @@ import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Takes the only item of a sequence, and fails the query where there are more. */
@@ -92,6 +93,28 @@ public final class Singles {
         : types.stream()
             .map(type -> anyOne(context, Objects.requireNonNull(ItemTypes.ofType(atoms, type))))
             .toList();
+  }
+
+  /**
+   * Applies a function that takes a number to the only item. Where that is a number on some rows
+   * and a node's value on others, it is applied to each as it is: a number's spelling would not do,
+   * since a node that says NaN is an error, and one that says 1.5 is no integer.
+   */
+  public static Atom applyToNumber(
+      Context context, Value value, BiFunction<Context, Atom, Atom> function) {
+    Value atoms = Sequences.atomize(context, value);
+    requireAtMostOne(context, atoms);
+    if (!ItemTypes.mixesNumbersWithUntyped(atoms)) {
+      return function.apply(context, anyOne(context, atoms));
+    }
+    Atom number = anyOne(context, Objects.requireNonNull(ItemTypes.only(atoms, Atoms::isNumber)));
+    Value others = Objects.requireNonNull(ItemTypes.only(atoms, atom -> !Atoms.isNumber(atom)));
+    Mask isNumber = number.present();
+    return (Atom)
+        Sequences.choose(
+            isNumber,
+            function.apply(context.where(isNumber), number),
+            function.apply(context.where(isNumber.not()), anyOne(context, others)));
   }
 
   /** Whether it is at most the node of the row in hand. */
