@@ -82,6 +82,33 @@ class CensusTest {
   }
 
   @Test
+  void aFieldThatComesAfterTooManyKeysIsListedInFull() {
+    Profile profile = withLateScores(false);
+    assertThat(profile.mayOccur(SCORE)).isTrue();
+    assertThat(profile.mayBeNonNumeric(SCORE)).isFalse();
+  }
+
+  @Test
+  void aLateFieldIsNotTrustedIfItsNameWasLeftUnlistedBefore() {
+    assertThat(withLateScores(true).mayHaveChildRows(SCORE)).isTrue();
+  }
+
+  /** Each of two chunks has its one score after thousands of other names. */
+  private static Profile withLateScores(boolean alsoAsParent) {
+    Documents document = new Documents().open("map");
+    for (int chunk = 0; chunk < 2; chunk++) {
+      for (int i = 0; i < 3000; i++) {
+        document.open(alsoAsParent && i == 2000 ? "score" : "id" + i).open("a").close().close();
+        if (i == 2500) {
+          document.open("record").open("score").text("1").close().close();
+        }
+      }
+    }
+    List<Token> tokens = document.finish();
+    return Ingested.of(tokens, TileLimits.ofRows(100), tokens.size() / 2).manifest().profile();
+  }
+
+  @Test
   void aNameThatOneChunkLeftUnlistedIsNotTrusted() {
     Documents document = new Documents().open("map").open("score").text("1").close();
     for (int i = 0; i < 2000; i++) {

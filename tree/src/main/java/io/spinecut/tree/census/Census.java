@@ -6,10 +6,12 @@ import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.bits.Bloom;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -24,19 +26,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts nodes by kind and name, in bounded space. The first names seen are listed, and the rest
  * share one tally for each kind, which then answers for every name that isn't completely listed.
+ * Some room is kept for fields, so that thousands of keys don't crowd out one that few records have.
  */
 public final class Census implements Profile {
   private static final int MAX_NAMES = 1024;
+  private static final int MAX_NAMES_WITH_FIELDS = MAX_NAMES + 128;
   private static final int MAX_NAME_LENGTH = 128;
+  private static final int HASH_BITS = 20;
 
   private final Map<Key, Tally> listed = new LinkedHashMap<>();
   private final Map<NodeKind, Tally> unlisted = new EnumMap<>(NodeKind.class);
 
-  private record Key(NodeKind kind, String name) {}
+  /** The hashes of the unlisted names, or null once some have come from another census. */
+  private @Nullable BitSet hidden = new BitSet();
+
+  private record Key(NodeKind kind, String name) {
+    int hash() {
+      return (int) (Bloom.hash(name.hashCode()) >>> -HASH_BITS);
+    }
+  }
 
   /** The tally that counts this label, which is marked as seen. */
-  public Tally tally(Label label) {
-    Tally tally = tally(new Key(label.kind(), label.name()));
+  public Tally tally(Label label, boolean isField) {
+    Tally tally = tally(new Key(label.kind(), label.name()), isField);
     tally.types |= 1 << label.type().ordinal();
     return tally;
   }
@@ -45,7 +57,8 @@ public final class Census implements Profile {
     if (!other.unlisted.isEmpty()) {
       listed.forEach((key, tally) -> tally.incomplete |= other.mayHide(key));
     }
-    other.listed.forEach((key, tally) -> tally(key).merge(tally));
+    other.listed.forEach((key, tally) -> tally(key, !tally.hasChildRows).merge(tally));
+    hidden = other.unlisted.isEmpty() ? hidden : null;
     other.unlisted.forEach((kind, tally) -> unlistedTally(kind).merge(tally));
   }
 
@@ -125,17 +138,21 @@ public final class Census implements Profile {
     }
     for (int left = in.readCount(); left > 0; left--) {
       census.unlisted.put(kinds[in.readCount()], Tally.read(in));
+      census.hidden = null;
     }
     return census;
   }
 
-  private Tally tally(Key key) {
+  private Tally tally(Key key, boolean isField) {
     Tally tally = listed.get(key);
     if (tally != null) {
       return tally;
     }
-    if (!key.name().isEmpty()
-        && (listed.size() >= MAX_NAMES || key.name().length() > MAX_NAME_LENGTH)) {
+    int most = isField ? MAX_NAMES_WITH_FIELDS : MAX_NAMES;
+    if (!key.name().isEmpty() && (listed.size() >= most || key.name().length() > MAX_NAME_LENGTH)) {
+      if (hidden != null) {
+        hidden.set(key.hash());
+      }
       return unlistedTally(key.kind());
     }
     tally = new Tally();
@@ -150,7 +167,9 @@ public final class Census implements Profile {
 
   /** Whether a name isn't listed here, and so may be among the unlisted. */
   private boolean mayHide(Key key) {
-    return unlisted.containsKey(key.kind()) && !listed.containsKey(key);
+    return unlisted.containsKey(key.kind())
+        && !listed.containsKey(key)
+        && (hidden == null || hidden.get(key.hash()));
   }
 
   private boolean any(LabelTest test, Predicate<Tally> fact) {

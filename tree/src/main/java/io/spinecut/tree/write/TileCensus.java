@@ -27,7 +27,7 @@ final class TileCensus {
   void addNodes() {
     // A census lists the first names that it sees, and fields are what queries name most.
     for (int code = tile.rowLabels; code < tile.firstAttribute; code++) {
-      var _ = tallyOf(tile.ids[code]);
+      var _ = tallyOf(tile.ids[code], /* isField= */ true);
     }
     for (int code = 0; code < tile.labels; code++) {
       Tally tally = tallyOf(tile.ids[code]);
@@ -71,8 +71,12 @@ final class TileCensus {
     tallyOf(LabelTable.TEXT).values += count;
   }
 
-  /** Looks a label up in the census only once, since that means making a string of its name. */
   private Tally tallyOf(int id) {
+    return tallyOf(id, /* isField= */ false);
+  }
+
+  /** Looks a label up in the census only once, since that means making a string of its name. */
+  private Tally tallyOf(int id, boolean isField) {
     if (!tile.table.equals(tallied)) {
       tallied = tile.table;
       Arrays.fill(talliesById, null);
@@ -82,7 +86,7 @@ final class TileCensus {
     }
     Tally tally = talliesById[id];
     if (tally == null) {
-      tally = census.tally(tile.table.label(id));
+      tally = census.tally(tile.table.label(id), isField);
       talliesById[id] = tally;
     }
     return tally;
