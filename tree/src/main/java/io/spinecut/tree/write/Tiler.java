@@ -449,7 +449,9 @@ final class Tiler {
     }
     int hole = rows.holeIn(from, to);
     TileForest inHole = hole < 0 ? new TileForest() : rows.tilesAt(hole);
-    if (hole >= 0 && to - from == 1) {
+    if (hole == from) {
+      // Records that follow finished tiles go beside those, so that no query has to cross a hole.
+      inHole.append(encode(from + 1, to));
       return inHole;
     }
     TileForest.Entry entry = workspace.encoder.encode(rows, from, to, hole, labels);
