@@ -21,7 +21,7 @@ and 120. The same code varied by up to 2× between runs, so read a ratio under 1
 | **Lanes**: the plan stays as it is, and a field is a frame with its parent's row numbers | The scan from field to parent is no work, for a column of any type. The same summaries come out, so each tile can choose its view | Every operator that sees other rows must know lanes, or say that it doesn't |
 
 Only the third was built; the other two were dropped on paper. What decided it is the last property. An operator that doesn't know
-lanes makes the engine unfold that one tile (`TileFrame.unfoldFor`), and nothing else changes. So every query that the release accepts
+lanes makes the engine unfold that one tile (`TileFrame.chooseView`), and nothing else changes. So every query that the release accepts
 kept working on the first day, and an odd node costs its own tile.
 
 To know which lanes a plan needs, each operator declares its `Support` as data, and `Relevance` pushes two words through the graph: where

@@ -174,6 +174,26 @@ public interface Tile {
     throw new UnsupportedOperationException("this view has no folded nodes");
   }
 
+  /** For a lane: true only if all of its fields are those of roots. It may read its set. */
+  default boolean isOnRoots() {
+    return false;
+  }
+
+  /** Whether it has no hole, and few enough roots for {@link #onlyRoots} to be of use. */
+  default boolean hasFewRoots() {
+    return false;
+  }
+
+  /**
+   * For a tile that {@link #hasFewRoots}: a view of the roots and their fields, whose masks are
+   * that much shorter. Their ranks stay as they are, and those with child rows are {@link
+   * #holders}. Its synopsis and its further views are the whole tile's. It is null if a column that
+   * has been asked for has values below the roots, since such a one is slow to read there.
+   */
+  default @Nullable Tile onlyRoots() {
+    return null;
+  }
+
   /** The same forest with a row for every folded node. It decodes nothing until it is asked to. */
   default Tile unfolded() {
     return this;

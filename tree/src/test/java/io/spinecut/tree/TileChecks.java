@@ -9,6 +9,7 @@ import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -74,6 +75,12 @@ final class TileChecks {
           unfolded.checkAgainst(expanded);
           unfolded.checkProfile(manifest.profile());
           expanded.checkProfile(manifest.profile());
+          if (tile.hasFewRoots()) {
+            // Only a tile of which no column has been asked for is sure to have the view.
+            Tile again = pieces.get(number).tile(part);
+            Tile roots = Objects.requireNonNull(again.onlyRoots());
+            new TileChecks(again, random).checkOnlyRoots(new TileChecks(roots, random));
+          }
         }
       }
     }
@@ -227,6 +234,62 @@ final class TileChecks {
     assertThat(!(passing.length > 0 || isExact) || tile.mayHave(test) == passing.length > 0)
         .isTrue();
     assertThat(!(hasParents || isExact) || tile.mayHaveParents(test) == hasParents).isTrue();
+  }
+
+  private void checkOnlyRoots(TileChecks view) {
+    int[] roots = IntStream.range(0, rows).filter(row -> depths[row] == 0).toArray();
+    assertThat(view.depths).hasSameSizeAs(roots).containsOnly(0);
+    assertMask(view.holders, view.rows, row -> hasChildRows(roots[row]));
+    checkSameOnRoots(tile, view, view.tile, roots);
+    tile.forEachLabel(
+        LabelTest.of(NodeKind.ATTRIBUTE),
+        label -> {
+          if (random.nextInt(16) == 0 || label.name().length() < 2) {
+            view.assertSame(
+                tile.attribute(label.name()), view.tile.attribute(label.name()), roots, rows);
+          }
+        });
+    for (int lane = 0; lane < tile.fields(); lane += 1 + random.nextInt(1 + tile.fields() / 4)) {
+      long[] owners = dirtyMask(rows);
+      tile.field(lane).select(ANY, owners);
+      assertThat(tile.field(lane).isOnRoots())
+          .isEqualTo(Bits.isWithin(owners, ColumnChecks.mask(rows, row -> depths[row] == 0), rows));
+      checkSameOnRoots(tile.field(lane), view, view.tile.field(lane), roots);
+    }
+  }
+
+  /** Holds a tile or a lane against the same in the view of its roots. */
+  private void checkSameOnRoots(Tile whole, TileChecks view, Tile narrow, int[] roots) {
+    long[] real = dirtyMask(rows);
+    whole.select(ANY, real);
+    int[] chosen =
+        IntStream.range(0, view.rows).filter(row -> Bits.get(real, roots[row])).toArray();
+    long[] wholeRanks = ranksOf(whole, new int[0]);
+    long[] narrowRanks = ranksOf(narrow, Arrays.stream(chosen).limit(3).toArray());
+    int[] wholeCodes = new int[rows + 128];
+    int[] narrowCodes = new int[view.rows + 128];
+    List<Label> wholeLabels = whole.labels(wholeCodes);
+    List<Label> narrowLabels = narrow.labels(narrowCodes);
+    for (int row : chosen) {
+      assertThat(narrowRanks[row]).isEqualTo(wholeRanks[roots[row]]);
+      assertThat(narrowLabels.get(narrowCodes[row]))
+          .isEqualTo(wholeLabels.get(wholeCodes[roots[row]]));
+    }
+    for (LabelTest test : tests()) {
+      long[] passing = dirtyMask(rows);
+      long[] mask = dirtyMask(view.rows);
+      whole.select(test, passing);
+      narrow.select(test, mask);
+      assertMask(mask, view.rows, row -> Bits.get(passing, roots[row]));
+    }
+    view.assertSame(whole.value(ANY), narrow.value(ANY), roots, rows);
+  }
+
+  private void assertSame(
+      @Nullable ValueColumn whole, @Nullable ValueColumn here, int[] places, int wholeRows) {
+    @Nullable String[] values = ColumnChecks.strings(whole, wholeRows);
+    assertThat(Arrays.asList(check(here)))
+        .isEqualTo(Arrays.stream(places).mapToObj(row -> values[row]).toList());
   }
 
   /** Every unfolded row is a row here, a field in a lane on its parent's row, or whitespace. */

@@ -39,8 +39,14 @@ final class FieldFrame extends MemoFrame {
 
   void open(Tile next, long itsClass) {
     forget();
-    field = next;
     classes = itsClass;
+    narrow(next);
+  }
+
+  /** Moves on to a view of some of the same fields. */
+  void narrow(Tile view) {
+    forgetColumns();
+    field = view;
     real = null;
     byRank = null;
   }

@@ -49,6 +49,19 @@ final class Fields {
     }
   }
 
+  /** Moves on to a view with the same lanes, on some of the rows. */
+  void narrow(Tile view) {
+    tile = view;
+    for (int field = 0; field < count; field++) {
+      if (byField[field] instanceof FieldFrame frame) {
+        frame.narrow(view.field(field));
+      }
+    }
+    if (text != null) {
+      text.narrow(view);
+    }
+  }
+
   /** Whether the tile may have a field in one of some classes. */
   boolean anyIn(long classes) {
     if (count == 0 || (classes & Relevance.OTHER_FIELDS) != 0) {

@@ -64,12 +64,17 @@ abstract class MemoFrame implements Frame {
 
   /** Forgets all that depends on the rows. */
   final void forget() {
+    forgetColumns();
+    Arrays.fill(ruledOut, UNKNOWN);
+  }
+
+  /** Keeps only what is ruled out, which holds for any part of the rows. */
+  final void forgetColumns() {
     if (evaluated) {
       columns = new Object[columns.length];
       answered = new Answered[columns.length];
       evaluated = false;
     }
-    Arrays.fill(ruledOut, UNKNOWN);
   }
 
   @Override

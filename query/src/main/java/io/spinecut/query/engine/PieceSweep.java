@@ -225,7 +225,7 @@ final class PieceSweep {
     frame.open(
         part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));
     frame.restrict(worldsOf(part));
-    frame.unfoldFor(targets);
+    frame.chooseView(targets);
     return tile;
   }
 

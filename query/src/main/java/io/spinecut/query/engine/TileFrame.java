@@ -17,6 +17,7 @@ import io.spinecut.tree.Rim;
 import io.spinecut.tree.Tile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's frame, which visits tiles. It shows each as it is stored, with its fields as {@link
- * FieldFrame}s, unless an operator that has work there needs a row for each of them.
+ * FieldFrame}s, unless an operator that has work there needs a row for each of them, or none needs
+ * what lies below the roots.
  */
 final class TileFrame extends MemoFrame {
   private final Guesses guesses;
@@ -40,6 +42,11 @@ final class TileFrame extends MemoFrame {
 
   /** The {@link Prerequisites} by operator, and those found to be met or unmet in this tile. */
   private long @Nullable [] needs;
+
+  /** The operators that have been asked if they keep to this tile's roots, and those that do. */
+  private final BitSet askedAboutRoots = new BitSet();
+
+  private final BitSet keptToRoots = new BitSet();
 
   private long met;
   private long unmet;
@@ -116,8 +123,8 @@ final class TileFrame extends MemoFrame {
     fields.open(view);
   }
 
-  /** Unfolds the tile, unless these sinks can be collected and scans summarized without that. */
-  void unfoldFor(int[] targets) {
+  /** Shows the smallest view in which these sinks can be collected and scans summarized. */
+  void chooseView(int[] targets) {
     if (tile().fields() == 0 && !tile().hasFoldedText()) {
       return;
     }
@@ -130,7 +137,69 @@ final class TileFrame extends MemoFrame {
     world = 0;
     if (!serves) {
       show(tile().unfolded());
+    } else if (tile().hasFewRoots()
+        && guesses.isEmpty()
+        && haveWorkOnlyOnRoots(targets)
+        && tile().onlyRoots() instanceof Tile roots) {
+      scratch().reset(roots.rows());
+      forgetColumns();
+      tile = roots;
+      shape = null;
+      fields.narrow(roots);
     }
+  }
+
+  private boolean haveWorkOnlyOnRoots(int[] targets) {
+    askedAboutRoots.clear();
+    boolean haveWork = false;
+    for (int target : targets) {
+      if (!graph.isSink(target)) {
+        return false;
+      }
+      if (lacksPrerequisite(target) || isAbsent(target)) {
+        continue;
+      }
+      if (!isOnlyOnRoots(target)) {
+        return false;
+      }
+      for (int id : graph.farSightedBelow(target)) {
+        if (!graph.operator(id).evaluatesOnRoots(this)) {
+          return false;
+        }
+      }
+      haveWork = true;
+    }
+    return haveWork;
+  }
+
+  @Override
+  public boolean isOnlyOnRoots(Operator<?> operator) {
+    return isOnlyOnRoots(graph.id(operator));
+  }
+
+  private boolean isOnlyOnRoots(int id) {
+    if (!keepsToRoots(id) || fields.mayBeOnFoldedText(id)) {
+      return false;
+    }
+    for (Frame field : fields.having(id)) {
+      if (!field.tile().isOnRoots()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it is empty on the other rows, whatever it is on fields. */
+  private boolean keepsToRoots(int id) {
+    if (!askedAboutRoots.get(id)) {
+      askedAboutRoots.set(id);
+      keptToRoots.set(
+          id,
+          isRuledOut(id)
+              || graph.operator(id).keepsToRoots(this)
+              || followsFromInputs(id, this::keepsToRoots));
+    }
+    return keptToRoots.get(id);
   }
 
   private boolean servesFolded(int target) {

@@ -82,6 +82,11 @@ public interface Frame {
     return !isWantedOnFields(scan) && isOnlyOnRows(input);
   }
 
+  /** Whether a column is known to be empty on all nodes but a tile's roots and their fields. */
+  default boolean isOnlyOnRoots(Operator<?> operator) {
+    return false;
+  }
+
   /** Whether it is known to be empty everywhere. */
   boolean isNever(Operator<?> operator);
 

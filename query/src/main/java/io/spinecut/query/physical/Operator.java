@@ -144,6 +144,21 @@ public abstract class Operator<C> {
     return false;
   }
 
+  /**
+   * For an operator that {@link #evaluatesFolded} here: whether it is still right on the tile's
+   * roots and their fields once all other nodes are left out.
+   */
+  public boolean evaluatesOnRoots(Frame frame) {
+    return sight() != Sight.ANY_ROWS;
+  }
+
+  /**
+   * Whether, on a tile without a hole, it is empty on all rows but the roots whatever its inputs.
+   */
+  public boolean keepsToRoots(Frame frame) {
+    return false;
+  }
+
   /** Whether it needs nothing but its inputs and the labels of a row and its ancestors. */
   public boolean goesByLineage() {
     return false;

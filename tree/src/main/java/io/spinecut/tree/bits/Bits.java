@@ -104,8 +104,13 @@ public final class Bits {
   }
 
   public static int count(long[] mask, int rows) {
+    return count(mask, 0, words(rows));
+  }
+
+  /** How many rows are set in a range of words. */
+  public static int count(long[] mask, int fromWord, int toWord) {
     int count = 0;
-    for (int word = 0, words = words(rows); word < words; word++) {
+    for (int word = fromWord; word < toWord; word++) {
       count += Long.bitCount(mask[word]);
     }
     return count;

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts nodes by kind and name, in bounded space. The first names seen are listed, and the rest
  * share one tally for each kind, which then answers for every name that isn't completely listed.
- * Some room is kept for fields, so that thousands of keys don't crowd out one that few records have.
+ * Some room is kept for fields, so that thousands of keys don't crowd out one that few records
+ * have.
  */
 public final class Census implements Profile {
   private static final int MAX_NAMES = 1024;

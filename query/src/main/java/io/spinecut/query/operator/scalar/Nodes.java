@@ -119,6 +119,11 @@ public final class Nodes {
     }
 
     @Override
+    public boolean keepsToRoots(Frame frame) {
+      return frame.origin().depth() == 1;
+    }
+
+    @Override
     public boolean isOnlyAtTop() {
       return true;
     }

@@ -135,6 +135,11 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
     }
 
     @Override
+    public boolean keepsToRoots(Frame frame) {
+      return axis == Axis.PARENT;
+    }
+
+    @Override
     public boolean goesByLineage() {
       return !axis.looksInside();
     }

@@ -147,6 +147,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
         };
   }
 
+  @Override
+  public boolean evaluatesOnRoots(Frame frame) {
+    return !looksInside() || frame.isOnlyOnRoots(input);
+  }
+
   private boolean needsNoJoin(Frame frame) {
     int fields = frame.fieldsWith(input).size();
     return fields == 0 || fields == 1 && axis == Axis.CHILD && seesOnlyFields(frame);

@@ -125,6 +125,11 @@ class WithinTile extends Filter {
   }
 
   @Override
+  public boolean evaluatesOnRoots(Frame frame) {
+    return !axis.looksInside() || frame.isOnlyOnRoots(marks);
+  }
+
+  @Override
   public boolean goesByLineage() {
     return !axis.looksInside();
   }

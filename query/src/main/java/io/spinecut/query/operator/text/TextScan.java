@@ -77,6 +77,11 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
         && frame.scratch().isEmpty(frame.among(holders, source.covered));
   }
 
+  @Override
+  public final boolean evaluatesOnRoots(Frame frame) {
+    return frame.isRuledOut(source.wanted);
+  }
+
   /** Whether {@link #onWanted} includes the text of folded nodes. */
   boolean readsFoldedText() {
     return false;

@@ -25,6 +25,10 @@ final class ColumnNumbers {
     return sections.rows();
   }
 
+  int storedRows() {
+    return sections.storedRows();
+  }
+
   Scratch scratch() {
     return sections.scratch;
   }

@@ -24,9 +24,18 @@ public final class ColumnSections {
   private final TileSections tile;
   private final int number;
   private final byte[] entry;
+
+  /** Null unless the rows are only these. */
+  private final @Nullable Roots roots;
+
   private long @Nullable [] all;
 
   ColumnSections(TileSections tile, int number, byte[] entry) {
+    this(tile, number, entry, null);
+  }
+
+  private ColumnSections(TileSections tile, int number, byte[] entry, @Nullable Roots roots) {
+    this.roots = roots;
     this.number = number;
     this.tile = tile;
     this.entry = entry;
@@ -39,7 +48,23 @@ public final class ColumnSections {
   }
 
   int rows() {
+    return roots == null ? storedRows() : roots.count;
+  }
+
+  /** The rows that it was laid out for. */
+  int storedRows() {
     return Bytes.getInt(entry, ROWS);
+  }
+
+  /** Whether only roots have values. */
+  boolean isOnRoots() {
+    int set = Bytes.getInt(entry, SET);
+    return set >= 0 && !tile.header.isPool(number) && tile.roots().cover(set);
+  }
+
+  /** For a column that {@link #isOnRoots}: the same values, where the roots are all the rows. */
+  ColumnSections onRoots() {
+    return new ColumnSections(tile, number, entry, tile.roots());
   }
 
   /** How many rows have a value: at least one. */
@@ -57,7 +82,7 @@ public final class ColumnSections {
   long[] present() {
     int set = Bytes.getInt(entry, SET);
     if (set >= 0) {
-      return tile.set(set);
+      return roots == null ? tile.set(set) : roots.of(set);
     }
     if (all == null) {
       all = scratch.kept.mask(rows());
@@ -68,7 +93,7 @@ public final class ColumnSections {
 
   /** Those of the first limb. */
   @Nullable TileSums sums() {
-    return tile.appendix().sums(number);
+    return roots == null ? tile.appendix().sums(number) : null;
   }
 
   int length(int section) {

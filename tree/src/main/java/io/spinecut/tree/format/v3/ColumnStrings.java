@@ -194,8 +194,9 @@ final class ColumnStrings {
       list().measure(indexesOf(slots), codePoints, lengths);
     }
     boolean isPlain = isPlain();
+    long[] holders = places.present();
     for (int word = 0, before = 0; word < Bits.words(places.rows); word++) {
-      long present = places.present[word];
+      long present = holders[word];
       for (long left = rows[word] & present; left != 0; left &= left - 1) {
         int slot = before + Long.bitCount(present & Long.lowestOneBit(left) - 1);
         into[word << 6 | Long.numberOfTrailingZeros(left)] =
@@ -209,9 +210,10 @@ final class ColumnStrings {
   }
 
   void copy(long[] rows, int[] starts, byte[] into) {
+    long[] holders = places.present();
     Slice value = new Slice();
     for (int word = 0; word < Bits.words(places.rows); word++) {
-      for (long left = rows[word] & places.present[word]; left != 0; left &= left - 1) {
+      for (long left = rows[word] & holders[word]; left != 0; left &= left - 1) {
         int row = word << 6 | Long.numberOfTrailingZeros(left);
         int slot = places.slotOf(row);
         if (isSpelled(slot)) {

@@ -134,6 +134,10 @@ final class GatheredColumn implements ValueColumn {
     temporary = scratch.temporary;
   }
 
+  List<Part> parts() {
+    return parts;
+  }
+
   @Override
   public void present(long[] into) {
     if (shortcut != null) {

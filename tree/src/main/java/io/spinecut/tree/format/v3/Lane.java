@@ -9,6 +9,7 @@ import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The folded fields of one name, on the rows of their parents. It has a label for each type. */
@@ -43,6 +44,11 @@ final class Lane implements Tile {
   }
 
   @Override
+  public boolean isOnRoots() {
+    return tile.sections.roots().cover(tile.header.laneSet(number));
+  }
+
+  @Override
   public boolean mayHave(LabelTest test) {
     return labels.next(test, firstLabel, endLabel) >= 0;
   }
@@ -54,6 +60,11 @@ final class Lane implements Tile {
 
   @Override
   public void select(LabelTest test, long[] into) {
+    select(test, tile.sections::set, rows(), into);
+  }
+
+  /** The same in a view of so many rows, given the mask that each set has there. */
+  void select(LabelTest test, IntFunction<long[]> sets, int rows, long[] into) {
     int passing = 0;
     for (int code = labels.next(test, firstLabel, endLabel);
         code >= 0;
@@ -61,12 +72,13 @@ final class Lane implements Tile {
       passing |= 1 << (code - firstLabel);
     }
     if (Integer.bitCount(passing) == endLabel - firstLabel) {
-      Bits.copy(tile.sections.set(tile.header.laneSet(number)), into, rows());
+      Bits.copy(sets.apply(tile.header.laneSet(number)), into, rows);
       return;
     }
-    Bits.clearAll(into, rows());
+    Bits.clearAll(into, rows);
     for (; passing != 0; passing &= passing - 1) {
-      Bits.or(rowsWith(firstLabel + Integer.numberOfTrailingZeros(passing)), into, rows());
+      int code = firstLabel + Integer.numberOfTrailingZeros(passing);
+      Bits.or(sets.apply(tile.header.fieldSet(code)), into, rows);
     }
   }
 

@@ -49,6 +49,22 @@ public final class RowSets {
     }
   }
 
+  static boolean listsMembers(int members, int rows) {
+    return isList(members, rows) && members <= rows - members;
+  }
+
+  /** For a set that {@link #listsMembers}: sets bit n if the nth row of a mask is one of them. */
+  static void addListed(byte[] bytes, int members, long[] among, long[] into) {
+    for (int at = 0, word = 0, before = 0; at < 2 * members; at += 2) {
+      int row = Bytes.getInt(bytes, at) & 0xFFFF;
+      before += Bits.count(among, word, row >>> 6);
+      word = row >>> 6;
+      if (Bits.get(among, row)) {
+        Bits.set(into, before + Long.bitCount(among[word] & (1L << row) - 1));
+      }
+    }
+  }
+
   private static boolean isList(int members, int rows) {
     int listed = Math.min(members, rows - members);
     return listed == 0 || (rows <= 1 << Short.SIZE && listed * ROWS_PER_LISTED_ROW <= rows);

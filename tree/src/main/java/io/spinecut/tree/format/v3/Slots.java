@@ -4,32 +4,33 @@ import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import org.jspecify.annotations.Nullable;
 
-/** Which row each slot of a column belongs to: there is one for every value, or for every row. */
+/** Which row each slot of a column belongs to: there is one for every value. */
 final class Slots {
   final int rows;
   final int count;
-  final int values;
 
-  /** The rows that have a value. */
-  final long[] present;
-
+  private final ColumnSections sections;
   private final Scratch scratch;
   private @Nullable RankedMask ranked;
   private int @Nullable [] valueRows;
 
-  Slots(int rows, int count, int values, long[] present, Scratch scratch) {
-    this.rows = rows;
+  Slots(ColumnSections sections, int count) {
+    this.sections = sections;
     this.count = count;
-    this.values = values;
-    this.present = present;
-    this.scratch = scratch;
+    rows = sections.rows();
+    scratch = sections.scratch;
+  }
+
+  /** The rows that have a value. */
+  long[] present() {
+    return sections.present();
   }
 
   /** The row of each value. */
   int[] valueRows() {
     if (valueRows == null) {
-      valueRows = scratch.kept.ints(values);
-      var _ = Bits.list(present, rows, valueRows);
+      valueRows = scratch.kept.ints(count);
+      var _ = Bits.list(present(), rows, valueRows);
     }
     return valueRows;
   }
@@ -39,7 +40,7 @@ final class Slots {
       return row;
     }
     if (ranked == null) {
-      ranked = new RankedMask(present, rows, scratch.kept);
+      ranked = new RankedMask(present(), rows, scratch.kept);
     }
     return ranked.before(row);
   }
@@ -47,20 +48,20 @@ final class Slots {
   /** Writes the mask of the slots of the given rows that have a value. */
   void toSlots(long[] byRow, long[] into) {
     if (count == rows) {
-      var _ = Bits.and(present, byRow, into, rows);
-    } else if (Bits.isWithin(present, byRow, rows)) {
+      var _ = Bits.and(present(), byRow, into, rows);
+    } else if (Bits.isWithin(present(), byRow, rows)) {
       Bits.fill(into, count);
     } else {
-      Bits.extract(byRow, present, rows, into);
+      Bits.extract(byRow, present(), rows, into);
     }
   }
 
   /** Writes the mask of the rows that have a value in one of the given slots. */
   void toRows(long[] bySlot, long[] into) {
     if (count == rows) {
-      var _ = Bits.and(present, bySlot, into, rows);
+      var _ = Bits.and(present(), bySlot, into, rows);
     } else {
-      Bits.deposit(bySlot, count, present, rows, into);
+      Bits.deposit(bySlot, count, present(), rows, into);
     }
   }
 

@@ -26,14 +26,27 @@ final class StoredColumn implements ValueColumn {
   private @Nullable ColumnStrings strings;
 
   StoredColumn(ColumnSections sections) {
+    this(sections, ColumnHeader.read(sections.header()));
+  }
+
+  private StoredColumn(ColumnSections sections, ColumnHeader header) {
     this.sections = sections;
     rows = sections.rows();
-    header = ColumnHeader.read(sections.header());
+    this.header = header;
     numbers = new ColumnNumbers(sections, header);
   }
 
   int rows() {
     return rows;
+  }
+
+  boolean isOnRoots() {
+    return sections.isOnRoots();
+  }
+
+  /** See {@link ColumnSections#onRoots}. */
+  StoredColumn onRoots() {
+    return new StoredColumn(sections.onRoots(), header);
   }
 
   int valueCount() {
@@ -255,8 +268,7 @@ final class StoredColumn implements ValueColumn {
 
   private Slots slots() {
     if (slots == null) {
-      slots =
-          new Slots(rows, header.values(), header.values(), sections.present(), sections.scratch);
+      slots = new Slots(sections, header.values());
     }
     return slots;
   }

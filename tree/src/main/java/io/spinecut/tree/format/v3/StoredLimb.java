@@ -24,7 +24,7 @@ final class StoredLimb implements Limb {
     this.header = header;
     this.offset = offset;
     rows = column.rows();
-    places = header.places(rows);
+    places = header.places(column.storedRows());
     temporary = column.scratch().temporary;
   }
 
@@ -154,7 +154,11 @@ final class StoredLimb implements Limb {
 
   /** Where the next part starts. */
   int end() {
-    return offset + ColumnHeader.partBytes(header.bytes(column.count(), rows));
+    return offset + ColumnHeader.partBytes(bytes());
+  }
+
+  private int bytes() {
+    return header.bytes(column.count(), column.storedRows());
   }
 
   private long[] holders() {
@@ -169,7 +173,7 @@ final class StoredLimb implements Limb {
 
   private Planes planes() {
     if (planes == null) {
-      byte[] bytes = column.part(offset, header.bytes(column.count(), rows));
+      byte[] bytes = column.part(offset, bytes());
       int start = RowSets.bytes(header.holders(), column.count());
       planes = new Planes(bytes, start, places, header.bits());
     }

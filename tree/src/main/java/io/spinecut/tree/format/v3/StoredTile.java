@@ -69,21 +69,22 @@ final class StoredTile implements Tile {
     if (parentheses != null) {
       Bits.copy(parentheses, into, 2 * rows);
     } else if (header.get(Count.ROOTS) == rows) {
-      Arrays.fill(into, 0, Bits.words(2 * rows), LEAVES);
-      Bits.trim(into, 2 * rows);
+      writeLeaves(rows, into);
     } else {
       MemorySegment stored = MemorySegment.ofArray(sections.read(Section.PARENTHESES));
       MemorySegment.copy(stored, Bytes.LONG, 0, into, 0, Bits.words(2 * rows));
     }
   }
 
+  /** Writes the parentheses of so many rows without children. */
+  static void writeLeaves(int rows, long[] into) {
+    Arrays.fill(into, 0, Bits.words(2 * rows), LEAVES);
+    Bits.trim(into, 2 * rows);
+  }
+
   @Override
   public void roots(long[] into) {
-    if (header.hasRootsAsFirstSet()) {
-      Bits.copy(sections.set(0), into, rows);
-    } else {
-      RowSets.read(sections.read(Section.ROOTS), 0, header.get(Count.ROOTS), rows, into);
-    }
+    Roots.read(sections, into);
   }
 
   @Override
@@ -263,6 +264,22 @@ final class StoredTile implements Tile {
   @Override
   public byte[] joinText(long[] tops, byte[] inHole, int[] starts, int[] ends) {
     return new SubtreeTexts(this, inHole, starts, ends).join(tops);
+  }
+
+  /** At most half, so that a limb of the roots has no {@linkplain LimbHeader#places gaps}. */
+  @Override
+  public boolean hasFewRoots() {
+    return hole < 0 && 2 * header.get(Count.ROOTS) <= rows;
+  }
+
+  @Override
+  public @Nullable Tile onlyRoots() {
+    for (int number = 0; columns != null && number < columns.length; number++) {
+      if (columns[number] instanceof StoredColumn column && !column.isOnRoots()) {
+        return null;
+      }
+    }
+    return new RootsView(this, this);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.error.SpinecutException;
@@ -22,6 +23,7 @@ final class TileSections {
   private final int headerBytes;
   private final long columnEntries;
   private long @Nullable [] @Nullable [] sets;
+  private @Nullable Roots roots;
 
   /**
    * Reads the header.
@@ -83,6 +85,26 @@ final class TileSections {
     int mark = scratch.temporary.mark();
     RowSets.read(readSet(set), 0, members(set), header.get(Count.ROWS), into);
     scratch.temporary.release(mark);
+  }
+
+  /** Writes for each of so many rows, in a mask, whether it is in a set. */
+  void readSet(int set, long[] among, int count, long[] into) {
+    int mark = scratch.temporary.mark();
+    int rows = header.get(Count.ROWS);
+    if (RowSets.listsMembers(members(set), rows)) {
+      Bits.clearAll(into, count);
+      RowSets.addListed(readSet(set), members(set), among, into);
+    } else {
+      Bits.extract(set(set), among, rows, into);
+    }
+    scratch.temporary.release(mark);
+  }
+
+  Roots roots() {
+    if (roots == null) {
+      roots = new Roots(this);
+    }
+    return roots;
   }
 
   ColumnSections column(int number) {
