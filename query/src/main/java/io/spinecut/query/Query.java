@@ -9,6 +9,7 @@ import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Source;
+import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
@@ -44,14 +45,16 @@ public final class Query {
 
   private final Source source;
   private final Program written;
+  private final boolean isDeep;
   private final Form form;
   private final Planner.Accepted accepted;
 
   private Query(String text, Parameters parameters) {
     this.source = new Source(text);
     this.written = Parser.parse(text, parameters);
-    this.form = Form.of(written, source);
-    this.accepted = PLANNER.accept(form);
+    this.isDeep = DeepStack.isNeededFor(written);
+    this.form = DeepStack.run(isDeep, () -> Form.of(written, source));
+    this.accepted = DeepStack.run(isDeep, () -> PLANNER.accept(form));
   }
 
   /** Throws if the query is malformed, past a limit, or can't run in linear time. */
@@ -121,6 +124,10 @@ public final class Query {
   }
 
   private Prepared prepare(Layout layout, Page page, boolean general) {
+    return DeepStack.run(isDeep, () -> plan(layout, page, general));
+  }
+
+  private Prepared plan(Layout layout, Page page, boolean general) {
     Advice advice = PLANNER.advise(form, layout);
     List<Misreading> misreadings =
         advice.misreadings(written, source, form.places(), layout.profile());

@@ -4,6 +4,7 @@ import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.LiteralSet;
+import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Wire;
@@ -18,17 +19,19 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
 /**
  * The plan of a form of query on one version, and the few bytes from which a worker makes the same:
- * the {@link Request}, the {@link ProfileAnswers}, the page and the shortcuts. A worker keeps the
- * plan by those bytes, and binds it to each query's arguments, which follow them.
+ * whether it is deep, the {@link Request}, the {@link ProfileAnswers}, the page and the shortcuts.
+ * A worker keeps the plan by those bytes, and binds it to each query's arguments, which follow
+ * them.
  */
 record Recipe(Plan plan, byte[] shared) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 9;
+  private static final int ENGINE_VERSION = 10;
 
   private static final int NUMBER = 0;
   private static final int STRING = 1;
@@ -50,6 +53,7 @@ record Recipe(Plan plan, byte[] shared) {
     return new Recipe(
         plan,
         Wire.encode(out -> {
+          out.writeBoolean(DeepStack.isNeededFor(request.plan()));
           request.write(out);
           Wire.writeBytes(out, answers.toByteArray());
           rows.write(out);
@@ -76,12 +80,13 @@ record Recipe(Plan plan, byte[] shared) {
     byte[] shared = Wire.readBytes(in);
     byte[] shelf = Wire.readBytes(in);
     Arguments arguments = new Arguments(readValues(in));
-    Plan plan =
-        kept.get(
-            ByteBuffer.wrap(shared),
-            arguments,
-            () -> Wire.decode(shared, bytes -> plan(bytes, arguments)));
+    Plan plan = kept.get(ByteBuffer.wrap(shared), arguments, () -> plan(shared, arguments));
     return plan.bind(shelf.length == 0 ? arguments : arguments.with(shelves.open(shelf)));
+  }
+
+  private static Plan plan(byte[] shared, Arguments arguments) {
+    byte[] rest = Arrays.copyOfRange(shared, 1, shared.length);
+    return DeepStack.run(shared[0] != 0, () -> Wire.decode(rest, in -> plan(in, arguments)));
   }
 
   private static Plan plan(DataInput in, Arguments arguments) throws IOException {

@@ -25,7 +25,7 @@ public final class Compiler {
   public static Output lower(Program plan, AnswerForm form, Profile profile, Arguments arguments) {
     try {
       return DeepStack.run(
-          plan,
+          DeepStack.isNeededFor(plan),
           () ->
               Effort.bounded(() -> {
                 boolean expanded = Views.needsExpanded(plan, profile);
