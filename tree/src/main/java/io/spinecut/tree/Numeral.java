@@ -86,31 +86,38 @@ public final class Numeral {
     if (start < end && (bytes[start] & 0xFF) > '9') {
       return Form.NOT_A_NUMBER;
     }
-    return scanShortInteger(bytes, start, end) || scanShortDecimal(bytes, start, end)
+    return scanShortInteger(bytes, start, end) || scanTwoWords(bytes, start, end)
         ? Form.NARROW
         : scanAnyForm(bytes, start, end);
   }
 
-  /** Reads up to eight bytes of digits with a point among them, as one word. */
-  private boolean scanShortDecimal(byte[] bytes, int start, int end) {
-    int length = end - start;
-    if (length < 3 || length > 8 || start + 8 > bytes.length) {
+  /**
+   * Reads a plain number as two words: an integer of 9 to 16 digits, or up to seven digits, a point
+   * and up to eight more. No branch depends on the sign.
+   */
+  private boolean scanTwoWords(byte[] bytes, int start, int end) {
+    if (end - start < 3 || start + 9 > bytes.length) {
       return false;
     }
-    long values = Bytes.getLong(bytes, start) ^ 0x3030303030303030L;
-    int point = Long.numberOfTrailingZeros(nonDigits(values)) >>> 3;
-    if (point == 0 || point >= length - 1 || bytes[start + point] != '.') {
+    int sign = (((bytes[start] & 0xFF) ^ '-') - 1) >>> 31;
+    int first = start + sign;
+    long head = Bytes.getLong(bytes, first) ^ 0x3030303030303030L;
+    int whole = Long.numberOfTrailingZeros(nonDigits(head)) >>> 3;
+    boolean hasPoint = whole < 8;
+    int second = first + (hasPoint ? whole + 1 : whole);
+    int rest = end - second;
+    if (whole == 0 || rest < 1 || rest > 8 || second + 8 > bytes.length) {
       return false;
     }
-    long whole = (1L << (8 * point)) - 1;
-    long joined = ((values & whole) | (values >>> 8 & ~whole)) << (8 * (9 - length));
-    if (nonDigits(joined) != 0) {
+    long tail = (Bytes.getLong(bytes, second) ^ 0x3030303030303030L) << (-8 * rest);
+    long magnitude = eightDigits(head << (-8 * whole)) * POWERS_OF_TEN[rest] + eightDigits(tail);
+    if (nonDigits(tail) != 0 || magnitude < sign || (hasPoint && bytes[second - 1] != '.')) {
       return false;
     }
-    unscaled = eightDigits(joined);
-    scale = length - point - 1;
+    unscaled = (magnitude ^ -sign) + sign;
+    scale = hasPoint ? rest : 0;
     pieces = 1;
-    spelling = Spellings.of(bytes, start, start + point, end, end, 0, unscaled == 0);
+    spelling = Spellings.of(bytes, first, hasPoint ? second - 1 : end, end, end, 0, magnitude == 0);
     return true;
   }
 

@@ -38,7 +38,7 @@ public final class Spellings {
     if (point == first || last == point + 1 || (bytes[first] == '0' && point > first + 1)) {
       return NONE;
     }
-    int plain = last == point ? INTEGER : (last - point) | (bytes[last - 1] == '0' ? 0 : SHORTEST);
+    int plain = last == point ? INTEGER : (last - point) | shortestIfNoZero(bytes[last - 1]);
     if (last == end) {
       return plain;
     }
@@ -55,6 +55,11 @@ public final class Spellings {
         | (bytes[last] == 'E' ? CAPITAL : 0)
         | (sign == '+' ? PLUS : 0)
         | (width > 1 && bytes[end - width] == '0' ? width : 0) << WIDTH_SHIFT;
+  }
+
+  /** With no branch, since a last digit is as good as random. */
+  private static int shortestIfNoZero(byte lastDigit) {
+    return ('0' - lastDigit) >> 31 & SHORTEST;
   }
 
   /** The same text, by its count of decimals. Prices share such a code. */

@@ -43,12 +43,22 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
 
   /** Replaces the writer's content with a checked blob. */
   public void read(Blob blob, ByteWriter into) {
-
     into.clear();
     into.reserve(blob.length());
     into.resize(blob.length());
     copy(blob.offset(), into.array(), blob.length());
-    if (Bytes.checksum(into.array(), 0, into.size()) != blob.checksum()) {
+    check(blob, Bytes.checksum(into.array(), 0, into.size()));
+  }
+
+  /** Shows a blob to the reader in steps that stay in the cache, and throws if it was damaged. */
+  void stream(Blob blob, ObjIntConsumer<byte[]> reader) {
+    CRC32C crc = new CRC32C();
+    update(crc, blob.offset(), blob.offset() + blob.length(), reader);
+    check(blob, (int) crc.getValue());
+  }
+
+  private void check(Blob blob, int checksum) {
+    if (checksum != blob.checksum()) {
       throw format.corrupt("the checksum at byte " + blob.offset() + " doesn't match");
     }
   }
@@ -76,7 +86,7 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
   }
 
   private void update(CRC32C crc, long start, long end, ObjIntConsumer<byte[]> reader) {
-    byte[] buffer = new byte[(int) Math.min(CHECKSUM_STEP, bytes.byteSize())];
+    byte[] buffer = new byte[Math.clamp(end - start, 0, CHECKSUM_STEP)];
     for (long at = start; at < end; at += CHECKSUM_STEP) {
       int length = (int) Math.min(CHECKSUM_STEP, end - at);
       copy(at, buffer, length);

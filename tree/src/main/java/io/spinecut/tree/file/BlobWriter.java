@@ -50,14 +50,13 @@ public final class BlobWriter {
     return blob;
   }
 
-  /** Appends a blob of another file, after checking it. */
+  /** Appends a blob of another file. If it is damaged this throws, and the file has no end. */
   public Blob copy(BlobFile source, Blob blob) {
     if (source.equals(draft)) {
       return blob;
     }
-    source.read(blob, buffer);
     Blob copy = new Blob(size, blob.length(), blob.checksum());
-    write(buffer.array(), buffer.size());
+    source.stream(blob, this::write);
     return copy;
   }
 
