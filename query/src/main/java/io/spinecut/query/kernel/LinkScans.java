@@ -4,12 +4,10 @@ import static io.spinecut.query.kernel.LongVectors.LONGS;
 import static io.spinecut.query.kernel.LongVectors.STEP;
 import static io.spinecut.query.kernel.LongVectors.carries;
 import static io.spinecut.query.kernel.LongVectors.earlier;
-import static io.spinecut.query.kernel.LongVectors.filled;
 import static io.spinecut.query.kernel.LongVectors.later;
 import static io.spinecut.query.kernel.LongVectors.load;
 import static io.spinecut.query.kernel.LongVectors.mirrored;
 import static io.spinecut.query.kernel.LongVectors.preceding;
-import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 
 import io.spinecut.tree.bits.Bits;
 import jdk.incubator.vector.LongVector;
@@ -23,9 +21,9 @@ import jdk.incubator.vector.LongVector;
  * Every other row leads straight to the next. So a word covers 64 rows, a chain has no brackets at
  * all, and a random tree has a quarter as many as it has parentheses.
  *
- * <p>A row's <i>level</i> is the innermost pair that it lies in. Each scan is an addition for each
- * of the {@link Spans}, and then one loop that joins the words. Scans that go backward work on
- * mirrored words.
+ * <p>A row's <i>level</i> is the innermost pair that it lies in. A scan along siblings is an
+ * addition for each of the {@link Spans}, and then one loop that joins the words. Scans that go
+ * backward work on mirrored words. {@link Hops} has the scans that need no spans.
  */
 final class LinkScans {
   private final Scratch scratch;
@@ -46,100 +44,6 @@ final class LinkScans {
       brackets[word] = ~(parents[word] ^ followed[word]);
     }
     spans = new Spans(parents, brackets, rows, scratch);
-  }
-
-  /** The descendants of a row are the rest of its first child's level. */
-  long[] descendantsOf(long[] marks) {
-    long[] starts = firstChildren(marks, parents, scratch);
-    long[] into = scratch.mask();
-    long[] leaving = scratch.mask();
-    for (int word = 0; word < words; word += STEP) {
-      fillWords(word, starts, into, leaving);
-    }
-    fillAcrossWords(spans.unpaired, parents, leaving, into, words);
-    Bits.trim(into, rows);
-    return into;
-  }
-
-  /**
-   * Fills each level from its starts, as far as a word goes. It also writes with how many later
-   * unpaired closes the filling that leaves the word ends.
-   */
-  private void fillWords(int word, long[] starts, long[] into, long[] leaving) {
-    LongVector pending = load(starts, word);
-    LongVector found = LongVector.zero(LONGS);
-    for (int at = spans.start(word), to = spans.start(word + STEP); at < to; at += STEP) {
-      LongVector span = load(spans.forward, at);
-      LongVector own = pending.and(span);
-      found = found.or(filled(span, own));
-      pending = pending.sub(own);
-    }
-    LongVector unpaired = load(spans.unpaired, word);
-    LongVector passing = unpaired.not().or(load(parents, word));
-    LongVector rest = pending.or(carries(passing, pending.and(passing)));
-    found.or(rest).intoArray(into, word);
-    LongVector passed = rest.and(passing);
-    earlier(passed, 63).add(passed.and(unpaired).lanewise(BIT_COUNT)).intoArray(leaving, word);
-  }
-
-  private static void fillAcrossWords(
-      long[] unpaired, long[] parents, long[] leaving, long[] into, int words) {
-    long left = 0;
-    for (int word = 0; word < words; word++) {
-      long opens = unpaired[word] & parents[word];
-      long closes = unpaired[word] ^ opens;
-      long beyond = left - Long.bitCount(closes);
-      long goesOn = -beyond >> 63;
-      long last = Long.expand(1L << left - 1, closes);
-      into[word] |= (2 * last - 1 | goesOn) & -left >> 63;
-      left = Math.max(beyond + Long.bitCount(opens) & goesOn, leaving[word]);
-    }
-  }
-
-  /** A row has a marked descendant if the rest of its first child's level has a mark. */
-  long[] ancestorsOf(long[] marks) {
-    long[] into = scratch.mask();
-    reachAcrossWords(spans.unpaired, parents, marks, into, words);
-    for (int word = 0; word < words; word += STEP) {
-      LongVector passing =
-          mirrored(load(spans.unpaired, word).and(load(parents, word).not()).not());
-      LongVector starts = mirrored(load(into, word));
-      starts.or(filled(passing, later(starts).and(passing))).intoArray(into, word);
-      fillSpansBackward(
-          spans.backward, spans.start(word), spans.start(word + STEP), marks, into, word);
-    }
-    return parentsOfFirst(into, parents, scratch);
-  }
-
-  /** Writes the marks, and with them the last row of each level that has one in a later word. */
-  private static void reachAcrossWords(
-      long[] unpaired, long[] parents, long[] marks, long[] into, int words) {
-    // So many more unpaired opens lie between here and the level of a mark.
-    int apart = Integer.MAX_VALUE / 2;
-    for (int word = words - 1; word >= 0; word--) {
-      long opens = unpaired[word] & parents[word];
-      long closes = unpaired[word] ^ opens;
-      long own = marks[word];
-      int reached = Long.bitCount(opens) - apart;
-      into[word] =
-          own
-              | Long.expand(1L << reached & ~reached >> 31, opens)
-              | (long) (apart - 1 >>> 31) << 63 & ~closes;
-      long before = ~own & own - 1;
-      apart = Long.bitCount(closes & before) + (Math.max(-reached, 0) & (int) (before >> 63));
-    }
-  }
-
-  /** Takes mirrored words, redoes the rows inside each span, and turns the words round again. */
-  private static void fillSpansBackward(
-      long[] spans, int from, int to, long[] marks, long[] into, int word) {
-    LongVector own = mirrored(load(marks, word));
-    LongVector found = load(into, word);
-    for (int at = to - STEP; at >= from; at -= STEP) {
-      LongVector span = load(spans, at);
-      found = found.and(span.not()).or(filled(span, own.and(span)));
-    }
-    mirrored(found).intoArray(into, word);
   }
 
   long[] laterSiblingsOf(long[] marks) {

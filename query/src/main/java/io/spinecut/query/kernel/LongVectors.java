@@ -43,11 +43,6 @@ final class LongVectors {
     return later(brackets.and(opens)).add(brackets.not()).and(brackets).and(opens.not());
   }
 
-  /** Each run from the first of the starts, which lie in the runs, to its end. */
-  static LongVector filled(LongVector runs, LongVector starts) {
-    return runs.and(runs.add(starts).not()).or(starts);
-  }
-
   /** What follows each start in its run, and the place after that run. */
   static LongVector carries(LongVector runs, LongVector starts) {
     return runs.add(starts)
@@ -56,20 +51,5 @@ final class LongVectors {
 
   static LongVector mirrored(LongVector words) {
     return words.lanewise(VectorOperators.REVERSE);
-  }
-
-  static long overflowed(LongVector sum, LongVector term) {
-    return sum.compare(VectorOperators.ULT, term).toLong();
-  }
-
-  /** The lanes that would pass a carry on. */
-  static long full(LongVector sum) {
-    return sum.compare(VectorOperators.EQ, -1L).toLong();
-  }
-
-  /** The bits that a carry enters, once the given lanes have had theirs. */
-  static LongVector reached(LongVector sum, LongVector left, LongVector right, long lanes) {
-    return sum.add(1L, VectorMask.fromLong(LONGS, lanes))
-        .lanewise(VectorOperators.XOR, left.lanewise(VectorOperators.XOR, right));
   }
 }

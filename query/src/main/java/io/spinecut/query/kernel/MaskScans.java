@@ -98,8 +98,8 @@ final class MaskScans {
     return switch (axis) {
       case CHILD -> coversEveryChild(marks) ? parentsOfAll(marks) : parentsOf(marks);
       case PARENT -> childrenOf(marks);
-      case ANCESTOR -> linkScans().descendantsOf(marks);
-      case DESCENDANT -> linkScans().ancestorsOf(marks);
+      case ANCESTOR -> hops().descendantsOf(marks);
+      case DESCENDANT -> hops().ancestorsOf(marks);
       case PRECEDING_SIBLING -> laterSiblingsOf(marks);
       case FOLLOWING_SIBLING -> earlierSiblingsOf(marks);
       case BEFORE -> scratch.range(scratch.next(marks, 0) + 1, shape.rows());
@@ -117,7 +117,7 @@ final class MaskScans {
       return scratch.andNot(scratch.all(), shape.roots());
     }
     long[] firsts = LinkScans.firstChildren(marks, shape.parents(), scratch);
-    return scratch.or(firsts, laterSiblingsOf(firsts));
+    return scratch.overlap(firsts, shape.followed()) ? hops().childrenOf(marks) : firsts;
   }
 
   /** Only children and last children, such as all of a chain, need no brackets paired. */
@@ -148,6 +148,10 @@ final class MaskScans {
     }
     Bits.extract(shape.parentheses(), tokensOf(rows), 2 * shape.rows(), kept);
     return kept;
+  }
+
+  private Hops hops() {
+    return new Hops(shape.parents(), shape.followed(), scratch);
   }
 
   private LinkScans linkScans() {

@@ -1,13 +1,13 @@
 package io.spinecut.query.kernel;
 
+import static io.spinecut.query.kernel.LongVectors.LONGS;
 import static io.spinecut.query.kernel.LongVectors.STEP;
-import static io.spinecut.query.kernel.LongVectors.full;
-import static io.spinecut.query.kernel.LongVectors.load;
-import static io.spinecut.query.kernel.LongVectors.overflowed;
-import static io.spinecut.query.kernel.LongVectors.reached;
+import static jdk.incubator.vector.VectorOperators.ULT;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
 import io.spinecut.tree.bits.Bits;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 
 /**
  * Carries bits along a mask as far as the next of some stops. That is one long addition, which runs
@@ -21,12 +21,15 @@ final class Ripples {
   static long[] forward(long[] starts, long[] stops, long[] into, int length) {
     long carry = 0;
     for (int word = 0, words = Bits.words(length); word < words; word += STEP) {
-      LongVector from = load(starts, word);
-      LongVector passing = load(stops, word).not().or(from);
+      LongVector from = LongVector.fromArray(LONGS, starts, word);
+      LongVector passing = LongVector.fromArray(LONGS, stops, word).not().or(from);
       LongVector sum = passing.add(from);
-      long full = full(sum);
-      long carried = (overflowed(sum, from) << 1 | carry) + full;
-      reached(sum, passing, from, carried ^ full).intoArray(into, word);
+      // The lanes that would pass a carry on.
+      long full = sum.eq(-1L).toLong();
+      long carried = (sum.compare(ULT, from).toLong() << 1 | carry) + full;
+      sum.add(1L, VectorMask.fromLong(LONGS, carried ^ full))
+          .lanewise(XOR, passing.lanewise(XOR, from))
+          .intoArray(into, word);
       carry = carried >>> STEP;
     }
     Bits.trim(into, length);

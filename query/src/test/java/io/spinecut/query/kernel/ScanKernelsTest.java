@@ -48,6 +48,37 @@ class ScanKernelsTest {
     }
   }
 
+  /** These have stacks of many words, and marks that are many words apart. */
+  @Test
+  void verticalMasksMatchTheParentsOnLongTiles() {
+    for (int trial = 0; trial < TRIALS; trial++) {
+      RandomTile tile = RandomTile.of(random, random.nextInt(1_000, 6_000));
+      Shape shape = tile.shape();
+      double density = Math.pow(0.5, random.nextInt(1, 10));
+      int[] marked = rows(tile, _ -> random.nextDouble() < density);
+      long[] marks = mask(shape, marked);
+      BitSet children = new BitSet();
+      BitSet below = new BitSet();
+      BitSet above = new BitSet();
+      for (int row = 0; row < tile.rows(); row++) {
+        int parent = tile.parents()[row];
+        children.set(row, parent >= 0 && Bits.get(marks, parent));
+        below.set(row, children.get(row) || (parent >= 0 && below.get(parent)));
+      }
+      for (int row = tile.rows() - 1; row >= 0; row--) {
+        if (tile.parents()[row] >= 0 && (above.get(row) || Bits.get(marks, row))) {
+          above.set(tile.parents()[row]);
+        }
+      }
+
+      Hops hops = new Hops(shape.parents(), shape.followed(), shape.scratch());
+
+      assertThat(rows(tile, hops.childrenOf(marks))).isEqualTo(children.stream().toArray());
+      assertThat(rows(tile, hops.descendantsOf(marks))).isEqualTo(below.stream().toArray());
+      assertThat(rows(tile, hops.ancestorsOf(marks))).isEqualTo(above.stream().toArray());
+    }
+  }
+
   @Test
   void rootsAreTheRowsAtDepthZero() {
     for (int trial = 0; trial < TRIALS; trial++) {

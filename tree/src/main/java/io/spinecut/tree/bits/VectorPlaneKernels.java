@@ -1,5 +1,6 @@
 package io.spinecut.tree.bits;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -50,57 +51,59 @@ final class VectorPlaneKernels implements PlaneKernels {
       return;
     }
     boolean hasEnd = Long.bitCount(high) < planes.bits();
-    // Two vectors at a time share the work on each bit of a bound. The last ones may overlap.
-    for (int next = 0; next < words; next += 2 * LONGS.length()) {
-      int word = Math.min(next, words - LONGS.length());
-      int gap = Math.min(LONGS.length(), words - LONGS.length() - word);
-      if (low == high) {
-        equal(planes, low, into, word, gap);
+    if (low == high) {
+      equal(planes, low, into);
+    } else if (!hasEnd) {
+      compare(planes, low, 0, into);
+    } else if (low == 0) {
+      compare(planes, high + 1, -1L, into);
+    } else {
+      long[] below = new long[words];
+      compare(planes, low, 0, into);
+      compare(planes, high + 1, -1L, below);
+      Bits.and(below, into, planes.count());
+    }
+  }
+
+  private static void equal(Planes planes, long value, long[] into) {
+    Bits.fill(into, planes.count());
+    for (int bit = 0; bit < planes.bits(); bit++) {
+      and(planes, bit, (value >>> bit & 1) - 1, into);
+    }
+  }
+
+  /** Writes the mask of the values from a bound up, or with a flip of -1 that of the others. */
+  private static void compare(Planes planes, long bound, long flip, long[] into) {
+    Arrays.fill(into, 0, planes.words(), ~flip);
+    // The planes below the bound's lowest one can't tell.
+    for (int bit = Long.numberOfTrailingZeros(bound); bit < planes.bits(); bit++) {
+      if (((bound ^ flip) >>> bit & 1) != 0) {
+        and(planes, bit, flip, into);
       } else {
-        atLeast(planes, low, /* clears= */ false, into, word, gap);
-        if (hasEnd) {
-          atLeast(planes, high + 1, /* clears= */ true, into, word, gap);
-        }
+        or(planes, bit, flip, into);
       }
     }
   }
 
-  private static void equal(Planes planes, long value, long[] into, int word, int gap) {
+  /** A whole plane at a time needs no check of bounds. The last vector may overlap. */
+  private static void and(Planes planes, int bit, long flip, long[] into) {
     byte[] bytes = planes.bytes();
-    int stride = 8 * planes.words();
-    LongVector first = LongVector.broadcast(LONGS, -1L);
-    LongVector second = first;
-    for (int bit = 0, at = planes.offset() + 8 * word; bit < planes.bits(); bit++, at += stride) {
-      LongVector flip = LongVector.broadcast(LONGS, (value >>> bit & 1) - 1);
-      first = first.and(Vectors.plane(bytes, at).lanewise(VectorOperators.XOR, flip));
-      second = second.and(Vectors.plane(bytes, at + 8 * gap).lanewise(VectorOperators.XOR, flip));
+    int start = planes.offset() + 8 * bit * planes.words();
+    int last = planes.words() - LONGS.length();
+    for (int word = 0; word < last; word += LONGS.length()) {
+      Vectors.and(bytes, start + 8 * word, flip, into, word);
     }
-    first.intoArray(into, word);
-    second.intoArray(into, word + gap);
+    Vectors.and(bytes, start + 8 * last, flip, into, last);
   }
 
-  /**
-   * Writes two vectors of the mask of the values from a bound up, or clears those from the mask.
-   */
-  private static void atLeast(
-      Planes planes, long bound, boolean clears, long[] into, int word, int gap) {
+  private static void or(Planes planes, int bit, long flip, long[] into) {
     byte[] bytes = planes.bytes();
-    int stride = 8 * planes.words();
-    LongVector first = LongVector.broadcast(LONGS, -1L);
-    LongVector second = first;
-    // The planes below the bound's lowest one can't tell.
-    for (int bit = Long.numberOfTrailingZeros(bound); bit < planes.bits(); bit++) {
-      int at = planes.offset() + 8 * word + bit * stride;
-      LongVector zeros = LongVector.broadcast(LONGS, (bound >>> bit & 1) - 1);
-      first = Vectors.majority(first, Vectors.plane(bytes, at), zeros);
-      second = Vectors.majority(second, Vectors.plane(bytes, at + 8 * gap), zeros);
+    int start = planes.offset() + 8 * bit * planes.words();
+    int last = planes.words() - LONGS.length();
+    for (int word = 0; word < last; word += LONGS.length()) {
+      Vectors.or(bytes, start + 8 * word, flip, into, word);
     }
-    if (clears) {
-      first = LongVector.fromArray(LONGS, into, word).and(first.not());
-      second = LongVector.fromArray(LONGS, into, word + gap).and(second.not());
-    }
-    first.intoArray(into, word);
-    second.intoArray(into, word + gap);
+    Vectors.or(bytes, start + 8 * last, flip, into, last);
   }
 
   @Override
@@ -279,8 +282,20 @@ final class VectorPlaneKernels implements PlaneKernels {
       return ByteVector.fromArray(BYTES, bytes, at).reinterpretAsLongs();
     }
 
-    static LongVector majority(LongVector first, LongVector second, LongVector third) {
-      return first.and(second).or(first.or(second).and(third));
+    static void and(byte[] bytes, int at, long flip, long[] into, int word) {
+      LongVector flipped =
+          ByteVector.fromArray(BYTES, bytes, at)
+              .reinterpretAsLongs()
+              .lanewise(VectorOperators.XOR, flip);
+      flipped.and(LongVector.fromArray(LONGS, into, word)).intoArray(into, word);
+    }
+
+    static void or(byte[] bytes, int at, long flip, long[] into, int word) {
+      LongVector flipped =
+          ByteVector.fromArray(BYTES, bytes, at)
+              .reinterpretAsLongs()
+              .lanewise(VectorOperators.XOR, flip);
+      flipped.or(LongVector.fromArray(LONGS, into, word)).intoArray(into, word);
     }
 
     /** Without mask registers, testing each lane's own bit is quicker than converting the word. */

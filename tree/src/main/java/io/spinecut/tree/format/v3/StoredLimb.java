@@ -62,15 +62,21 @@ final class StoredLimb implements Limb {
     } else if (from == minimum() && to == maximum()) {
       holders(into);
     } else if (places == rows) {
-      planes().between(from - minimum(), to - minimum(), into);
+      compare(from, to, into);
       Bits.and(holders(), into, rows);
     } else {
       int mark = temporary.mark();
       long[] packed = temporary.mask(places);
-      planes().between(from - minimum(), to - minimum(), packed);
+      compare(from, to, packed);
       Bits.deposit(packed, places, holders(), rows, into);
       temporary.release(mark);
     }
+  }
+
+  /** A range that reaches the maximum is left open, which spares the test of its end. */
+  private void compare(long from, long to, long[] into) {
+    long end = to == maximum() && from < to ? -1L >>> -header.bits() : to - minimum();
+    planes().between(from - minimum(), end, into);
   }
 
   @Override
