@@ -21,6 +21,8 @@ import picocli.CommandLine.Command;
       RestoreCommand.class,
       ThreeLostCommand.class,
       CrowdCommand.class,
+      RacesCommand.class,
+      AbsentHoldersCommand.class,
       LoadCommand.class,
       VerifyCommand.class
     })

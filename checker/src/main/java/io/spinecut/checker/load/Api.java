@@ -173,7 +173,9 @@ public final class Api implements AutoCloseable {
   }
 
   private static ObjectNode body(Ask ask) {
-    return body(ask.document(), ask.version(), ask.question().text(ask.json()));
+    ObjectNode body = body(ask.document(), ask.version(), ask.question().text(ask.json()));
+    Map<String, Object> parameters = ask.question().parameters();
+    return parameters.isEmpty() ? body : body.set("parameters", JSON.valueToTree(parameters));
   }
 
   private static ObjectNode body(String document, long version, String query) {
@@ -344,11 +346,12 @@ public final class Api implements AutoCloseable {
         : saved;
   }
 
-  /** Sends other bytes under a version's key. Not recorded. */
-  Reply overwrite(String url, Saved saved, byte[] text) throws InterruptedException {
-    String path = "/v1/documents/" + saved.document() + "?format=" + saved.recipe().format();
-    var request = request(url, path).PUT(HttpRequest.BodyPublishers.ofByteArray(text));
-    return send(url, request.header("Idempotency-Key", saved.key()), INGEST_PATIENCE);
+  /** A request under {@code /v1} and an ingest's key, whose bytes no recipe makes. Not recorded. */
+  Reply underKey(String url, String key, String method, String path, byte[] text)
+      throws InterruptedException {
+    var request =
+        request(url, "/v1" + path).method(method, HttpRequest.BodyPublishers.ofByteArray(text));
+    return send(url, request.header("Idempotency-Key", key), INGEST_PATIENCE);
   }
 
   /** Not recorded. */

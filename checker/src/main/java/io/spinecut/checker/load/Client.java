@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
  */
 public final class Client {
   private static final int FURTHEST_SORTED_PAGE = 99_000;
+  private static final int LONGEST_COMMIT_DELAY_MILLIS = 600;
 
   private final Api api;
   private final Random random;
@@ -78,6 +79,10 @@ public final class Client {
   }
 
   /** Stores the document in steps, each through any coordinator. */
+  public Optional<Saved> upload(String document, Recipe recipe) throws InterruptedException {
+    return upload(new Api.Upload(document, newId(), recipe, 0));
+  }
+
   Optional<Saved> upload(Api.Upload upload) throws InterruptedException {
     byte[] text = new Text(upload.recipe()).source();
     return saved(upload, persist(url -> uploadOnce(url, upload, text)));
@@ -106,7 +111,8 @@ public final class Client {
     // The first release kept no checksum, so a length and a digit are told apart in other ways.
     byte[] text =
         new Text(saved.recipe()).altered(!shelf.isInherited(saved) || random.nextBoolean());
-    Reply reply = persist(url -> api.overwrite(url, saved, text));
+    String path = "/documents/" + saved.document() + "?format=" + saved.recipe().format();
+    Reply reply = persist(url -> api.underKey(url, saved.key(), "PUT", path, text));
     boolean removed = reply.code().equals("UPLOAD_CLOSED") && !shelf.versions().contains(saved);
     api.history()
         .observe(
@@ -138,6 +144,12 @@ public final class Client {
     }
     while (isOpen(reply)) {
       reply = range(url, upload, path, text, firstGap(reply), text.length);
+    }
+    if (reply.succeeded() && random.nextInt(3) == 0) {
+      // To a coordinator this is an earlier try that broke off, and was held up on its way.
+      int sent = random.nextInt(text.length);
+      api.put(anyUrl(), upload, text, sent);
+      Thread.sleep(random.nextInt(LONGEST_COMMIT_DELAY_MILLIS));
     }
     return reply.succeeded()
         ? api.upload(url, upload, "POST", path + "/commit", new byte[0])
@@ -263,6 +275,10 @@ public final class Client {
   public Reply administer(String method, String path, Map<String, String> body)
       throws InterruptedException {
     return persist(url -> api.call(url, method, "/admin" + path, body));
+  }
+
+  public void remove(String document) throws InterruptedException {
+    persist(url -> api.remove(url, document, 0));
   }
 
   public Reply list(String document) throws InterruptedException {

@@ -75,9 +75,16 @@ final class Commands {
         run(
             api,
             200,
-            _ ->
-                List.of(
-                    "query", ask.document(), text, "--id", ask.id(), "--limit", "1000", "--json"),
+            folder -> {
+              Path parameters = folder.resolve("parameters.json");
+              JSON.writeValue(parameters.toFile(), ask.question().parameters());
+              List<String> words = new ArrayList<>(List.of("query", ask.document(), text));
+              words.addAll(List.of("--id", ask.id(), "--limit", "1000", "--json"));
+              if (!ask.question().parameters().isEmpty()) {
+                words.addAll(List.of("--params", parameters.toString()));
+              }
+              return words;
+            },
             JSON::readTree);
     api.history().add(new Event.Query(ask.document(), ask.id(), ask.question(), 0, true, reply));
     return reply;

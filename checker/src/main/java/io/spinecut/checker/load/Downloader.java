@@ -6,10 +6,13 @@ import io.spinecut.checker.model.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** A user who wants every row of a table, and fetches them slowly enough to meet the faults. */
 public final class Downloader {
   private static final int LONGEST_REST_MILLIS = 2_000;
+  private static final int SAMPLES = 6;
 
   /** A table whose rows are stored, unless its version was removed first. */
   public static final class Stored {
@@ -65,7 +68,7 @@ public final class Downloader {
       throws InterruptedException {
     Saved saved = client.ingest(document, Client.newId(), recipe).orElseThrow();
     Stored stored = store(client, draw(saved, random));
-    client.persist(url -> api.remove(url, document, 0));
+    client.remove(document);
     return stored;
   }
 
@@ -81,6 +84,18 @@ public final class Downloader {
     Reply first = client.persist(url -> api.page(url, paging, 0));
     return new Stored(
         paging, first.succeeded() ? client.persist(url -> api.result(url, paging)) : first);
+  }
+
+  /** Asks one coordinator, all at once, for the first row and for pages all over the table. */
+  public void sample(String url, Stored stored) {
+    int total = stored.description.body().path("rows").asInt();
+    try (ExecutorService beside = Executors.newCachedThreadPool()) {
+      for (int part = 1; part < SAMPLES; part++) {
+        int offset = Math.max(1, total * part / SAMPLES);
+        var _ = beside.submit(() -> api.rows(url, stored.paging, new RowsFile("csv"), 0, 1));
+        var _ = beside.submit(() -> api.page(url, stored.paging, offset, true));
+      }
+    }
   }
 
   /** With {@code forget}, the rows are deleted midway, and so must be computed again. */

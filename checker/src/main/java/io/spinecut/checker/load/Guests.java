@@ -51,6 +51,11 @@ final class Guests {
       if (observe(reply.succeeded(), "revoking " + guest.id + ": " + reply)) {
         guest.toldCoordinators.add(reply.coordinator());
       }
+    } else if (choice == 2) {
+      Reply reply = client.persist(url -> guest.api.call(url, "GET", "/admin/tokens", Map.of()));
+      observe(
+          reply.status() == 403 || (guest.isRevoked() && reply.status() == 401),
+          guest.id + ", which may only read, asks for the tokens: " + reply.status());
     } else {
       visit(client, guest);
     }

@@ -47,7 +47,7 @@ final class Rivals {
             kept,
             "of two rival parts %d were saved, and the export gave %d"
                 .formatted(acknowledged.size(), export.status()));
-    client.persist(url -> api.remove(url, document, 0));
+    client.remove(document);
   }
 
   /** One who is refused fetches the other's file, and tries again. */

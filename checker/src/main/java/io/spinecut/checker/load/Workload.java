@@ -99,6 +99,8 @@ public final class Workload implements AutoCloseable {
         },
         new Random(seeds.nextLong()),
         20);
+    start(new Twins(api, "twins-" + seed, scale)::take, new Random(seeds.nextLong()), 100);
+    start(new Doomed(api, "doomed-" + seed)::take, new Random(seeds.nextLong()), 100);
     Rivals rivals = new Rivals(api, "rivals-" + seed);
     start(
         (client, random) -> {
@@ -196,7 +198,7 @@ public final class Workload implements AutoCloseable {
       sendAgain(client, any(versions, random), random);
     }
     if (document.use() == Use.SCRATCH && random.nextInt(3) == 0) {
-      client.persist(url -> api.remove(url, document.name(), 0));
+      client.remove(document.name());
     }
     if (versions.size() > KEPT_VERSIONS) {
       // The first version is never removed, so that one lives through every fault.
@@ -304,7 +306,9 @@ public final class Workload implements AutoCloseable {
   }
 
   private static Ask rival(Ask ask, Random random) {
-    return new Ask(ask.id(), ask.document(), ask.json(), Question.draw(random), ask.version());
+    Question question =
+        random.nextBoolean() ? Question.draw(ask.question().kind(), random) : Question.draw(random);
+    return new Ask(ask.id(), ask.document(), ask.json(), question, ask.version());
   }
 
   private Ask fresh(Document document, Random random, long version) {
@@ -352,7 +356,7 @@ public final class Workload implements AutoCloseable {
         Deadline.LIMIT,
         () -> {
           for (Document document : documents) {
-            client.persist(url -> api.remove(url, document.name(), 0));
+            client.remove(document.name());
           }
           // A request that got no reply may have had rows stored after their first release.
           for (Api.Paging table : shelf.tables()) {

@@ -3,6 +3,7 @@ package io.spinecut.checker.model;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -44,6 +45,11 @@ public record Question(Kind kind, int threshold) {
     MEDIANS("sum(for $x in //N[W > K] group by $g := $x/t mod 2000 return 2 * median($x/t))"),
     /** All of its literals change with the threshold, and now and then some are equal, 0 or 1. */
     LITERALS("sum(//N[W > K][W != L][not(contains(t, 'L'))]/(t * M + L))"),
+    /** One text for every threshold, which its {@link Question#parameters} then carry. */
+    PARAMETERS(
+        "declare variable $least external; declare variable $digits external;"
+            + " declare variable $keys external;"
+            + " sum(//N[W > $least][not(contains(t, $digits))][t mod 50000 = $keys]/t)"),
     /** This one and the rest read {@link Fields}. */
     TYPED_KEYS("count(distinct-values(//N[W > K]/v))"),
     LONG_IDS("sum(//N[W > K][id > 3000000000000000000]/id) mod 1000000007"),
@@ -66,6 +72,21 @@ public record Question(Kind kind, int threshold) {
 
   public String text(boolean json) {
     return fill(kind.template, json, threshold);
+  }
+
+  /** The values of its external variables. */
+  public Map<String, Object> parameters() {
+    return kind == Kind.PARAMETERS
+        ? Map.of("least", threshold, "digits", "" + second(threshold), "keys", keys())
+        : Map.of();
+  }
+
+  /** Few enough to be a literal, or a set on the workers, or too many for one catalog write. */
+  private List<Long> keys() {
+    long step = third(threshold) == 0 ? 3 : third(threshold) < 4 ? 29 : 61;
+    return LongStream.iterate(second(threshold), key -> key < 50_000, key -> key + step)
+        .boxed()
+        .toList();
   }
 
   static String fill(String template, boolean json, int threshold) {
@@ -144,9 +165,14 @@ public record Question(Kind kind, int threshold) {
           case LITERALS ->
               IntStream.range(0, tail.length)
                   .filter(heavy.and(node -> weight[node] != second(threshold)))
-                  .filter(node -> !Long.toString(tail[node]).contains("" + second(threshold)))
+                  .filter(node -> lacksDigits(tail[node]))
                   .mapToLong(node -> tail[node] * third(threshold) + second(threshold))
                   .sum();
+          case PARAMETERS -> {
+            Set<Long> keys = Set.copyOf(keys());
+            IntPredicate listed = node -> keys.contains(tail[node] % 50_000);
+            yield sum(keep(tail, heavy.and(listed).and(node -> lacksDigits(tail[node]))));
+          }
           case TYPED_KEYS ->
               tree.keys(heavy).filter(key -> key.type() != Fields.Type.NULL).distinct().count();
           case LONG_IDS ->
@@ -179,6 +205,10 @@ public record Question(Kind kind, int threshold) {
       hasHeavyChild[tree.parent[node]] |= heavy.test(node);
     }
     return node -> found[node];
+  }
+
+  private boolean lacksDigits(long tail) {
+    return !Long.toString(tail).contains("" + second(threshold));
   }
 
   private static boolean fitsPattern(long tail) {

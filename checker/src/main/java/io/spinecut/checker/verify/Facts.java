@@ -178,15 +178,6 @@ final class Facts {
         .anyMatch(fault -> fault.start() < reply.end() && reply.start() < fault.end());
   }
 
-  /** Whether a fault of three workers or more was in force between these times. */
-  boolean stoppedThreeWorkers(long from, long to) {
-    return injections.stream()
-        .anyMatch(fault ->
-            (fault.target().equals("all") || fault.fault().equals("three-workers"))
-                && from < fault.end()
-                && fault.start() < to);
-  }
-
   boolean isJson(String document) {
     return jsonDocuments.contains(document);
   }

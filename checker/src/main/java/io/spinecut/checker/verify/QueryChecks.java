@@ -42,10 +42,13 @@ final class QueryChecks {
     List<Event.Cancel> cancelled = cancels.getOrDefault(requests.getFirst().id(), List.of());
     Event.Query pinned = null;
     Event.Query answered = null;
+    List<Question> accepted = accepted(requests);
+    verdict.require(
+        Promise.ONCE, accepted.size() <= 1, "one ID took " + accepted, requests.getFirst());
     for (Event.Query query : requests) {
       Reply reply = query.reply();
       Verifier.requireExplained(verdict, query, isExplained(query, requests, cancelled));
-      if (reply.status() == 200 || (reply.status() == 202 && reply.version() != 0)) {
+      if (isPinned(reply)) {
         if (pinned == null) {
           pinned = query;
           checkFresh(query, submitted);
@@ -59,7 +62,7 @@ final class QueryChecks {
         }
       }
       if (reply.status() == 200) {
-        checkExact(query, requests);
+        checkExact(query, accepted.isEmpty() ? sentAs(text(reply), query, requests) : accepted);
         if (answered == null) {
           answered = query;
           verdict.count(Verifier.ANSWERED);
@@ -75,7 +78,7 @@ final class QueryChecks {
         }
       } else if (answered != null && answered.reply().end() < reply.start()) {
         boolean refused =
-            reply.code().equals("QUERY_ID_CONFLICT") && !text(query).equals(text(answered.reply()));
+            reply.code().equals("QUERY_ID_CONFLICT") && lost(query, answered, accepted);
         verdict.require(
             Promise.ONCE,
             reply.undecided() || refused,
@@ -83,10 +86,17 @@ final class QueryChecks {
             query);
       } else if (pinned != null && pinned.reply().end() < reply.start()) {
         verdict.require(
-            Promise.ONCE, !reply.code().equals("NO_SUCH_QUERY"), "the ID is forgotten", query);
+            Promise.ONCE, reply.status() != 404, "the ID or its version is forgotten", query);
       }
       if (Verifier.saysMissing(reply)) {
         checkMissing(query, submitted, pinned == null ? query.version() : pinned.reply().version());
+      }
+    }
+    if (pinned != null && pinned.version() != 0) {
+      // A removed version never returns, so the pin came first, whenever its reply did.
+      for (Event.Query query : requests) {
+        verdict.require(
+            Promise.ONCE, !Verifier.saysMissing(query.reply()), "its ID had " + pinned, query);
       }
     }
     for (Event.Cancel cancel : cancelled) {
@@ -97,6 +107,33 @@ final class QueryChecks {
           "it was cancelled, yet has " + answered,
           cancel);
     }
+  }
+
+  private static boolean isPinned(Reply reply) {
+    return reply.status() == 200 || (reply.status() == 202 && reply.version() != 0);
+  }
+
+  /** Questions that differ only in their parameters have one text, so a reply can't name them. */
+  private static List<Question> accepted(List<Event.Query> requests) {
+    return requests.stream()
+        .filter(query -> query.put() && isPinned(query.reply()))
+        .map(Event.Query::question)
+        .distinct()
+        .toList();
+  }
+
+  /** A GET shows whichever of the queries sent under its ID won. */
+  private List<Question> sentAs(String text, Event.Query get, List<Event.Query> requests) {
+    List<Question> sent =
+        requests.stream().filter(it -> text(it).equals(text)).map(Event.Query::question).toList();
+    return sent.isEmpty() ? List.of(get.question()) : sent;
+  }
+
+  /** Whether the ID may belong to another query than this one. */
+  private boolean lost(Event.Query query, Event.Query answered, List<Question> accepted) {
+    return accepted.isEmpty() && query.question().parameters().isEmpty()
+        ? !text(query).equals(text(answered.reply()))
+        : !accepted.contains(query.question());
   }
 
   private static String text(Reply reply) {
@@ -140,25 +177,20 @@ final class QueryChecks {
         query);
   }
 
-  private void checkExact(Event.Query query, List<Event.Query> requests) {
+  private void checkExact(Event.Query query, List<Question> possible) {
     Reply reply = query.reply();
-    // A GET shows whichever of the queries sent under its ID won.
-    Question question =
-        requests.stream()
-            .filter(other -> !query.put() && text(other).equals(text(reply)))
-            .findFirst()
-            .orElse(query)
-            .question();
+    List<Question> questions = query.put() ? List.of(query.question()) : possible;
     Predicate<Event.Ingest> matches =
         ingest ->
             facts.begun(ingest) < reply.end()
-                && facts.answer(ingest, question).equals(reply.answer());
+                && questions.stream()
+                    .anyMatch(it -> facts.answer(ingest, it).equals(reply.answer()));
     Event.Ingest source = facts.acknowledged(query.document()).get(reply.version());
     if (source != null) {
       verdict.require(
           Promise.EXACT,
           matches.test(source),
-          "the answer is " + facts.answer(source, question),
+          "the answer is " + facts.answer(source, questions.getFirst()),
           query);
     } else if (facts.unacknowledged(query.document()).stream().anyMatch(matches)) {
       verdict.count("answers from a version whose acknowledgement was lost");

@@ -46,12 +46,9 @@ final class ResultChecks {
     Reply reply = read.reply();
     if (stored.getOrDefault(id, Long.MAX_VALUE) < reply.start()
         && reply.end() < released.getOrDefault(id, Long.MAX_VALUE)) {
-      // While every holder is down, a coordinator can't tell that they will return. If the rows
-      // were really lost, the download of a removed version's table would never end.
-      boolean mayLookLost = facts.stoppedThreeWorkers(stored.getOrDefault(id, 0L), reply.end());
       verdict.require(
           Promise.RESULTS_LAST,
-          reply.status() != 404 && (mayLookLost || !reply.code().equals("RESULT_LOST")),
+          reply.status() != 404 && !reply.code().equals("RESULT_LOST"),
           "its rows were stored at " + stored.get(id),
           read);
       if (reply.succeeded() && facts.wasRemoved(read.document(), version, reply.start())) {

@@ -126,6 +126,31 @@ class VerifierTest {
   }
 
   @Test
+  void findsAVersionMissingForAnIdThatHasAnAnswer() {
+    events.add(new Event.Remove("d", 1, reply(0, "")));
+    query("q", 1, error(404, "NO_SUCH_VERSION", false));
+    query("q", 1, answer(1, 1));
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void findsAVersionMissingForAnIdThatIsPinnedToIt() {
+    query("q", 0, reply(202, "'version': 2"));
+    events.add(new Event.Remove("d", 2, reply(200, "'versions': [2]")));
+    query("q", 0, error(404, "NO_SUCH_VERSION", false));
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void findsAnIdThatTookOtherParameters() {
+    for (int least : List.of(0, 1)) {
+      var question = new Question(Question.Kind.PARAMETERS, least);
+      events.add(new Event.Query("d", "q", question, 0, true, reply(202, "'version': 2")));
+    }
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
   void findsASecondAnswer() {
     query("first", 0, answer(2, 2));
     assertBroken(Promise.ONCE);
@@ -239,11 +264,11 @@ class VerifierTest {
   }
 
   @Test
-  void acceptsAResultThatOnlyLooksLostAfterAPowerCut() {
+  void findsAResultThatOnlyLooksLostAfterAPowerCut() {
     store();
     events.add(new Event.Injection("power-cut-all", "all", time + 6, time + 7, true, ""));
     download(0, 10, error(503, "RESULT_LOST", true));
-    assertBroken();
+    assertBroken(Promise.RESULTS_LAST);
   }
 
   @Test
