@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Request(Program plan, AnswerForm answer, @Nullable NameSearch search) {
   Output lower(Profile profile, Arguments arguments) {
-    Output output = Compiler.lowerAccepted(plan, answer, profile, arguments);
+    Output output = Compiler.lower(plan, answer, profile, arguments);
     if (search == null) {
       return output;
     }

@@ -18,7 +18,7 @@ public final class Compiler {
 
   /**
    * The operators depend only on the answers that the profile gives, and on what is decided about
-   * the arguments.
+   * the arguments. What can be lowered for {@link AnyDocument} can be lowered for every profile.
    *
    * @throws SpinecutException if the query is past a limit, or can't run in linear time
    */
@@ -33,20 +33,6 @@ public final class Compiler {
               }));
     } catch (Refusal refusal) {
       throw refusal.at(arguments.pointAt(plan.body().position()));
-    }
-  }
-
-  /**
-   * The same for a query that has been accepted, and so has to run. Where the profile shows that a
-   * condition never holds, its path becomes a constant, which a few rules don't take. Such a query
-   * goes without the profile's help.
-   */
-  public static Output lowerAccepted(
-      Program plan, AnswerForm form, Profile profile, Arguments arguments) {
-    try {
-      return lower(plan, form, profile, arguments);
-    } catch (SpinecutException _) {
-      return lower(plan, form, AnyDocument.like(profile), arguments);
     }
   }
 

@@ -17,8 +17,9 @@ import java.util.List;
  * have no rows, so a step that could reach those asks for the expanded view, unless it names an
  * attribute or asks for the text of leaves.
  *
- * <p>Away from the root, a name that the document lacks still gets its step, and tiles are ruled
- * out for it. An empty route in its place would be a constant, which other rules might not accept.
+ * <p>A step that leads nowhere in one view has to do so in the other, since a query is accepted in
+ * one and may run in either. Away from the root, a name that the document lacks still gets its
+ * step, and tiles are ruled out for it.
  */
 final class Steps {
   private static final Labels TEXTS = Labels.of(NodeKind.TEXT);
@@ -27,6 +28,9 @@ final class Steps {
 
   /** The nodes on the axis that pass, seen from one node with the given labels on its own row. */
   static Nodes step(Compilation compilation, Nodes self, Labels from, Axis axis, Labels test) {
+    if (from.isEmpty()) {
+      return new Nodes(Route.NOWHERE, null);
+    }
     if (axis == Axis.SELF) {
       if (self.attribute() == null) {
         return self.where(keeping(from, test));
@@ -54,7 +58,10 @@ final class Steps {
           // An attribute's row has sibling rows, but an attribute has no siblings.
           case PRECEDING_SIBLING, FOLLOWING_SIBLING ->
               Route.SELF
-                  .keep(compilation.isExpanded() ? keeping(from, Labels.CHILDREN) : Mask.ALL)
+                  .keep(
+                      compilation.isExpanded()
+                          ? keeping(from, Labels.CHILDREN)
+                          : Mask.of(from.meets(Labels.CHILDREN)))
                   .then(toward(Reach.valueOf(axis.name()), others));
           // A document has one root element.
           case CHILD ->

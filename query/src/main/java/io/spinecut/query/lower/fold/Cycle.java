@@ -207,8 +207,7 @@ final class Cycle {
   /** Gathers a value of each of some nodes, which lie a fixed number of levels below the row. */
   <T> T over(Site site, Nodes nodes, Gathering<T> gathering, Function<Site, T> each) {
     Route route = nodes.route();
-    boolean nowhere = route.absolute() instanceof Link.Jump jump && jump.rows().isNone();
-    if (!nowhere && (nodes.attribute() != null || !route.isDownByLevels())) {
+    if (!route.isEmpty() && (nodes.attribute() != null || !route.isDownByLevels())) {
       throw refusal(
           "a recursive call has to be about the node's children, or nodes a fixed number of child"
               + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
@@ -216,7 +215,7 @@ final class Cycle {
     Site inner = site.on(nodes);
     T value =
         each.apply(inner.in(inner.context.withItem(nodes.each(), Selection.place(route, false))));
-    if (nowhere) {
+    if (route.isEmpty()) {
       return gathering.where(Mask.NONE, value);
     }
     Mask kept = Mask.ALL;

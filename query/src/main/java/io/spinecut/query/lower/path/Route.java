@@ -39,6 +39,14 @@ public record Route(List<Link> links) {
     return links.size() == 1 && links.getFirst() instanceof Jump jump ? jump : null;
   }
 
+  /**
+   * Whether no row has a target. Any route can come to that on some document, so a rule that takes
+   * routes of some kind has to take this one too.
+   */
+  public boolean isEmpty() {
+    return absolute() instanceof Jump jump && jump.rows().isNone();
+  }
+
   public Route keep(Mask rows) {
     return then(new Keep(rows));
   }
@@ -54,12 +62,16 @@ public record Route(List<Link> links) {
   public Route then(Link next) {
     Link last = links.isEmpty() ? null : links.getLast();
     if (last instanceof Jump(Mask rows, boolean single, boolean apart)) {
+      Mask targets = forward(next, rows);
+      if (targets.isNone()) {
+        return NOWHERE;
+      }
       boolean stillSingle = isFunctional(next) && (single || next instanceof Jump);
       boolean stillApart =
           next instanceof Jump jump
               ? jump.apart()
               : stillSingle || (apart && (next instanceof Keep || next.is(Reach.CHILD)));
-      return start().append(new Jump(forward(next, rows), stillSingle, stillApart));
+      return start().append(new Jump(targets, stillSingle, stillApart));
     }
     return switch (next) {
       case Keep(Mask rows) when rows.isAll() -> this;
@@ -150,7 +162,7 @@ public record Route(List<Link> links) {
 
   /** Whether it only goes to children, so that each target has one start, a fixed way above it. */
   public boolean isDownByLevels() {
-    return moves().stream().allMatch(link -> link.is(Reach.CHILD));
+    return isEmpty() || moves().stream().allMatch(link -> link.is(Reach.CHILD));
   }
 
   /**
@@ -173,7 +185,7 @@ public record Route(List<Link> links) {
 
   /** Whether every target is the start or lies below it. */
   public boolean staysInside() {
-    return !anyLink(link -> !staysInside(link));
+    return isEmpty() || !anyLink(link -> !staysInside(link));
   }
 
   private static boolean staysInside(Link link) {

@@ -50,6 +50,9 @@ public final class DistinctValues {
     if (!all.isConstant()) {
       return Singles.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
     }
+    if (atoms.leadsNowhere() && !context.focus().isSingle()) {
+      return atoms;
+    }
     Context detached = context.detach();
     List<Tables.Flat> parts = distinctRows(detached, atoms);
     Tables.Flat merged =

@@ -31,6 +31,12 @@ public sealed interface Value
   /** The value that the target of a functional route has, for the row where the route starts. */
   Value via(Route route);
 
+  /** Whether it goes through the nodes of an {@linkplain Route#isEmpty() empty route}. */
+  default boolean leadsNowhere() {
+    return (this instanceof Each each ? each.over() : this) instanceof Nodes nodes
+        && nodes.route().isEmpty();
+  }
+
   /** The values that give this one's items, or none if it gives them itself. */
   default List<Value> sources() {
     return switch (this) {
