@@ -72,10 +72,6 @@ public final class SliceChain {
     return boundary;
   }
 
-  public int size() {
-    return drafts.size();
-  }
-
   /** Whether the source's last slice, or one with an error, has been added. */
   public boolean isComplete() {
     return complete;

@@ -3,6 +3,7 @@ package io.spinecut.formats;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.formats.source.Wire;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.ChunkFile;
@@ -63,7 +64,8 @@ final class RangeIngest {
         long stop = range + 1 < starts.size() ? starts.get(range + 1).offset() : Long.MAX_VALUE;
         if (!upload(prolog, starts.get(range), stop)) {
           refuted++;
-          if (!upload(prolog, Boundary.fromBytes(chain.boundary().toBytes()), stop)) {
+          if (!upload(
+              prolog, Wire.decode(Wire.encode(chain.boundary()::write), Boundary::read), stop)) {
             throw new AssertionError("a proven boundary was refused");
           }
         }

@@ -67,10 +67,6 @@ public final class TaskRunner {
     this(NoShelf.OPENER, null);
   }
 
-  public TaskRunner(Shelf.Opener shelves) {
-    this(shelves, null);
-  }
-
   /** Without a site it holds no groups. */
   public TaskRunner(Shelf.Opener shelves, @Nullable Site site) {
     this.shelves = shelves;

@@ -7,7 +7,11 @@ public final class SplitMix {
   private SplitMix() {}
 
   public static long at(long seed, long index) {
-    long value = seed + index * GOLDEN_GAMMA;
+    return mix(seed + index * GOLDEN_GAMMA);
+  }
+
+  /** The finaliser. Nodes compare digests that are made with it, so it must never change. */
+  public static long mix(long value) {
     long first = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
     long second = (first ^ first >>> 27) * 0x94d049bb133111ebL;
     return second ^ second >>> 31;

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.Notice;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.tree.bits.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,7 +21,6 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -151,8 +151,6 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
   private static byte[] encode(Mark mark) {
     ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES).put(HEADER);
     bytes.putLong(mark.getEpoch()).putLong(mark.getIndex()).putLong(mark.getLineage());
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.array(), 0, bytes.position());
-    return bytes.putInt((int) checksum.getValue()).array();
+    return bytes.putInt(Bytes.checksum(bytes.array(), 0, bytes.position())).array();
   }
 }

@@ -3,9 +3,9 @@ package io.spinecut.cluster.storage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * How a message is stored, in a file or in the catalog. Big-endian:
@@ -61,9 +61,7 @@ public final class Envelope {
   }
 
   private static int checksum(byte[] bytes, int from) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, from, bytes.length - from);
-    return (int) checksum.getValue();
+    return Bytes.checksum(bytes, from, bytes.length);
   }
 
   private static SpinecutException corrupt() {

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.storage;
 
+import static io.spinecut.synthetic.SplitMix.mix;
+
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -72,12 +74,6 @@ public record FileName(Kind kind, long number, long length, int checksum) {
       }
     }
     return digest;
-  }
-
-  static long mix(long value) {
-    long mixed = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
-    mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
-    return mixed ^ mixed >>> 31;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.storage;
 
+import static io.spinecut.synthetic.SplitMix.mix;
+
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
@@ -15,8 +17,8 @@ public final class Fingerprints {
 
   /** One holding's term in the sum. */
   static long of(int group, long since, long digest, int otherFiles) {
-    long identity = FileName.mix(FileName.mix(group + 2L) + since);
-    return FileName.mix(FileName.mix(identity + digest) + otherFiles);
+    long identity = mix(mix(group + 2L) + since);
+    return mix(mix(identity + digest) + otherFiles);
   }
 
   /** Replaces the entries of each upload that has the expected fingerprint by the upload's ID. */

@@ -35,14 +35,6 @@ public record Boundary(
     return new Boundary(offset, newLine, newDepth, state, expandedBytes, encodingConfirmed);
   }
 
-  public byte[] toBytes() {
-    return Wire.encode(this::write);
-  }
-
-  public static Boundary fromBytes(byte[] bytes) {
-    return Wire.decode(bytes, Boundary::read);
-  }
-
   public void write(DataOutput out) throws IOException {
     out.writeLong(offset);
     out.writeLong(line);

@@ -1,5 +1,7 @@
 package io.spinecut.formats.source;
 
+import static io.spinecut.tree.bits.Bytes.checksum;
+
 import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -11,7 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32C;
 
 /** The envelope of this module's small messages: a version byte, the fields, and their CRC-32C. */
 public final class Wire {
@@ -34,7 +35,7 @@ public final class Wire {
     try (var out = new DataOutputStream(bytes)) {
       out.writeByte(VERSION);
       fields.write(out);
-      out.writeInt(checksum(bytes.toByteArray(), bytes.size()));
+      out.writeInt(checksum(bytes.toByteArray(), 0, bytes.size()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -44,7 +45,7 @@ public final class Wire {
   public static <T> T decode(byte[] message, Reader<T> fields) {
     int end = message.length - Integer.BYTES;
     try {
-      if (end < 1 || ByteBuffer.wrap(message).getInt(end) != checksum(message, end)) {
+      if (end < 1 || ByteBuffer.wrap(message).getInt(end) != checksum(message, 0, end)) {
         throw new IOException("its checksum is wrong");
       }
       if (message[0] != VERSION) {
@@ -81,11 +82,5 @@ public final class Wire {
 
   public static String readText(DataInput in) throws IOException {
     return new String(readBytes(in), StandardCharsets.UTF_8);
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    var crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

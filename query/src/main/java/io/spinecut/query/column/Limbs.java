@@ -208,11 +208,6 @@ public final class Limbs extends Numbers {
     return terms.isEmpty() ? 0 : Math.max(0, terms.getLast().scale());
   }
 
-  /** The valid rows, less some whose number is known to be 0. */
-  public long[] nonZero() {
-    return terms().stream().map(Narrow::nonZero).reduce(scratch.none(), scratch::or);
-  }
-
   int size() {
     return terms.size();
   }

@@ -2,13 +2,13 @@ package io.spinecut.results.store;
 
 import com.github.luben.zstd.Zstd;
 import io.spinecut.results.rows.Batch;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * Some whole rows in their order: the unit of reading and of checking.
@@ -47,9 +47,7 @@ public record Block(
   }
 
   private static int checksum(byte[] bytes, int start, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, length);
-    return (int) checksum.getValue();
+    return Bytes.checksum(bytes, start, start + length);
   }
 
   boolean matches(byte[] read, int start) {

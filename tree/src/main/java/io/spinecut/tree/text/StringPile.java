@@ -1,6 +1,5 @@
 package io.spinecut.tree.text;
 
-import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import java.util.Arrays;
@@ -48,10 +47,6 @@ public final class StringPile {
   /** Where each string starts, and where the last ends. */
   int[] starts() {
     return starts;
-  }
-
-  Slice read(int index, Slice into) {
-    return into.set(text.array(), starts[index], starts[index + 1]);
   }
 
   /** The first eight of so many bytes as a little-endian word, with zeros for any that lack. */

@@ -130,11 +130,6 @@ final class SortedCells {
     text = into;
   }
 
-  int length(int cell) {
-    int length = Cells.textBytes(values[cell]);
-    return length > 0 ? length : Bytes.keyLength(Cells.key(values[cell]));
-  }
-
   void write(int cell, ByteWriter out) {
     int length = Cells.textBytes(values[cell]);
     if (length > 0) {

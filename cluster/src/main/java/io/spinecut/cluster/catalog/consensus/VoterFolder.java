@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.RocksStore;
 import io.spinecut.cluster.io.DurableFiles;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +23,6 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.zip.CRC32C;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
@@ -200,12 +200,10 @@ final class VoterFolder {
   }
 
   private static byte[] encode(byte[] seat) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(seat);
     return ByteBuffer.allocate(HEADER.length + seat.length + Integer.BYTES)
         .put(HEADER)
         .put(seat)
-        .putInt((int) checksum.getValue())
+        .putInt(Bytes.checksum(seat, 0, seat.length))
         .array();
   }
 

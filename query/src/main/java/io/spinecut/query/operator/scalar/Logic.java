@@ -59,11 +59,6 @@ public final class Logic {
     return mask == TRUE || mask == FALSE ? constant(mask == FALSE) : new Not(mask);
   }
 
-  public static Operator<long[]> choose(
-      Operator<long[]> condition, Operator<long[]> chosen, Operator<long[]> others) {
-    return or(and(condition, chosen), and(not(condition), others));
-  }
-
   private abstract static class Connective extends Filter {
     Connective(String name, List<Operator<long[]>> operands) {
       super(Scope.CONSTANT, name, List.of(), operands);

@@ -77,11 +77,6 @@ final class SpelledNumbers {
     return true;
   }
 
-  /** Whether any slot is spelled. */
-  boolean any() {
-    return any;
-  }
-
   boolean has(int slot) {
     return any && (header.spellings() == 1 || spelling(slot) != Spellings.NONE);
   }
