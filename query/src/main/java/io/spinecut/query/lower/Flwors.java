@@ -110,7 +110,9 @@ final class Flwors {
     }
     int checks = outer.compilation().checkCount();
     Value source = translator.translate(outer, each.source());
-    if (source.isConstant() && !isAtMostOneNode(source)) {
+    if (source.isConstant()
+        && !source.leadsNowhere()
+        && !(source instanceof Nodes nodes && nodes.route().isFunctional())) {
       var _ = outer.compilation().withdrawChecks(checks);
       return null;
     }
@@ -145,10 +147,6 @@ final class Flwors {
                       clauses.subList(at + 1, clauses.size()),
                       inner -> translator.translate(inner, result));
                 }));
-  }
-
-  private static boolean isAtMostOneNode(Value source) {
-    return source.leadsNowhere() || (source instanceof Nodes nodes && nodes.route().isFunctional());
   }
 
   /** Whether a clause asks for the order that distinct values have already, or for its reverse. */

@@ -45,6 +45,8 @@ class SparseDocumentsTest {
         "for $n in (//w)[1] return $n/(*/.//a)[position() > 3]",
         "//*/count(sort(a[w = 1]/a/name()))",
         "/* ! (for $o in distinct-values(a[//a]//a/name()) order by $o return $o)",
+        "/* ! ((for $o in distinct-values(b[w = 1]/name()) order by $o return $o) ! position())",
+        "//* ! count((for $o in //a order by name($o) return $o) ! position())",
         "(for $n in /@*/preceding-sibling::* order by name($n) return $n/../b)[1]"
       })
   void aPathThatIsKnownToBeEmptyIsTakenLikeAnyOther(String query) {

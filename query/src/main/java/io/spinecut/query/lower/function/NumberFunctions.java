@@ -14,7 +14,6 @@ import io.spinecut.query.lower.value.Atom.Unit;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Coercions;
 import io.spinecut.query.lower.value.Context;
-import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;

@@ -31,6 +31,9 @@ public final class OwnOrder {
       return sort(members.enter(context), members, rest);
     }
     List<SortKey> keys = new ArrayList<>();
+    if (source.leadsNowhere()) {
+      return Mapping.map(context, source, (rows, item, place) -> rest.at(rows, item, place, keys));
+    }
     Each sorted = onNodes(context, source, rest, keys);
     return new Arranged(
         sorted, Arranged.Kind.SORTED, SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
